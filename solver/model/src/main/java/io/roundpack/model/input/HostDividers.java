@@ -29,11 +29,11 @@ final class HostDividers {
     /** A deployment's VMs share their values and often their host. Below this, half of {@link #MIN_BITS} must remain if they count once. */
     private static final double CONCLUSIVE_BITS = 24;
     /** Up to this many hosts may each have a value of their own. With more, the column identifies the host. */
-    private static final int MAX_SINGLE_HOST_PART_COUNT = 3;
+    static final int MAX_SINGLE_HOST_PART_COUNT = 3;
 
     static final Pattern CLUSTER_HEADER = Pattern.compile(
             "(parent|k8s|kubernetes|vmware|vsphere|vcenter|host|node|compute|esxi?|drs|hyperv|failover)*cluster(name|id)?");
-    static final Pattern BOUNDARY_HEADER = Pattern.compile(
+    private static final Pattern BOUNDARY_HEADER = Pattern.compile(
             ".*(cluster|(?<!time)zone|region|datacent(er|re)|vcenter|aggregate|(node|host)(pool|group)|faultdomain)s?(name|id)?"
                     + "|(parent)?(pool|cell|site|location)(name|id)?");
     private static final Pattern BOUNDARY_VALUE = Pattern.compile("(?i)cluster|dmz");
@@ -63,6 +63,17 @@ final class HostDividers {
     record Division(Cell firstCell, Cell cell) {}
 
     private HostDividers() {}
+
+    /** Returns whether a column with this header may follow the hosts without dividing them. */
+    static boolean isDetailHeader(String header) {
+        String key = RuleColumns.normalizeText(header);
+        return HOST_DETAIL_HEADER.matcher(key).matches()
+                || VM_DETAIL_HEADER.matcher(key).matches();
+    }
+
+    static boolean isBoundaryHeader(String header) {
+        return HeaderKeys.identifiesObject(BOUNDARY_HEADER, header);
+    }
 
     /** Returns the header of a column that is named as a cluster and has the values of one, such as Parent Cluster. */
     static Optional<String> findClusterHeader(Table table, List<Optional<String>> hosts, ReadOptions options) {
@@ -98,10 +109,8 @@ final class HostDividers {
             List<Optional<String>> clusters,
             Supplier<List<List<String>>> deployments,
             ReadOptions options) {
-        String key = RuleColumns.normalizeText(cells.get(0).column());
-        boolean namesBoundary = BOUNDARY_HEADER.matcher(key).matches();
-        boolean namesDetail = HOST_DETAIL_HEADER.matcher(key).matches()
-                || VM_DETAIL_HEADER.matcher(key).matches();
+        boolean namesBoundary = isBoundaryHeader(cells.get(0).column());
+        boolean namesDetail = isDetailHeader(cells.get(0).column());
         // The many columns of RVTools are known, and some, such as the datastore, often follow the host.
         if (options.rvtools() || (namesDetail && !namesBoundary)) {
             return Optional.empty();
@@ -126,9 +135,7 @@ final class HostDividers {
     /** As {@link #findDivision}, but only by a header that names a boundary. Any other column may just tell stopped VMs apart. */
     static Optional<Division> findBoundary(
             List<Cell> cells, List<Optional<String>> hosts, List<Optional<String>> clusters, ReadOptions options) {
-        return BOUNDARY_HEADER
-                        .matcher(RuleColumns.normalizeText(cells.get(0).column()))
-                        .matches()
+        return isBoundaryHeader(cells.get(0).column())
                 ? findDivision(cells, hosts, clusters, List::of, options)
                 : Optional.empty();
     }

@@ -137,6 +137,7 @@ final class HostPlatforms {
                 usableHosts.add(names.get(index).orElseThrow());
             }
         }
+        SharedDividers dividers = new SharedDividers(Lists.transform(names, Optional::orElseThrow), vmColumns, options);
         for (List<Cell> cells : table.listUnusedColumns(header -> !RuleColumns.isIgnored(header, options))) {
             String key = RuleColumns.normalizeText(cells.get(0).column());
             for (Property property : Property.values()) {
@@ -145,10 +146,16 @@ final class HostPlatforms {
                     addProperty(new Column(cells, property::findKind, property == Property.VENDOR));
                 }
             }
+            if (dividers.dividesHosts(cells)) {
+                addProperty(new Column(
+                        cells,
+                        text -> Optional.of(text).filter(dividers::hasValue).map(LabelChecker::computeKey),
+                        /* affectsOnlyMoves= */ false));
+            }
             if (key.endsWith("labels")) {
                 addProperty(new Column(cells, HostPlatforms::findBoundaries, /* affectsOnlyMoves= */ false));
             }
-            if (HostZones.isLocationHeader(key)) {
+            if (HostZones.isLocationHeader(cells.get(0).column())) {
                 addProperty(new Column(cells, RackPositions::findSiteCode, /* affectsOnlyMoves= */ false));
                 // HostZones compares the sites of the usable hosts.
                 sourceColumns.add(new Column(

@@ -13,7 +13,7 @@ import java.util.regex.Pattern;
 /** Refuses the usable hosts of a cluster that are in different locations, or of which only some have a zone or pool. */
 final class HostZones {
     private static final Pattern LOCATION_HEADER = Pattern.compile(
-            "site(name|id)|(physical|host|server|geo|dc)?location(name|id)?|city|country|facility|standort|emplacement|ubicaci[o\u00F3]n");
+            "site|(physical|host|server|geo|dc)?location|city|country|facility|standort|emplacement|ubicaci[o\u00F3]n");
 
     /** Every host has a site, so a few empty cells are only omissions. */
     private static final Pattern SITE_HEADER = Pattern.compile("site|location|region|datacent|vcenter");
@@ -21,7 +21,7 @@ final class HostZones {
     private HostZones() {}
 
     static boolean isLocationHeader(String header) {
-        return LOCATION_HEADER.matcher(RuleColumns.normalizeText(header)).matches();
+        return HeaderKeys.identifiesObject(LOCATION_HEADER, header) && !RuleColumns.isClusterHeader(header);
     }
 
     static boolean isSiteHeader(String header) {
@@ -71,7 +71,7 @@ final class HostZones {
         String key = RuleColumns.normalizeText(header);
         return (RuleColumns.isClusterHeader(header)
                         || isLocationHeader(header)
-                        || HostDividers.BOUNDARY_HEADER.matcher(key).matches())
+                        || HostDividers.isBoundaryHeader(header))
                 && !key.contains("faultdomain");
     }
 

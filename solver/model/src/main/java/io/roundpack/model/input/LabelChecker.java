@@ -5,9 +5,12 @@ import static io.roundpack.model.BadInputException.quoteText;
 import com.google.common.base.CharMatcher;
 import io.roundpack.model.ReadOptions;
 import java.text.Normalizer;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +26,11 @@ final class LabelChecker {
     private static final Pattern TYPE_NAME = Pattern.compile(
             "[A-Z]\\w*\\.[\\w.+]+(\\[]|`\\d.*)|System\\.Collections\\.[\\w.+]+|\\[object Object].*|\\[L[\\w.]+;@\\w+|ARRAY\\(0x\\w+\\)");
 
+    /** Also in Japanese, Chinese and Korean. */
     private static final Pattern DITTO =
-            Pattern.compile("(?i)((same )?as|see) above|same|ditt?o|idem|s\\. ?o\\.|(siehe|wie) oben");
+            Pattern.compile("(?i)((same )?as|see) above|same|ditt?o|idem|s\\. ?o\\.|(siehe|wie) oben"
+                    + "|[(\\uFF08]?(\u540C\u4E0A|\u4E0A\u8A18?[\u3068\u306B]\u540C\u3058|\uC0C1\uB3D9)[)\\uFF09]?");
+
     private static final Pattern UNKNOWN = Pattern.compile("(?i)\\?+|[(\\[]?(unknown|tbd|pending)[)\\]]?");
 
     /** The escape sequence with which a command colors its output, or erases the rest of a line. */
@@ -34,6 +40,8 @@ final class LabelChecker {
 
     /** A spreadsheet drops the leading zeros of the cells that it takes for numbers. */
     private static final Pattern FORMATTED_INTEGER = Pattern.compile("^0*(\\d++)(\\.0)?$");
+
+    private static final Pattern WORD_SEPARATOR = Pattern.compile("(?<=\\p{L})-(?=[\\p{L}\\d])|(?<=\\d)-(?=\\p{L})");
 
     private static final CharMatcher QUOTES = CharMatcher.anyOf("\"'").or(CharMatcher.inRange('\u2018', '\u201F'));
     private static final CharMatcher DASHES =
@@ -54,7 +62,7 @@ final class LabelChecker {
 
     private final ReadOptions options;
     private final boolean acceptsZero;
-    private final Map<String, Cell> firstUses = new HashMap<>();
+    private final Map<String, Cell> firstUses = new LinkedHashMap<>();
     private final Map<String, String> acceptedLabels = new HashMap<>();
 
     /** With {@code acceptsZero}, 0 is a name, as in a column of numbered hosts. */
@@ -102,6 +110,37 @@ final class LabelChecker {
         return FORMATTED_INTEGER
                 .matcher(CharMatcher.is('.').trimTrailingFrom(QUOTES.trimFrom(key)))
                 .replaceFirst("$1");
+    }
+
+    /** As {@link #computeKey}, but also the same for "sql-ha", "sql_ha" and "sqlha". A separator between two numbers remains. */
+    static String computeWordKey(String label) {
+        return WORD_SEPARATOR
+                .matcher(CharMatcher.anyOf("-_ ").collapseFrom(computeKey(label), '-'))
+                .replaceAll("");
+    }
+
+    /** Refuses the checked labels that differ only in their separators. */
+    void checkSeparators(InputErrors errors) {
+        checkSeparators(firstUses.values(), Set.of(), options, errors);
+    }
+
+    /** Refuses each of {@code names} that has the {@link #computeWordKey} of an earlier one, or of one of {@code knownNames}. */
+    static void checkSeparators(
+            Collection<Cell> names, Set<String> knownNames, ReadOptions options, InputErrors errors) {
+        Map<String, String> namesByWordKey = new HashMap<>();
+        knownNames.forEach(name -> namesByWordKey.put(computeWordKey(name), name));
+        for (Cell name : names) {
+            String firstName = namesByWordKey.putIfAbsent(computeWordKey(name.text()), name.text());
+            if (firstName != null
+                    && !computeKey(firstName).equals(computeKey(name.text()))
+                    && !options.literalValues().contains(firstName)
+                    && !options.literalValues().contains(name.text())) {
+                errors.addError(name.createError(
+                        "is ambiguous: another name differs only in its separators",
+                        " (" + quoteText(firstName) + "). Use one spelling, or pass --literal-value="
+                                + quoteText(name.text()) + " if they are two names."));
+            }
+        }
     }
 
     /** Returns whether {@code text} is known to stand for no value. */

@@ -35,10 +35,15 @@ record LabelReader(ReadOptions options, InputErrors errors) {
     /** Returns the host or cluster of each cell. */
     List<Optional<String>> parseNames(List<Cell> cells) {
         LabelChecker checker = new LabelChecker(options, /* acceptsZero= */ isNumbered(cells));
-        return errors.parseCells(
+        List<Optional<String>> names = errors.parseCells(
                 cells,
                 cell -> Optional.ofNullable(checker.checkLabel(checkLength(cell), cell.text())),
                 Optional.empty());
+        // A hosts file shows which names exist.
+        if (options.hostsFile() == null) {
+            checker.checkSeparators(errors);
+        }
+        return names;
     }
 
     /** Returns whether at least half of the names beside 0 are numbers, as in a placement.csv that is fed back. */
@@ -62,6 +67,7 @@ record LabelReader(ReadOptions options, InputErrors errors) {
         LabelChecker checker = new LabelChecker(options, /* acceptsZero= */ false);
         List<List<String>> groups =
                 errors.parseCells(cells, cell -> parseGroups(cell, checker, allowsSeveral), List.of());
+        checker.checkSeparators(errors);
         checkOtherSeparators(cells, groups);
         return groups;
     }

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 final class RackPositions {
     private static final String START = "(?<![\\p{L}\\d])";
     private static final String END = "(?![\\p{L}\\d])";
-    private static final String RACK_WORD = "rack|row|slot|cabinet|shelf|chassis|enclosure";
+    private static final String RACK_WORD = "rack|row|slot|cabinet|shelf|chassis|enclosure|\u30E9\u30C3\u30AF";
 
     /** These words are positions only before a number or a letter, because Baie Comeau is a site. */
     private static final String NUMBERED_RACK_WORD = "cab|schrank|reihe|baie|armario";
@@ -25,13 +25,16 @@ final class RackPositions {
     private static final Pattern NAMED_RACK = Pattern.compile(
             "(?iU)" + START + "(" + RACK_WORD + ")[-_ :#]+(\\p{L}{3,}+)[-_ ]?\\d++(?![-_. ]?\\d)" + END);
 
+    /** As in "DC1-A01". H, S and Z may abbreviate a hall, a site and a zone. */
+    private static final String RACK_AFTER_SITE_CODE = "(?<=\\p{L}{2}\\d{1,2}[-_ ])[a-y&&[^hs]]\\d{2}$";
+
     private static final Pattern FIRST_POSITION = Pattern.compile("(?iU)" + START + "((" + RACK_WORD + ")(?!\\p{L})|("
-            + NUMBERED_RACK_WORD + ")" + NUMBER + END + "|[ru]\\d|\\p{L}\\d+[-/ _]u?\\d)");
+            + NUMBERED_RACK_WORD + ")" + NUMBER + END + "|[ru]\\d|\\p{L}\\d+[-/ _]u?\\d|" + RACK_AFTER_SITE_CODE + ")");
 
     /** A word with its name, as in "Rack Alpha", a side of a rack, or a code such as U12. In "Rack TYO-1", the letters may be a site. */
     private static final Pattern POSITION = Pattern.compile(
             "(?iU)(?:(?:" + RACK_WORD + "|aisle|bay|blade|sled|node|enc|(?:rack)?unit|pos|position|ru|he)"
-                    + "(?:\\d+\\p{L}?|[- :#]+\\p{L}{1,2}-?\\d+|[ :#]+\\p{L}++(?![-_ ]?\\d))?"
+                    + "(?:\\d+\\p{L}?|[- :#]+\\p{L}{1,2}-?\\d+|_a[a-h]\\d+|[ :#]+\\p{L}++(?![-_ ]?\\d))?"
                     + "|(?:" + NUMBERED_RACK_WORD + "|tray|frame|server|platz|side|pdu|(?:ch\\d+[-_ ])?bl)" + NUMBER
                     + "|(?:cold|hot) aisle"
                     + "|top|bottom|middle|upper|lower|left|right|front|rear|back|oben|unten|mitte|links|rechts"

@@ -1,6 +1,7 @@
 package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Streams;
 import io.roundpack.model.Host;
@@ -46,6 +47,11 @@ final class RoleColumns {
     /** The states of a VM that is off only for a moment. */
     private static final Pattern STARTING =
             Pattern.compile("(hard)?reboot(ing|inprogress)?|(re)?build|powering(up|on)|(re)?starting|resuming");
+
+    private static final Pattern POWERED_ON = Pattern.compile("(?i)power(ed)?.?on");
+
+    /** Unlike "up" and "active", these are rarely said of anything but a machine. */
+    private static final Pattern RUNNING_VM = Pattern.compile(POWERED_ON + "|((vm|powerstate).)?running");
 
     /** SCVMM and Kubernetes show these in place of the state of a VM, which may still run. */
     private static final Pattern LOST_HOST = Pattern.compile("(host|node)(notresponding|unreachable|lost|down)");
@@ -109,6 +115,7 @@ final class RoleColumns {
         listStateColumns(StateColumns.STATE_HEADER)
                 .forEach(cells -> checkContradictions(cells, RoleColumns::contradictsState));
         listColumns(HA_STATE_HEADER).forEach(cells -> checkContradictions(cells, RoleColumns::contradictsState));
+        checkOtherStateColumns();
         listColumns(LOCK_HEADER).forEach(cells -> markLocks(selectHostedCells(cells, hosts)));
         listColumns(SeparateHosts.CLUSTERED_HEADER)
                 .forEach(cells -> markUnclusteredVms(selectHostedCells(cells, hosts)));
@@ -418,6 +425,41 @@ final class RoleColumns {
                                         || TEMPLATE_HEADER
                                                 .matcher(getKey(stopCell))
                                                 .matches())));
+    }
+
+    /**
+     * Under any other header, "running" contradicts a status that calls no row running, as that of an account. It contradicts every
+     * column if its own has the power states of VMs.
+     */
+    private void checkOtherStateColumns() {
+        if (stopCells.isEmpty()) {
+            return;
+        }
+        Set<String> statusHeaders = listStateColumns(StateColumns.STATE_HEADER).stream()
+                .filter(cells -> !isPowerState(cells.get(0)) && !hasState(cells, VmState.RUNNING))
+                .map(cells -> cells.get(0).column())
+                .collect(toSet());
+        for (List<Cell> cells : table.listUnusedColumns(header -> !RuleColumns.isIgnored(header, options))) {
+            String key = getKey(cells.get(0));
+            if (StateColumns.describesOtherObject(key)
+                    || StateColumns.STATE_HEADER.matcher(key).matches()
+                    || HA_STATE_HEADER.matcher(key).matches()) {
+                continue;
+            }
+            boolean holdsPowerStates = StateColumns.STATE_WORD.matcher(key).find()
+                    && !StateColumns.HOST_HEADER.matcher(key).matches()
+                    && (hasState(cells, VmState.STOPPED)
+                            || !selectCells(cells, POWERED_ON.asMatchPredicate())
+                                    .isEmpty());
+            checkContradictions(
+                    cells,
+                    (stopCell, cell) -> (holdsPowerStates || statusHeaders.contains(stopCell.column()))
+                            && RUNNING_VM.matcher(cell.text()).matches());
+        }
+    }
+
+    private static boolean hasState(List<Cell> cells, VmState state) {
+        return !selectCells(cells, text -> VmState.parseState(text) == state).isEmpty();
     }
 
     /** {@code isContradiction} tests the cell that stops a row, and that row's cell of {@code cells}. */

@@ -1,5 +1,6 @@
 package io.roundpack.model.input;
 
+import static com.google.common.collect.ImmutableMap.toImmutableMap;
 import static io.roundpack.model.BadInputException.quoteText;
 import static io.roundpack.model.input.OptionValues.normalizeName;
 import static java.util.stream.Collectors.joining;
@@ -8,6 +9,7 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import com.google.common.collect.Sets;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.ReadOptions;
 import java.text.Normalizer;
@@ -37,6 +39,13 @@ record RowFilter(String option, String header, Map<String, Pattern> values) {
     private static final char REPLACEMENT_CHARACTER = '\uFFFD';
     private static final CharMatcher SIGNIFICANT_CHARACTERS =
             CharMatcher.forPredicate(Character::isLetterOrDigit).or(CharMatcher.is('*'));
+
+    /** An accent, or a period or comma after a letter. */
+    private static final Pattern OPTIONAL_MARKS = Pattern.compile("[\\u0300-\\u036F]|(?<=\\p{L})[.,]");
+
+    private static final Splitter TAG_SPLITTER = Splitter.on(
+                    LabelReader.LIST_SEPARATORS.or(CharMatcher.whitespace()).or(CharMatcher.anyOf("{}[]\"'")))
+            .omitEmptyStrings();
 
     static List<RowFilter> parseFilters(ReadOptions options) {
         List<RowFilter> filters = new ArrayList<>(parseFilters(INCLUDE, options.include()));
@@ -131,6 +140,52 @@ record RowFilter(String option, String header, Map<String, Pattern> values) {
             }
         });
         return unmatchedValues;
+    }
+
+    /**
+     * Checks the cells that no value matches, other than those that one of {@code filters} on this column names.
+     *
+     * @throws BadInputException if such a cell lists a value, or is another spelling of it
+     */
+    void checkPartialMatches(List<Cell> cells, List<RowFilter> filters, ReadOptions options) {
+        Splitter splitter = ImplicitRules.TAGS_HEADER
+                        .matcher(RuleColumns.normalizeText(header))
+                        .matches()
+                ? TAG_SPLITTER
+                : LabelReader.LIST_SPLITTER;
+        List<RowFilter> columnFilters = filters.stream()
+                .filter(filter -> normalizeName(filter.header).equals(normalizeName(header)))
+                .toList();
+        Map<String, String> keysByText = cells.stream()
+                .map(cell -> composeText(cell.text()))
+                .distinct()
+                .filter(text -> columnFilters.stream().noneMatch(filter -> filter.matchesText(text)))
+                .collect(toImmutableMap(text -> text, RowFilter::computeSpellingKey));
+        for (String value : Sets.difference(values.keySet(), Set.copyOf(options.literalValues()))) {
+            List<Pattern> parts =
+                    splitter.splitToStream(value).map(RowFilter::compileValue).toList();
+            String valueKey = computeSpellingKey(value);
+            keysByText.forEach((text, key) -> {
+                if (!parts.isEmpty()
+                        && (key.equals(valueKey)
+                                || parts.stream()
+                                        .allMatch(part ->
+                                                splitter.splitToStream(text).anyMatch(part.asMatchPredicate())))) {
+                    throw new BadInputException(option + " " + quoteText(header + "=" + value) + " does not match "
+                            + quoteText(text) + ", which may mean the same. Write * for any further text, repeat "
+                            + option
+                            + " for each spelling, or pass --literal-value=" + quoteText(value)
+                            + " to match only whole cells with this spelling.");
+                }
+            });
+        }
+    }
+
+    /** Unlike {@link #simplifyText}, keeps "A+" apart from "A", and "1.10" from "11.0". */
+    private static String computeSpellingKey(String text) {
+        return LabelChecker.computeWordKey(OPTIONAL_MARKS
+                .matcher(Normalizer.normalize(text, Normalizer.Form.NFKD))
+                .replaceAll(""));
     }
 
     private Optional<String> findSimilarText(String value, Set<String> texts) {

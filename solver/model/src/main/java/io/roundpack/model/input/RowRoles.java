@@ -58,7 +58,7 @@ final class RowRoles {
     /** Marks the rows of {@code table} that the options or their names give a role. */
     RowRoles(Table table, ColumnHeaders headers, ReadOptions options) {
         this.table = table;
-        applyFilters(options);
+        applyFilters(headers.getHeader(ColumnHeaders.NAME), options);
         if (table.hasColumn(headers.getHeader(ColumnHeaders.CURRENT_HOST))) {
             Matcher agent = AGENT_NAME.matcher("");
             Matcher controller = CONTROLLER_NAME.matcher("");
@@ -77,11 +77,16 @@ final class RowRoles {
     }
 
     /** A failed formula neither matches a filter nor fails it, so it is refused unless another cell excludes its row. */
-    private void applyFilters(ReadOptions options) {
+    private void applyFilters(String nameHeader, ReadOptions options) {
         List<Cell> errorCells = new ArrayList<>();
-        for (RowFilter filter : RowFilter.parseFilters(options)) {
+        List<RowFilter> filters = RowFilter.parseFilters(options);
+        for (RowFilter filter : filters) {
             List<Cell> cells = table.readFilterColumn(filter.header());
             unmatchedFilters.addAll(filter.listUnmatchedValues(cells));
+            // Two rows with similar names are two VMs.
+            if (!OptionValues.containsName(List.of(nameHeader), filter.header())) {
+                filter.checkPartialMatches(cells, filters, options);
+            }
             for (Cell cell : cells) {
                 if (filter.isUndecided(cell.text(), options)) {
                     errorCells.add(cell);

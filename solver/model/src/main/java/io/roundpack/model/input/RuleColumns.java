@@ -20,6 +20,7 @@ import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Refuses an unused column whose header or values suggest a rule, a state or a count that would change the result. */
 final class RuleColumns {
@@ -32,6 +33,8 @@ final class RuleColumns {
     private static final Pattern HOST_GROUP_HEADER = Pattern.compile(
             "(.*(cluster|(?<!time)zone|region|datacent(er|re)|vcenter|aggregate|(node|host|agent)(pool|group))|(parent)?(pool|cell))"
                     + "s?(name|id|uuid)?|dc|computeresource");
+
+    private static final Pattern PERMISSION_HEADER = Pattern.compile(RuleTags.MOBILITY + "|.*allowed");
 
     /** The kinds of column. {@code HEADER} and {@code VALUE} in a remedy stand for the offending cell's. */
     private enum Kind {
@@ -92,6 +95,7 @@ final class RuleColumns {
         boolean lacksStateColumn = !StateColumns.hasStateColumn(table);
         for (List<Cell> cells : table.listUnusedColumns(header -> !isIgnored(header, options))) {
             checkHeader(cells, clusters, options)
+                    .or(() -> checkClustersWithoutHosts(cells, hosts, clusters, options))
                     .or(() -> checkProhibitingPolicy(cells, hosts, options))
                     .or(() -> checkHostStates(cells, hosts, closedHosts))
                     .or(() -> StateColumns.findDoubtfulCell(cells, hosts, lacksStateColumn, options)
@@ -134,6 +138,15 @@ final class RuleColumns {
         }
     }
 
+    /** Without current hosts, no row can show that a column such as "Cluster No." divides none. */
+    private static Optional<String> checkClustersWithoutHosts(
+            List<Cell> cells, List<Optional<String>> hosts, List<Optional<String>> clusters, ReadOptions options) {
+        return hosts.stream().allMatch(Optional::isEmpty)
+                        && identifiesCluster(cells.get(0).column())
+                ? checkValues(Optional.of(Kind.CLUSTER), kind -> kind.remedy, cells, clusters, options)
+                : Optional.empty();
+    }
+
     private static Optional<String> checkHostStates(
             List<Cell> cells, List<Optional<String>> hosts, Set<String> closedHosts) {
         return HostHints.findClosedHost(cells, hosts, closedHosts)
@@ -165,9 +178,7 @@ final class RuleColumns {
                         || (hasMappedCluster && OptionValues.containsName(HostsFile.CLUSTER_HEADERS, header))
                         || normalizeText(header).contains("faultdomain")
                         || (!HostsFile.isVHostSheet(table, options)
-                                && HOST_GROUP_HEADER
-                                        .matcher(normalizeText(header))
-                                        .matches())))) {
+                                && HeaderKeys.identifiesObject(HOST_GROUP_HEADER, header))))) {
             checkValues(
                             Optional.of(Kind.CLUSTER),
                             kind -> remedy,
@@ -201,6 +212,11 @@ final class RuleColumns {
     /** Returns whether a column with this header may divide a fleet, as a cluster or a zone does. */
     static boolean isClusterHeader(String header) {
         return findKind(header).equals(Optional.of(Kind.CLUSTER));
+    }
+
+    /** As {@link #isClusterHeader}, but also with an affix, as in "Datacenter name". */
+    static boolean identifiesCluster(String header) {
+        return HeaderKeys.identifiesObject(Kind.CLUSTER.header, header);
     }
 
     /** Returns whether a column with this header may state a rule or a count. */
@@ -308,12 +324,12 @@ final class RuleColumns {
 
     private static Optional<Kind> findKind(String header) {
         String key = normalizeText(header);
-        for (Kind kind : Kind.values()) {
-            if (kind.header.matcher(key).matches()) {
-                return Optional.of(kind);
-            }
-        }
-        return Optional.empty();
+        // "Site name" may be that of a web site, so HostDividers tests its values, and "Tag count" counts no VMs.
+        return Stream.of(Kind.values())
+                .filter(kind -> (kind == Kind.CLUSTER || kind == Kind.COUNT)
+                        ? kind.header.matcher(key).matches()
+                        : HeaderKeys.matchesHeader(kind.header, header))
+                .findFirst();
     }
 
     /** Returns whether a text that is not empty is more than a false flag or a placeholder. */
@@ -329,9 +345,10 @@ final class RuleColumns {
             case PIN, GROUP -> statesRule(text);
             // A header such as Migration may also be about a project.
             case MOBILITY ->
-                normalizeText(cell.column()).matches(RuleTags.MOBILITY + "|.*allowed")
-                        ? !Flags.isTrue(text)
-                        : Flags.isFalse(text.replaceFirst("(?s)[\\s,;:(].*", "")) || RuleTags.isProhibition(text);
+                !Flags.isTrue(text)
+                        && (Flags.isFalse(text.replaceFirst("(?s)[\\s,;:(].*", ""))
+                                || RuleTags.isProhibition(text)
+                                || HeaderKeys.matchesHeader(PERMISSION_HEADER, cell.column()));
             case CLUSTER, POLICY -> !text.equals(firstTextOfCluster);
             case COUNT -> Character.isDigit(text.charAt(0)) && !text.matches("1([.,]0{1,2})?");
         };
@@ -349,7 +366,7 @@ final class RuleColumns {
 
     static String normalizeText(String text) {
         return CharMatcher.forPredicate(Character::isLetterOrDigit)
-                .retainFrom(FullWidth.convertToAscii(text))
+                .retainFrom(HeaderKeys.removeFlagHint(FullWidth.convertToAscii(text)))
                 .toLowerCase(Locale.ROOT);
     }
 }

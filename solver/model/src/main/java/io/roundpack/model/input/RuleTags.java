@@ -77,7 +77,7 @@ final class RuleTags {
     private static final Pattern POLICY = Pattern.compile(SWITCH + "|host|zone|group");
     private static final Pattern RULE_PHRASE = Pattern.compile(
             "(?i)(?<!(cpu|numa|core|session).?)affinity|\\b(do.?not|don.?t|must.not|never|can.?not|can.t).?(allow.|be.)?(move|migrat|evict|disrupt|vmotion)"
-                    + "|\\b(not|non).(move?able|migratable)|\\bno.(vmotion|live.migration)|\\bpinned.(to|on).(?!cpu|core|numa|version)"
+                    + "|\\b(not|non).(move?able|migratable)|\\bno.(vmotion|live.migration)|\\bpinned.(to|on).(?!cpu|core|numa|version|v?\\d++\\.\\d++(?!\\.\\d++\\.\\d))"
                     + "|safe.to.evict\\W+false|^pinned\\b|\\bplb_(pin|ignore)");
 
     /** A sentence that ties a VM to a host, or relates its host to that of another VM. */

@@ -37,6 +37,7 @@ final class TagGroups {
     /** The tags that end in =0 or =n, and the keys that also have a value which is no flag. */
     private final Map<String, Cell> cellsByFalseTag = new LinkedHashMap<>();
 
+    private final Map<String, Cell> cellsByName = new LinkedHashMap<>();
     private final Set<String> keysWithNames = new HashSet<>();
     private final InputErrors errors;
 
@@ -63,6 +64,7 @@ final class TagGroups {
     /** Returns the group of {@code tag}, which is in {@code cell}. It has the name of a column's group, or of its first tag. */
     String findGroup(Cell cell, RuleTags.Tag tag) {
         checkSuffix(cell, tag);
+        cellsByName.computeIfAbsent(tag.argument(), cell::withText);
         checkShortFlag(cell, tag);
         String value = tag.text().substring(tag.text().lastIndexOf('=') + 1);
         if (Flags.isFalse(value)) {
@@ -85,6 +87,11 @@ final class TagGroups {
 
     private static String getTagKey(String text) {
         return LabelChecker.computeKey(text.substring(0, text.lastIndexOf('=') + 1));
+    }
+
+    /** Refuses a tag whose group differs from another only in its separators. */
+    void checkSeparators(ReadOptions options) {
+        LabelChecker.checkSeparators(cellsByName.values(), columnGroups, options, errors);
     }
 
     /** Refuses a tag such as anti_affinity_web=0, unless another value of its key shows that the values are names. */

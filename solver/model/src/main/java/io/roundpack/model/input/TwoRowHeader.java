@@ -103,6 +103,7 @@ record TwoRowHeader(HeaderMatch upper, HeaderMatch lower, List<List<String>> req
         // A title spans several columns, or starts in the first. Below a known header, the lower text is a remark.
         return !getUpperText(index).isEmpty()
                 && (index > 0 || !RuleColumns.isRuleHeader(heading))
+                && !HeaderKeys.computeBaseKey(joined).equals(RuleColumns.normalizeText(heading))
                 && (lower.isComplete() || !isKnown(heading))
                 && !ColumnHeaders.isSpecialColumn(lowerText)
                 && !ImplicitRules.isRuleHeader(lowerText)

@@ -1,0 +1,74 @@
+package io.roundpack.model.input;
+
+import com.google.common.collect.Streams;
+import io.roundpack.model.ReadOptions;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Finds the columns of both files that divide the hosts under any header, because each VM has the value of its host. */
+record SharedDividers(List<String> hostNames, VmColumns vmColumns, ReadOptions options) {
+    /** {@code cells} is a column of the hosts file, with one cell for each of {@code hostNames}. */
+    boolean dividesHosts(List<Cell> cells) {
+        String header = cells.get(0).column();
+        if (HostDividers.isDetailHeader(header) || HostZones.isLocationHeader(header)) {
+            return false;
+        }
+        Map<String, String> partByHost = new HashMap<>();
+        Streams.forEachPair(hostNames.stream(), cells.stream(), (name, cell) -> {
+            if (hasValue(cell.text())) {
+                partByHost.put(LabelChecker.computeKey(name), LabelChecker.computeKey(cell.text()));
+            }
+        });
+        return mayNameParts(partByHost)
+                && OptionValues.containsName(vmColumns.listOtherHeaders(), header)
+                && agreesWithVms(header, partByHost);
+    }
+
+    boolean hasValue(String text) {
+        return !LabelChecker.isEmpty(text, options) && !LabelChecker.isPlaceholder(text);
+    }
+
+    /** Quantities, flags, states and the identifiers of single hosts name no parts. */
+    private static boolean mayNameParts(Map<String, String> partByHost) {
+        Set<String> parts = Set.copyOf(partByHost.values());
+        boolean identifiesHosts = parts.size() == partByHost.size()
+                && (parts.size() > HostDividers.MAX_SINGLE_HOST_PART_COUNT
+                        || parts.stream().allMatch(part -> part.chars().anyMatch(Character::isDigit))
+                        || partByHost.entrySet().stream()
+                                .allMatch(entry -> entry.getValue().contains(entry.getKey())));
+        return parts.size() > 1
+                && !identifiesHosts
+                && !parts.stream()
+                        .allMatch(part -> QuantityText.isQuantity(part)
+                                || HostHints.parseFlag(part).isPresent()
+                                || HostStates.findState(part) != null
+                                || VmState.parseState(part) != VmState.UNKNOWN);
+    }
+
+    /** Most VMs on these hosts must have their host's value, and none another. If there are none, most VMs must have some host's value. */
+    private boolean agreesWithVms(String header, Map<String, String> partByHost) {
+        List<String> hosts = vmColumns.readCurrentHosts();
+        List<String> texts = vmColumns.readTexts(header);
+        Set<String> parts = Set.copyOf(partByHost.values());
+        int hostedCount = 0;
+        int hostedMatchCount = 0;
+        int otherMatchCount = 0;
+        for (int index = 0; index < texts.size(); index++) {
+            String hostPart = partByHost.get(LabelChecker.computeKey(hosts.get(index)));
+            String part = LabelChecker.computeKey(texts.get(index));
+            if (hostPart == null) {
+                otherMatchCount += parts.contains(part) ? 1 : 0;
+                continue;
+            }
+            hostedCount++;
+            if (part.equals(hostPart)) {
+                hostedMatchCount++;
+            } else if (hasValue(texts.get(index))) {
+                return false;
+            }
+        }
+        return hostedCount > 0 ? 2 * hostedMatchCount > hostedCount : 2 * otherMatchCount > texts.size();
+    }
+}

@@ -1,0 +1,63 @@
+package io.roundpack.model.input;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A column of both files divides the hosts if each VM has the value of its host. */
+class SharedDividersTest {
+    @TempDir
+    private Path directory;
+
+    private static final String HOSTS = "name,cpu,Environment/h1,8,prod/h2,8,prod/h3,8,test/h4,8,test";
+
+    @ParameterizedTest
+    @CsvSource({"Environment,h1,h2", "\u30AF\u30E9\u30B9\u30BF,h1,h2", "Tenant,'',''"})
+    void hostsOfAnotherPartAreRefused(String header, String firstHost, String secondHost) {
+        SiteFixture fixture = new SiteFixture(directory).withHosts(HOSTS.replace("Environment", header));
+        String vms = "name,cpu,current_host,%s/a,1,%s,prod/b,2,%s,Prod".formatted(header, firstHost, secondHost);
+
+        assertThatThrownBy(() -> fixture.readRows(vms)).hasMessageContainingAll(header, "unable to move");
+        assertThat(fixture.withReading(reading -> reading.setHostsIgnoredColumns(List.of(header)))
+                        .readRows(vms)
+                        .getInventory())
+                .hasSize(4);
+        assertThat(fixture.withReading(reading -> reading.setIgnoredColumns(List.of(header)))
+                        .readRows(vms)
+                        .getInventory())
+                .hasSize(4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a,1,h1,prod/b,2,h2,test", "a,1,h1,prod/b,2,h2,/c,4,h3,"})
+    void columnThatTheVmsDoNotFollowIsAccepted(String vms) {
+        assertThat(new SiteFixture(directory)
+                        .withHosts(HOSTS)
+                        .readRows("name,cpu,current_host,Environment/" + vms)
+                        .getInventory())
+                .hasSize(4);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "Rack,left,right",
+        "Owner,Ann,Bob",
+        "Asset tag,X17,X18",
+        "Sockets,2,4",
+        "Backup,yes,no",
+        "Location,Rack A,Rack B"
+    })
+    void detailIsAccepted(String header, String first, String second) {
+        assertThat(new SiteFixture(directory)
+                        .withHosts("name,cpu,%s/h1,8,%s/h2,8,%s".formatted(header, first, second))
+                        .readRows("name,cpu,current_host,%s/a,1,h1,%s".formatted(header, first))
+                        .getInventory())
+                .hasSize(2);
+    }
+}
