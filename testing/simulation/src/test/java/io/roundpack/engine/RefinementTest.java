@@ -3,6 +3,7 @@ package io.roundpack.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.roundpack.batch.JobResult;
 import io.roundpack.batch.Task;
 import io.roundpack.engine.plan.PlanningOptions;
 import io.roundpack.engine.proto.TaskInput;
@@ -20,6 +21,8 @@ import io.roundpack.search.WorkBudget;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
@@ -157,6 +160,36 @@ class RefinementTest {
                 .isTrue();
         assertThat(run.readDigests()).doesNotHaveDuplicates();
         assertThat(run.runUntilOptimal().lastRound()).isEqualTo(last);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 3", "1, 4", "1000, 6"})
+    void roundThatLosesATaskIsRepeatedUpToThreeTimes(int faultyRoundCount, int expectedRoundCount) throws Exception {
+        TestRun run = createRun(1L << 50);
+        InProcessBackend backend = new InProcessBackend(run.function, SLOT_COUNT, InProcessBackend.Faults.NONE);
+        DriverEnvironment environment = new DriverEnvironment(
+                "test", run.store, () -> SLOT_COUNT, run.function, backend.getTicker(), Runnable::run);
+        int roundCount = 0;
+
+        try (RoundLoop loop =
+                new RoundLoop(environment, run.options, new RunLimits(Duration.ofHours(1), 0), report -> {})) {
+            while (loop.planStep() instanceof DriverStep.RunJob step) {
+                JobResult result = backend.runJob(step.job());
+                loop.finishRound(roundCount++ < faultyRoundCount ? removeSecondResult(result) : result);
+            }
+        }
+
+        assertThat(roundCount).isEqualTo(expectedRoundCount);
+        assertThat(run.readReports().get(roundCount).refinement().getFinished()).isTrue();
+    }
+
+    private static JobResult removeSecondResult(JobResult result) {
+        return new JobResult(
+                JobResult.Status.INCOMPLETE,
+                List.of(result.results().get(0), Optional.empty()),
+                Map.of(),
+                result.attempts().subList(0, 1),
+                result.elapsed());
     }
 
     @Test
