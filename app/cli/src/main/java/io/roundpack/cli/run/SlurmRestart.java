@@ -1,15 +1,18 @@
 package io.roundpack.cli.run;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
-import com.google.protobuf.ByteString;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Workload;
 import io.roundpack.model.files.FleetIndex;
 import io.roundpack.model.files.InstanceJson;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.store.AtomicFiles;
+import io.roundpack.store.FileLocks;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -20,16 +23,20 @@ final class SlurmRestart {
 
     private SlurmRestart() {}
 
+    interface RunFactory<T> {
+        T createRun() throws IOException;
+    }
+
     /**
-     * Returns whether an earlier start of this Slurm job created the run in {@code directory}. If there is no run yet,
-     * records the job there first, so that no crash leaves a run without the record.
+     * Calls {@code opener} if an earlier start of this Slurm job created the run in {@code directory}, and otherwise {@code creator}.
      *
      * @throws BadInputException if the earlier start read other workloads
      */
-    static boolean claimDirectory(Path directory, List<Workload> workloads) throws IOException {
+    static <T> T openOrCreateRun(Path directory, List<Workload> workloads, RunFactory<T> opener, RunFactory<T> creator)
+            throws IOException {
         String jobId = System.getenv("SLURM_JOB_ID");
         if (jobId == null) {
-            return false;
+            return creator.createRun();
         }
         String job = "job " + jobId + " of cluster " + System.getenv("SLURM_CLUSTER_NAME") + "\n";
         Hasher input = Hashing.sha256().newHasher();
@@ -37,20 +44,34 @@ final class SlurmRestart {
         String record = job + "input " + input.hash() + "\n";
         Path file = directory.resolve(FILE_NAME);
         if (!OutputDirectory.holdsRun(directory) && !FleetIndex.holdsFleet(directory)) {
-            OutputDirectory.checkAvailable(directory);
-            AtomicFiles.createDirectories(directory);
-            AtomicFiles.writeFile(file, ByteString.copyFromUtf8(record));
-            return false;
+            return createRecordedRun(directory, record, creator);
         }
         String stored = Files.exists(file) ? Files.readString(file) : "";
         if (System.getenv("SLURM_RESTART_COUNT") == null || !stored.startsWith(job)) {
-            return false;
+            return creator.createRun();
         }
         if (!stored.equals(record)) {
             throw new BadInputException(
                     "Slurm job " + jobId + " was requeued, and its input has changed since it created" + " the run in "
                             + directory + ". Resume that run, or choose another directory.");
         }
-        return true;
+        return opener.createRun();
+    }
+
+    /** Writes {@code record} first, so that no crash leaves a run without it, and keeps other jobs from replacing it. */
+    private static <T> T createRecordedRun(Path directory, String record, RunFactory<T> creator) throws IOException {
+        OutputDirectory.checkAvailable(directory);
+        AtomicFiles.createDirectories(directory);
+        Path file = directory.resolve(FILE_NAME);
+        AtomicFiles.openLog(file).close();
+        try (RandomAccessFile lockedFile = new RandomAccessFile(file.toFile(), "rws")) {
+            if (!FileLocks.tryLock(lockedFile.getChannel(), directory, /* shared= */ false)) {
+                throw new BadInputException("Another Slurm job is creating a run in " + directory + ".");
+            }
+            OutputDirectory.checkAvailable(directory);
+            lockedFile.setLength(0);
+            lockedFile.write(record.getBytes(UTF_8));
+            return creator.createRun();
+        }
     }
 }

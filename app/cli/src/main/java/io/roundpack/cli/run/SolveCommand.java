@@ -115,9 +115,11 @@ public final class SolveCommand implements Callable<Integer> {
     }
 
     private int solveWorkload(Workload workload, SolveOptions options) throws IOException, InterruptedException {
-        try (Run run = SlurmRestart.claimDirectory(outputDirectory, List.of(workload))
-                ? Run.open(outputDirectory, limits.createRestartOptions())
-                : Run.create(workload, outputDirectory, limits.applyTo(options))) {
+        try (Run run = SlurmRestart.openOrCreateRun(
+                outputDirectory,
+                List.of(workload),
+                () -> Run.open(outputDirectory, limits.createRestartOptions()),
+                () -> Run.create(workload, outputDirectory, limits.applyTo(options)))) {
             if (detach) {
                 run.submit();
                 Console.printLine(run.getId());
@@ -129,9 +131,11 @@ public final class SolveCommand implements Callable<Integer> {
     }
 
     private int solveFleet(List<Workload> workloads, SolveOptions options) throws IOException, InterruptedException {
-        try (FleetRun fleet = SlurmRestart.claimDirectory(outputDirectory, workloads)
-                ? FleetRun.open(outputDirectory, limits.createRestartOptions())
-                : FleetRun.create(workloads, outputDirectory, limits.applyTo(options))) {
+        try (FleetRun fleet = SlurmRestart.openOrCreateRun(
+                outputDirectory,
+                workloads,
+                () -> FleetRun.open(outputDirectory, limits.createRestartOptions()),
+                () -> FleetRun.create(workloads, outputDirectory, limits.applyTo(options)))) {
             if (detach) {
                 fleet.submit();
                 fleet.listRunIds().forEach(Console::printLine);

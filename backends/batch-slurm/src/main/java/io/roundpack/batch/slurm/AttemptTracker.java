@@ -1,5 +1,7 @@
 package io.roundpack.batch.slurm;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
 import com.google.protobuf.ByteString;
@@ -228,8 +230,25 @@ final class AttemptTracker {
                 .count();
     }
 
+    /** Returns the elements that run an overdue attempt of a task without a result. */
+    List<ElementId> listStragglers(Duration now) {
+        return streamAttempts()
+                .filter(attempt -> attempt.outcome == null
+                        && !outputs.containsKey(attempt.id.taskIndex())
+                        && isStraggler(attempt, now))
+                .map(attempt -> requireNonNull(attempt.element))
+                .toList();
+    }
+
+    /** Returns the size of a further array. Stragglers do not count against {@code maxArraySize}, since they may never end. */
+    int countMissingElements(int activeElementCount, int maxArraySize, Duration now) {
+        int stragglerCount = listStragglers(now).size();
+        int availableCount = activeElementCount - countSupersededAttempts() - stragglerCount;
+        return Math.min(maxArraySize, countNeededAttempts() - stragglerCount) - Math.max(0, availableCount);
+    }
+
     /** Counts the running attempts whose task has a result. Their elements cannot claim another attempt yet. */
-    int countSupersededAttempts() {
+    private int countSupersededAttempts() {
         return (int) streamAttempts()
                 .filter(attempt -> attempt.element != null
                         && attempt.outcome == null

@@ -256,15 +256,20 @@ final class JobMonitor {
             client.submitArray(
                     directory,
                     countMissingElements(),
-                    Stream.of(capacity.listFaultyNodes(), tracker.listFaultyNodes(1), unusedArrays.listFailedNodes())
+                    Stream.of(
+                                    capacity.listFaultyNodes(),
+                                    tracker.listFaultyNodes(1),
+                                    unusedArrays.listFailedNodes(),
+                                    listStragglerNodes())
                             .flatMap(List::stream)
                             .distinct()
                             .toList(),
                     Comparators.min(elementTime, getRemainingTime()),
                     getRemainingTime());
         } catch (IOException e) {
-            if (!(e instanceof ControllerUnreachableException)
-                    && !files.hasAcceptedOptions(client.getSbatchOptions())) {
+            if (e instanceof MissingProgramException
+                    || (!(e instanceof ControllerUnreachableException)
+                            && !files.hasAcceptedOptions(client.getSbatchOptions()))) {
                 throw e;
             }
             // A restarting controller or a full queue must not end the run. The next query leads here again.
@@ -276,8 +281,16 @@ final class JobMonitor {
     }
 
     private int countMissingElements() {
-        int availableCount = countActiveElements() - tracker.countSupersededAttempts();
-        return Math.min(client.getMaxArraySize(), tracker.countNeededAttempts()) - Math.max(0, availableCount);
+        return tracker.countMissingElements(countActiveElements(), client.getMaxArraySize(), stopwatch.elapsed());
+    }
+
+    /** Slurm keeps starting elements on a hung node until it notices. */
+    private List<String> listStragglerNodes() {
+        return tracker.listStragglers(stopwatch.elapsed()).stream()
+                .map(element ->
+                        elements.getOrDefault(element, ElementStatus.UNLISTED).nodes())
+                .filter(nodes -> !nodes.isEmpty())
+                .toList();
     }
 
     private int countActiveElements() {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.regex.Pattern;
@@ -40,6 +41,9 @@ final class SlurmClient {
     private static final Pattern CONNECTION_FAILURE = Pattern.compile("Unable to contact slurm controller"
             + "|Socket timed out|Zero Bytes were transmitted|Communication connection failure|Connection re(fused|set)"
             + "|Message (send|receive) failure|in standby mode|temporarily (unable|unavailable)");
+
+    /** ENOENT and EACCES. */
+    private static final Set<Integer> MISSING_PROGRAM_ERRORS = Set.of(2, 13);
 
     private final SlurmConfig config;
     private volatile int maxArraySize;
@@ -208,7 +212,10 @@ final class SlurmClient {
                 .forEach(name -> executor.environment(name, null));
         try {
             ProcessResult result = executor.execute();
-            if (result.getExitValue() != 0) {
+            // After the configuration, scontrol also pings the controller, which may have stopped since.
+            boolean hasConfiguration = command.get(0).equals("scontrol")
+                    && ARRAY_LIMIT.matcher(result.outputUTF8()).find();
+            if (result.getExitValue() != 0 && !hasConfiguration) {
                 String message = command.get(0) + " exited with status " + result.getExitValue() + ": "
                         + result.outputUTF8().strip();
                 throw CONNECTION_FAILURE.matcher(message).find()
@@ -220,7 +227,9 @@ final class SlurmClient {
             throw new ControllerUnreachableException(
                     command.get(0) + " did not finish in " + timeoutMillis + " ms.", e);
         } catch (ProcessInitException e) {
-            throw new IOException("Cannot run " + command.get(0) + ". Slurm's client programs must be on PATH.", e);
+            throw MISSING_PROGRAM_ERRORS.contains(e.getErrorCode())
+                    ? new MissingProgramException(command.get(0), e)
+                    : new IOException("Cannot run " + command.get(0) + ": errno " + e.getErrorCode() + ".", e);
         }
     }
 }

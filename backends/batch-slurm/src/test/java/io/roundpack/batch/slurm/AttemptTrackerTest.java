@@ -48,6 +48,21 @@ class AttemptTrackerTest {
     }
 
     @Test
+    void speculativeAttemptsGetElementsIfAllOthersAreStragglers() {
+        AttemptTracker tracker = new AttemptTracker(Collections.nCopies(2, new Task(ByteString.EMPTY, Duration.ZERO)));
+        for (AttemptId attempt : tracker.createAttempts(Duration.ZERO)) {
+            tracker.recordClaim(new Claim(attempt, new ElementId("1_" + attempt.taskIndex(), 0)), Duration.ZERO);
+        }
+        assertThat(tracker.countMissingElements(2, 2, Duration.ZERO)).isZero();
+        Duration lateTime = Duration.ofMinutes(1);
+
+        assertThat(tracker.createAttempts(lateTime)).hasSize(2);
+
+        assertThat(tracker.countMissingElements(2, 2, lateTime)).isEqualTo(2);
+        assertThat(tracker.countMissingElements(4, 2, lateTime)).isZero();
+    }
+
+    @Test
     void failuresOnOneNodeAbandonNoTaskOnceAnotherNodeSucceeds() {
         AttemptTracker tracker = new AttemptTracker(Collections.nCopies(2, new Task(ByteString.EMPTY, Duration.ZERO)));
         List<AttemptId> attempts = tracker.createAttempts(Duration.ZERO);

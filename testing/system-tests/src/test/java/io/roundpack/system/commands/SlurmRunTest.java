@@ -14,8 +14,11 @@ import io.roundpack.system.harness.TestInstance;
 import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -155,6 +158,49 @@ class SlurmRunTest {
         startInJob("7", restart).expectExit(0);
         Files.writeString(input, "1\n10\n1\n5 1\n");
         assertThat(startInJob("7", restart).expectExit(2).readStderr()).contains("its input has changed");
+    }
+
+    @Test
+    void aJobKeepsTheRecordOfOneThatIsCreatingTheRun() throws IOException {
+        Path record =
+                Files.writeString(Files.createDirectories(output.directory()).resolve("slurm-job"), "job 7");
+
+        try (FileChannel channel = FileChannel.open(record, StandardOpenOption.WRITE);
+                FileLock unused = channel.lock()) {
+            startInJob("8", List.of()).expectExit(2);
+        }
+
+        assertThat(record).hasContent("job 7");
+        // Job 7 has died without a run.
+        startInJob("8", List.of()).expectExit(0);
+        startInJob("8", List.of("SLURM_RESTART_COUNT=1")).expectExit(0);
+    }
+
+    @Test
+    void aControllerThatStopsAfterItsConfigurationFailsNoRun() throws IOException {
+        Path wrappers = Files.createDirectory(harness.resolvePath("bin"));
+        Path wrapper = Files.writeString(wrappers.resolve("scontrol"), """
+                #!/bin/bash
+                PATH=${PATH#*:} scontrol "$@" | sed 's/is UP/is DOWN/'
+                exit 1
+                """);
+        assertThat(wrapper.toFile().setExecutable(true)).isTrue();
+
+        startOnSubmitHost("solve", input, "--output", output, "--backend=slurm", "--workers=1", "--max-rounds=1")
+                .expectExit(0);
+    }
+
+    @Test
+    void aResumeWithoutTheProgramsOfSlurmFails() throws IOException {
+        startOnSubmitHost("solve", input, "--output", output, "--backend=slurm", "--workers=1", "--max-rounds=1")
+                .expectExit(0);
+        List<String> launcher = new ArrayList<>(List.of("env", "PATH=" + harness.resolvePath("absent")));
+        cluster.getEnvironment().forEach((name, value) -> launcher.add(name + "=" + value));
+        launcher.addAll(JavaCommand.createCommand(Main.class, List.of()));
+
+        RoundpackProcess resume = harness.startProcess(launcher, "resume", output, "--deadline=1m");
+
+        assertThat(resume.expectExit(1).readStderr()).contains("must be on PATH");
     }
 
     private RoundpackProcess startInJob(String jobId, List<String> variables) {
