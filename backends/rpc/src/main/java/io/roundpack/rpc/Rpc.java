@@ -12,6 +12,7 @@ import io.grpc.InsecureServerCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Server;
+import io.grpc.ServerBuilder;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallExecutorSupplier;
 import io.grpc.ServerCredentials;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -48,12 +50,21 @@ public final class Rpc {
     public static Server startServer(
             HostAndPort bindAddress, Credentials credentials, List<? extends BindableService> services)
             throws IOException {
+        return startServer(bindAddress, credentials, services, builder -> {});
+    }
+
+    /** As {@link #startServer(HostAndPort, Credentials, List)}. The interceptors of {@code customizer} see only authenticated calls. */
+    public static Server startServer(
+            HostAndPort bindAddress,
+            Credentials credentials,
+            List<? extends BindableService> services,
+            Consumer<ServerBuilder<?>> customizer)
+            throws IOException {
         NettyServerBuilder builder = NettyServerBuilder.forAddress(
                         resolveAddress(bindAddress), createServerCredentials(bindAddress, credentials))
                 .bossEventLoopGroup(Transport.getEventLoops())
                 .workerEventLoopGroup(Transport.getEventLoops())
                 .channelType(Transport.getServerChannelType())
-                .intercept(new CallAuthenticator(credentials))
                 .maxInboundMessageSize(MAX_MESSAGE_BYTES)
                 .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
                 .keepAliveTime(3 * KEEPALIVE_SECONDS, SECONDS)
@@ -74,7 +85,9 @@ public final class Rpc {
             });
         }
         services.forEach(builder::addService);
-        return builder.build().start();
+        customizer.accept(builder);
+        // The interceptor that is added last runs first.
+        return builder.intercept(new CallAuthenticator(credentials)).build().start();
     }
 
     /**

@@ -12,7 +12,9 @@ import io.roundpack.batch.cluster.scheduler.SchedulerOptions;
 import io.roundpack.engine.SearchTaskFunction;
 import io.roundpack.rpc.Credentials;
 import io.roundpack.rpc.DaemonThreads;
+import io.roundpack.rpc.InboundBudget;
 import io.roundpack.rpc.Rpc;
+import io.roundpack.service.proto.RunServiceGrpc;
 import io.roundpack.store.CrashPoints;
 import io.roundpack.store.replicated.Replica;
 import io.roundpack.store.replicated.ReplicaOptions;
@@ -22,6 +24,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
@@ -94,7 +97,13 @@ public final class MasterNode implements Closeable {
                             options),
                     new ClientJobs(batchMaster),
                     options.runs().getMaxPendingBytes()));
-            Server server = Rpc.startServer(options.bindAddress(), credentials, services);
+            InboundBudget inboundBudget = new InboundBudget(
+                    Set.of(
+                            RunServiceGrpc.getSubmitRunMethod().getFullMethodName(),
+                            RunServiceGrpc.getRunJobMethod().getFullMethodName()),
+                    options.runs().getMaxInboundBytes());
+            Server server =
+                    Rpc.startServer(options.bindAddress(), credentials, services, inboundBudget::configureServer);
             resources.register(server::shutdownNow);
             resources.register(supervisor);
             replica.start(supervisor);

@@ -32,6 +32,11 @@ public record RunPolicy(Optional<Duration> retention, long heapBytes, List<Strin
         return heapBytes / HEAP_BYTES_PER_DEFINITION_BYTE;
     }
 
+    /** The submissions and jobs that are being received, in direct memory. A stalled one of the largest size blocks no other. */
+    long getMaxInboundBytes() {
+        return 2 * getMaxPendingBytes();
+    }
+
     /** The memory of all admitted drivers, apart from the last one admitted. */
     long getDriverHeapBytes() {
         return heapBytes / 4;

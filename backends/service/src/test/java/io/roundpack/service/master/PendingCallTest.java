@@ -5,15 +5,22 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.Status;
 import io.roundpack.service.proto.JobRequest;
 import io.roundpack.service.proto.RunServiceGrpc;
 import io.roundpack.service.proto.RunServiceGrpc.RunServiceFutureStub;
+import io.roundpack.service.proto.SubmitRunRequest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -61,6 +68,41 @@ class PendingCallTest extends MasterFixture {
         startJobs(1100, 1);
 
         waitForRejections(1100 - 1024);
+    }
+
+    @Test
+    void requestsThatAreStillBeingReceivedAreLimitedToAnEighthOfTheHeap() throws IOException {
+        ByteString attachment = ByteString.copyFrom(new byte[3 << 20]);
+        List<ClientCall<SubmitRunRequest, Empty>> uploads = new ArrayList<>();
+        List<Status.Code> codes = new CopyOnWriteArrayList<>();
+        for (int index = 0; index < 12; index++) {
+            ClientCall<SubmitRunRequest, Empty> upload =
+                    channel.newCall(RunServiceGrpc.getSubmitRunMethod(), CallOptions.DEFAULT);
+            upload.start(
+                    new ClientCall.Listener<>() {
+                        @Override
+                        public void onClose(Status status, Metadata trailers) {
+                            codes.add(status.getCode());
+                        }
+                    },
+                    new Metadata());
+            upload.request(1);
+            upload.sendMessage(SubmitRunRequest.newBuilder()
+                    .setDefinition(createDefinition("large" + index).setAttachment(attachment))
+                    .build());
+            uploads.add(upload);
+        }
+
+        // Each call also flushes the connection.
+        await().atMost(TIMEOUT).until(() -> {
+            var unused = stub.getMasterStatus(Empty.getDefaultInstance()).get();
+            return codes.size() >= 10;
+        });
+        assertThat(codes).containsOnly(Status.Code.UNAVAILABLE);
+        submitRun("small", 0);
+
+        uploads.forEach(ClientCall::halfClose);
+        await().atMost(TIMEOUT).until(() -> codes.contains(Status.Code.OK));
     }
 
     /** Starts jobs that wait, because no worker has their code version. */
