@@ -46,9 +46,7 @@ final class ClusterExecution implements Execution {
     private final String runId;
     private final ClusterSubmission submission;
     private final RunDeadlines deadlines;
-    /** Until then, a resume waits for its first status even after the cutoff. */
-    private final Deadline attachDeadline;
-
+    private final AttachWindow attachWindow;
     private final StartMode mode;
     private final ClusterWarnings warnings;
     private final ClusterCancellation cancellation;
@@ -76,7 +74,7 @@ final class ClusterExecution implements Execution {
             String runId,
             ClusterSubmission submission,
             RunDeadlines deadlines,
-            Deadline attachDeadline,
+            AttachWindow attachWindow,
             StartMode mode,
             ClusterWarnings warnings) {
         this.client = client;
@@ -84,7 +82,7 @@ final class ClusterExecution implements Execution {
         this.runId = runId;
         this.submission = submission;
         this.deadlines = deadlines;
-        this.attachDeadline = attachDeadline;
+        this.attachWindow = attachWindow;
         this.mode = mode;
         this.warnings = warnings;
         cancellation = new ClusterCancellation(client, runId);
@@ -147,8 +145,10 @@ final class ClusterExecution implements Execution {
                 warnings.reportStatus(status);
                 hasStatus = true;
             } catch (ClusterUnreachableException e) {
-                if (deadlines.search().isExpired()) {
-                    return new Stop(StopReason.CLUSTER_UNREACHABLE, String.valueOf(e.getMessage()));
+                if (isAttaching()) {
+                    continue;
+                } else if (deadlines.search().isExpired()) {
+                    return explainMissingResponse(String.valueOf(e.getMessage()));
                 }
                 warnings.reportOutage(String.valueOf(e.getMessage()));
                 // A provisional run waits as long as it can, since round 0 would fix a plan for this machine's cores.
@@ -183,10 +183,10 @@ final class ClusterExecution implements Execution {
         }
         if (mode != StartMode.CREATE) {
             // Detects an outage sooner than the calls below. A deadline that has passed can no longer be missed.
-            var unused = client.getLeaderStatus(
-                    deadlines.result().isExpired() || isAttaching()
+            var unused = client.getLeaderStatus(attachWindow.extendTimeout(
+                    deadlines.result().isExpired()
                             ? createProbeDeadline()
-                            : createProbeDeadline().minimum(deadlines.search()));
+                            : createProbeDeadline().minimum(deadlines.search())));
         }
         submission.submitRun(deadlines.search());
         submitted = true;
@@ -205,7 +205,7 @@ final class ClusterExecution implements Execution {
 
     @Override
     public boolean isAttaching() {
-        return mode != StartMode.CREATE && !hasStatus && !attachDeadline.isExpired() && client.isLeaderReachable();
+        return !hasStatus && attachWindow.isOpen();
     }
 
     @Override
@@ -216,12 +216,14 @@ final class ClusterExecution implements Execution {
     @Override
     public Stop explainTimeout(StopReason expectedReason) {
         boolean responded = switch (expectedReason) {
-            case DETACHED -> submitted;
+            case DETACHED -> submitted || (submission.wasSubmitted() && isAttaching());
             case CANCELLED -> cancellation.isAcknowledged();
             default -> !responseDeadline.isExpired();
         };
-        if (!responded && expectedReason == StopReason.DEADLINE && isCopyingBacklog.getAsBoolean()) {
-            return Stop.INCOMPLETE_COPY;
+        if (!responded && expectedReason == StopReason.DEADLINE) {
+            return isCopyingBacklog.getAsBoolean()
+                    ? Stop.INCOMPLETE_COPY
+                    : explainMissingResponse(warnings.describeOutage());
         } else if (!responded) {
             return new Stop(StopReason.CLUSTER_UNREACHABLE, warnings.describeOutage());
         } else if (expectedReason == StopReason.DEADLINE && extended) {
@@ -231,6 +233,14 @@ final class ClusterExecution implements Execution {
         return expectedReason == StopReason.DEADLINE && !diskProblem.isEmpty()
                 ? new Stop(StopReason.FAILED, diskProblem)
                 : new Stop(expectedReason);
+    }
+
+    /** A command whose time has ended before the first status of a healthy leader has seen no outage. */
+    private Stop explainMissingResponse(String cause) {
+        if (hasStatus || warnings.hasOutage() || !client.isLeaderHealthy()) {
+            return new Stop(StopReason.CLUSTER_UNREACHABLE, cause);
+        }
+        return submission.wasSubmitted() ? Stop.INCOMPLETE_COPY : new Stop(StopReason.DEADLINE);
     }
 
     @Override

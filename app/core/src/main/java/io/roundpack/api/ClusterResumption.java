@@ -68,6 +68,7 @@ final class ClusterResumption {
             if (status.getResumeIdsList().contains(resumeId)
                     || status.getResumeIdsList().equals(observed.getResumeIdsList())) {
                 recordStatus(status);
+                MaxGapSynchronizer.synchronizeLimit(client, directory, status, client.createDeadline());
                 acknowledged = true;
             } else {
                 // Another resume came first and left the run open, so any stop since then is not for this one to undo.

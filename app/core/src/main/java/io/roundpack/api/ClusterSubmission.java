@@ -41,6 +41,11 @@ final class ClusterSubmission {
         return unconfiguredRun != null;
     }
 
+    /** Returns whether the cluster is known to have stored the run, for this command or an earlier one. */
+    boolean wasSubmitted() {
+        return OutputDirectory.wasSubmitted(directory.getPath());
+    }
+
     /** Returns the run file, whose definition no longer changes. Round 0 depends on it. */
     synchronized RunFile freezeRunFile() {
         unconfiguredRun = null;
@@ -58,9 +63,7 @@ final class ClusterSubmission {
         RunFile runFile = freezeRunFile();
         try {
             // A client computes no round after round 0, and releases before 0.3.0 wrote no marker.
-            if (resumption == null
-                    || !(OutputDirectory.wasSubmitted(directory.getPath())
-                            || directory.getStore().countCommits() > 1)) {
+            if (resumption == null || !(wasSubmitted() || directory.getStore().countCommits() > 1)) {
                 RunMetadata.Builder limits = RunFiles.getLimits(runFile).toBuilder();
                 if (resumption != null) {
                     limits.addResumeIds(resumption.getResumeId());

@@ -28,6 +28,10 @@ final class ClusterWarnings {
         diskProblem = problem;
     }
 
+    boolean hasOutage() {
+        return !outage.isEmpty();
+    }
+
     /** Returns the last error since the cluster last responded. A call that is still waiting has none. */
     String describeOutage() {
         return outage.isEmpty() ? "The cluster did not respond in time." : outage;

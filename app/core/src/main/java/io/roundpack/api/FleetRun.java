@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Comparators;
 import com.google.common.io.Closer;
 import io.roundpack.model.BadInputException;
+import io.roundpack.model.Outcome;
 import io.roundpack.model.SiteLimits;
 import io.roundpack.model.Workload;
 import io.roundpack.model.files.FleetIndex;
@@ -31,7 +32,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /** One {@link Run} for each cluster of an input, solved side by side under one deadline. See docs/fleets.md. */
 public final class FleetRun implements Closeable {
@@ -49,8 +50,6 @@ public final class FleetRun implements Closeable {
     private final Map<Integer, IOException> openFailures = new ConcurrentHashMap<>();
 
     private final LocalWorkers localWorkers;
-    /** By how much this command has moved the runs' deadlines before its own. */
-    private Duration deadlineReserve = Duration.ZERO;
 
     private interface RunFactory {
         Optional<Run> createRun(int cluster, Path runDirectory, SolveOptions options) throws IOException;
@@ -65,7 +64,6 @@ public final class FleetRun implements Closeable {
     private void setUpRuns(SolveOptions options, long startNanos, RunFactory factory) throws IOException {
         List<Path> runDirectories = directory.listRunDirectories();
         SolveOptions runOptions = deriveRunOptions(options, directory.getIndex());
-        options.deadline.ifPresent(deadline -> deadlineReserve = deadline.minus(runOptions.deadline.orElseThrow()));
         runForEachCluster(directory, cluster -> {
             Optional<Run> run = factory.createRun(
                     cluster,
@@ -191,18 +189,30 @@ public final class FleetRun implements Closeable {
                 }
                 transaction.addDirectory(runDirectory);
             };
-            return transaction.collectResults(index -> {
+            Map<Integer, OutputDirectory> fetchedDirectories = new ConcurrentHashMap<>();
+            FleetResult fleet = transaction.collectResults(index -> {
                 Path path = runPaths.get(index);
                 RunFile runFile = readRunFile(path);
                 Backend backend = options.backendSelector.selectBackend(Backend.readSettings(runFile));
                 if (backend instanceof Backend.Cluster cluster) {
                     return RunFetcher.fetchRun(
-                            cluster, runFile.getDefinition().getRunId(), path, options.maxGap, owner);
+                            cluster,
+                            runFile.getDefinition().getRunId(),
+                            path,
+                            options.maxGap,
+                            owner.andThen(fetched -> fetchedDirectories.put(index, fetched)));
                 }
                 OutputDirectory runDirectory = OutputDirectory.openRun(path, runFile, runFile);
                 owner.accept(runDirectory);
                 return applyMaxGap(runDirectory, options.maxGap);
             });
+            if (fleet.getOutcome() != Outcome.FAILED) {
+                runForEachCluster(directory, index -> {
+                    Optional.ofNullable(fetchedDirectories.get(index)).ifPresent(MaxGapSynchronizer::sendLimit);
+                    return index;
+                });
+            }
+            return fleet;
         }
     }
 
@@ -227,8 +237,8 @@ public final class FleetRun implements Closeable {
         options.deadline.ifPresent(deadline -> {
             Duration reserve = RESERVE.plus(RESERVE_PER_CLUSTER.multipliedBy(clusterCount))
                     .multipliedBy(runOptions.sharesLimits ? 2 : 1);
-            Duration maxReserve = deadline.dividedBy(MAX_RESERVE_DIVISOR);
-            runOptions.setDeadline(deadline.minus(reserve.compareTo(maxReserve) < 0 ? reserve : maxReserve));
+            runOptions.fleetReserve = Comparators.min(reserve, deadline.dividedBy(MAX_RESERVE_DIVISOR));
+            runOptions.setDeadline(deadline.minus(runOptions.fleetReserve));
         });
         options.maxWorkerSeconds.ifPresent(
                 seconds -> runOptions.setMaxWorkerSeconds(Math.max(1, seconds / clusterCount)));
@@ -242,8 +252,9 @@ public final class FleetRun implements Closeable {
 
     /** Starts all runs on their cluster, as {@link Run#submit} does. */
     public void submit() throws IOException {
+        Duration outputDelay = estimateOutputDelay();
         runForEachCluster(directory, cluster -> {
-            getRun(cluster).submit();
+            getRun(cluster).submitRun(outputDelay);
             return cluster;
         });
     }
@@ -281,26 +292,49 @@ public final class FleetRun implements Closeable {
 
     /** Returns the part of {@link #estimateOutputTime} that the runs' deadlines do not already leave. */
     Duration estimateOutputDelay() {
-        return Comparators.max(Duration.ZERO, estimateOutputTime().minus(deadlineReserve));
+        long reserveMillis = runs.values().stream()
+                .mapToLong(run -> run.getSetup().runFile().getFleetReserveMillis())
+                .min()
+                .orElseThrow();
+        return Comparators.max(Duration.ZERO, estimateOutputTime().minusMillis(reserveMillis));
     }
 
     /** All runs write their results at once, on the same cores and disk, and the totals follow. */
     Duration estimateOutputTime() {
         List<RunSetup> setups = runs.values().stream().map(Run::getSetup).toList();
         int resultCount = directory.getIndex().limits().equals(SiteLimits.NONE) ? 1 : 2;
-        ToLongFunction<Run> outputMillis =
-                run -> RunDeadlines.estimateOutputMillis(run.getSetup().workload());
-        // Each run reserves the time of its own output.
-        Run largest = Collections.max(runs.values(), Comparator.comparingLong(outputMillis));
-        Duration otherOutputTime = largest.estimateOtherOutputs()
-                .plusMillis((resultCount - 1)
-                        * runs.values().stream().mapToLong(outputMillis).sum()
-                        / Runtime.getRuntime().availableProcessors());
+        Duration otherOutputTime = estimateOtherOutputs();
         return WriteTime.computeSpan(setups.stream().map(RunSetup::writeTime).toList())
                 .estimateWrites(
                         resultCount * WriteTime.RESULT_SYNC_COUNT + WriteTime.TOTALS_SYNC_COUNT,
-                        largest.estimateAllOutputs())
-                .plus(otherOutputTime);
+                        otherOutputTime.plusMillis(estimateOutputMillis(findLargestRun())))
+                .plus(otherOutputTime)
+                .plus(estimateParallelOutputs(runs.values().stream()).multipliedBy(resultCount - 1));
+    }
+
+    /**
+     * Returns the time of the outputs beside that of the largest run, since each run reserves its own. The other clusters are due
+     * together even if the largest has been resumed alone, with another deadline.
+     */
+    Duration estimateOtherOutputs() {
+        Run largest = findLargestRun();
+        return Comparators.max(
+                largest.estimateOtherOutputs(),
+                estimateParallelOutputs(runs.values().stream().filter(run -> !run.equals(largest))));
+    }
+
+    private Run findLargestRun() {
+        return Collections.max(runs.values(), Comparator.comparingLong(FleetRun::estimateOutputMillis));
+    }
+
+    private static Duration estimateParallelOutputs(Stream<Run> parallelRuns) {
+        return Duration.ofMillis(
+                        parallelRuns.mapToLong(FleetRun::estimateOutputMillis).sum())
+                .dividedBy(Runtime.getRuntime().availableProcessors());
+    }
+
+    private static long estimateOutputMillis(Run run) {
+        return RunDeadlines.estimateOutputMillis(run.getSetup().workload());
     }
 
     /** Calls {@link Run#cancel} on every run. */

@@ -58,11 +58,14 @@ record NewRun(String runId, Workload workload, SolveOptions options, long deadli
                 knownWorkerCount > 0 ? knownWorkerCount : Runtime.getRuntime().availableProcessors());
         try (CpuPermit unused = acquirePermit()) {
             return RunFiles.createRunFile(
-                    RunFiles.createDefinition(runId, workload, options, workerCount, launchCost),
-                    backend,
-                    deadlineUnixMillis,
-                    options.maxRounds.orElse(Integer.MAX_VALUE),
-                    options.maxWorkerSeconds.orElse(0));
+                            RunFiles.createDefinition(runId, workload, options, workerCount, launchCost),
+                            backend,
+                            deadlineUnixMillis,
+                            options.maxRounds.orElse(Integer.MAX_VALUE),
+                            options.maxWorkerSeconds.orElse(0))
+                    .toBuilder()
+                    .setFleetReserveMillis(options.fleetReserve.toMillis())
+                    .build();
         }
     }
 }

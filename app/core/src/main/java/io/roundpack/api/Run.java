@@ -15,7 +15,6 @@ import io.roundpack.output.Stop;
 import io.roundpack.output.StoredProof;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.service.client.ClusterClient;
-import io.roundpack.service.proto.RunStatus;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -47,7 +46,7 @@ public final class Run implements Closeable {
 
     private final RunSetup setup;
     private final OutputDirectory directory;
-    /** Without the time for the writes, which a run that is only submitted does not need. */
+    /** Without the time for the writes, which depends on the other runs of this process. */
     private final RunDeadlines setupDeadlines;
 
     private final ExecutionMonitor monitor = new ExecutionMonitor();
@@ -95,7 +94,7 @@ public final class Run implements Closeable {
         return fetch(cluster, runId, outputDirectory, new SolveOptions());
     }
 
-    /** As {@link #fetch(Backend.Cluster, String, Path)}. Of {@code options}, only the limit on the gap is used. */
+    /** As {@link #fetch(Backend.Cluster, String, Path)}. Of {@code options}, only the limit on the gap is used. It also caps that of the run's other directories. */
     public static RunResult fetch(Backend.Cluster cluster, String runId, Path outputDirectory, SolveOptions options)
             throws IOException {
         return RunFetcher.fetchRun(cluster, runId, outputDirectory, options.maxGap);
@@ -125,7 +124,12 @@ public final class Run implements Closeable {
 
     /** Starts a new run on its cluster and returns at once. {@link #fetch} or {@link #open} collects the result. */
     public void submit() throws IOException {
-        launcher.submitRun(setupDeadlines);
+        submitRun(estimateOutputDelay());
+    }
+
+    /** The search ends when that of {@link #produceResult} would, so a command that waits for it can meet the deadline. */
+    void submitRun(Duration outputDelay) throws IOException {
+        launcher.submitRun(setupDeadlines.reserveTime(outputDelay));
     }
 
     /**
@@ -138,12 +142,15 @@ public final class Run implements Closeable {
      * @throws IOException if no round is committed or the files cannot be written
      */
     public RunResult solve(ProgressListener listener) throws IOException, InterruptedException {
-        Duration outputDelay = setup.writeTime()
-                .estimateWrites(WriteTime.RESULT_SYNC_COUNT, estimateAllOutputs())
-                .plus(estimateOtherOutputs());
-        RunResult result = produceResult(listener, outputDelay);
+        RunResult result = produceResult(listener, estimateOutputDelay());
         awaitListener();
         return result;
+    }
+
+    private Duration estimateOutputDelay() {
+        return setup.writeTime()
+                .estimateWrites(WriteTime.RESULT_SYNC_COUNT, estimateAllOutputs())
+                .plus(estimateOtherOutputs());
     }
 
     /** Returns the time for which the outputs of the other runs of this process may occupy its cores. */
@@ -152,7 +159,7 @@ public final class Run implements Closeable {
     }
 
     /** As {@link #estimateOtherOutputs}, with the output of this run. */
-    Duration estimateAllOutputs() {
+    private Duration estimateAllOutputs() {
         return estimateOtherOutputs().plusMillis(RunDeadlines.estimateOutputMillis(setup.workload()));
     }
 
@@ -182,9 +189,9 @@ public final class Run implements Closeable {
         ListenerQueue queue = new ListenerQueue(listener, monitor::reportFailure);
         listenerQueue = queue;
         ResultFiles files = new ResultFiles(directory, launcher.getDefinition());
-        Optional<RunResult> storedResult =
-                files.readResult(setup.workload()).filter(result -> isFinal(result, deadlines, queue));
-        if (storedResult.isPresent()) {
+        Optional<RunResult> storedResult = files.readResult(setup.workload());
+        if (storedResult.isPresent()
+                && new FinalResultCheck(setup, deadlines, queue).confirmResult(storedResult.get())) {
             RunResult result = storedResult.get();
             // The outcome in result.json must follow a new limit on the gap.
             return (result.isOptimal() || result.maxGap().equals(directory.getMaxGap()))
@@ -262,32 +269,6 @@ public final class Run implements Closeable {
         return mode != StartMode.CREATE && deadlines.result().isExpired()
                 ? Deadline.after(ExecutionMonitor.LATE_RESULT_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 : deadlines.cutoff();
-    }
-
-    private boolean isFinal(RunResult result, RunDeadlines deadlines, ProgressListener listener) {
-        return switch (result.stop().reason()) {
-            case OPTIMAL, TARGET_DECIDED, MAX_MOVES -> true;
-            case DEADLINE, DEADLINE_WITHOUT_SEARCH ->
-                setup.mode() == StartMode.RESUME && deadlines.search().isExpired() && !isClusterAhead(result, listener);
-            default -> false;
-        };
-    }
-
-    /** The run may have been extended after {@code result}, by another directory or by a command that wrote none. */
-    private boolean isClusterAhead(RunResult result, ProgressListener listener) {
-        ClusterClient client = setup.client();
-        if (client == null) {
-            return false;
-        }
-        try {
-            RunStatus status = client.getRunStatus(getId(), ClusterExecution.createProbeDeadline());
-            return status.getCommitCount() > result.lastRound().round() + 1;
-        } catch (IOException e) {
-            if (!RunDeletedException.isRunMissing(e)) {
-                listener.onWarning("This is the stored result; the cluster may hold a better one. " + e.getMessage());
-            }
-            return false;
-        }
     }
 
     private void reportRounds(ListenerQueue queue) {

@@ -10,6 +10,7 @@ import io.roundpack.output.ResultFiles;
 import io.roundpack.output.RunResult;
 import io.roundpack.output.Stop;
 import io.roundpack.output.StoredProof;
+import io.roundpack.output.proto.MaxGapChange;
 import io.roundpack.output.proto.RunFile;
 import io.roundpack.runtime.JavaCommand;
 import io.roundpack.service.client.ClusterClient;
@@ -43,6 +44,7 @@ final class RunFetcher {
             PendingFiles files = opened.get(0).getPendingFiles();
             if (result.stop().reason() != StopReason.FAILED || files.hasFailedResult()) {
                 StagedFiles.runPublication(files::replaceFiles);
+                MaxGapSynchronizer.sendLimit(opened.get(0));
             }
             return result;
         }
@@ -71,7 +73,8 @@ final class RunFetcher {
             RunStatus status = client.getRunStatus(runId);
             Workload workload = RunSetup.parseWorkload(definition);
             RunFile.Builder builder = createRunFile(cluster, definition, workload, status, stored);
-            newMaxGap.ifPresent(builder::setMaxGap);
+            newMaxGap.ifPresent(
+                    maxGap -> MaxGapSynchronizer.changeLimit(builder, maxGap, MaxGapChange.MAX_GAP_CHANGE_LOWER));
             RunFile runFile = builder.build();
             OutputDirectory directory = stored.isPresent()
                     ? OutputDirectory.openRun(outputDirectory, stored.get(), stored.get())
@@ -86,6 +89,7 @@ final class RunFetcher {
                     cluster,
                     StartMode.RESUME,
                     System.nanoTime(),
+                    client.createDeadline(),
                     client,
                     directory,
                     WriteTime.fromSyncTime(0),
@@ -99,6 +103,7 @@ final class RunFetcher {
             if (directory.getStore().countCommits() == 0) {
                 ClusterExecution.computeInitialRound(follower, definition.getSpec());
             }
+            MaxGapSynchronizer.adoptLimit(directory, status);
             ResultFiles files = new ResultFiles(directory, definition);
             Optional<RunResult> storedResult = files.readResult(setup.workload())
                     .filter(result -> result.maxGap().equals(directory.getMaxGap()));
@@ -138,7 +143,12 @@ final class RunFetcher {
         RunFile.Builder runFile = RunFiles.createRunFile(
                 definition, cluster, deadlineMillis, status.getMaxRound(), status.getMaxWorkerSeconds())
                 .toBuilder();
+        stored.filter(file -> file.getDeadlineUnixMillis() == deadlineMillis)
+                .ifPresent(file -> runFile.setFleetReserveMillis(file.getFleetReserveMillis()));
         stored.filter(RunFile::hasMaxGap).ifPresent(file -> runFile.setMaxGap(file.getMaxGap()));
+        stored.ifPresent(file -> runFile.setMaxGapChangeId(file.getMaxGapChangeId()));
+        stored.filter(RunFile::hasUnsentMaxGapChange)
+                .ifPresent(file -> runFile.setUnsentMaxGapChange(file.getUnsentMaxGapChange()));
         stored.ifPresent(file -> runFile.addAllUnsentChanges(file.getUnsentChangesList()));
         return runFile;
     }

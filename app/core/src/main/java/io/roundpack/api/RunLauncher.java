@@ -2,8 +2,6 @@ package io.roundpack.api;
 
 import static java.util.Objects.requireNonNull;
 
-import io.grpc.Deadline;
-import io.roundpack.api.ClusterExecution.StartMode;
 import io.roundpack.service.client.ClusterClient;
 import io.roundpack.service.proto.RunDefinition;
 import java.io.IOException;
@@ -41,14 +39,6 @@ final class RunLauncher {
         submission.submitRun(deadlines.search());
     }
 
-    /** A deadline that this command has set keeps its fixed reserve. Only the measured one, which may be too long, is shortened. */
-    private Deadline selectAttachDeadline() {
-        Deadline probe = ClusterExecution.createProbeDeadline();
-        return setup.mode() == StartMode.RESUME_WITH_NEW_DEADLINE
-                ? probe.minimum(setup.createDeadlines().cutoff())
-                : probe;
-    }
-
     /** Makes no call to a cluster, which could delay the result. */
     Execution startExecution(ProgressListener listener, RunDeadlines deadlines) throws IOException {
         ClusterClient client = setup.client();
@@ -59,7 +49,7 @@ final class RunLauncher {
                     getDefinition().getRunId(),
                     requireNonNull(submission),
                     deadlines,
-                    selectAttachDeadline(),
+                    AttachWindow.create(setup, client),
                     setup.selectExecutionMode(),
                     new ClusterWarnings(listener));
         }

@@ -16,6 +16,7 @@ import io.roundpack.output.DirectoryStatus;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.Stop;
 import io.roundpack.output.StoredProof;
+import io.roundpack.output.proto.MaxGapChange;
 import io.roundpack.output.proto.RunFile;
 import io.roundpack.output.proto.SettingsChange;
 import io.roundpack.runtime.JavaCommand;
@@ -37,6 +38,7 @@ import org.slf4j.LoggerFactory;
  * A created or opened run before its search. Whoever receives it closes {@code client} and {@code directory}.
  *
  * @param startNanos when the command started
+ * @param connectDeadline until then, a cluster that has not responded yet is not taken for unreachable
  * @param client present exactly if a cluster owns the run
  * @param unconfiguredRun present if {@code runFile} is provisional, because the cluster of a new run has not responded
  */
@@ -46,6 +48,7 @@ record RunSetup(
         Backend backend,
         StartMode mode,
         long startNanos,
+        Deadline connectDeadline,
         @Nullable ClusterClient client,
         OutputDirectory directory,
         WriteTime writeTime,
@@ -65,6 +68,8 @@ record RunSetup(
         Backend backend = options.backendSelector.selectBackend(Backend.createDefault());
         NewRun newRun = new NewRun(RunFiles.generateRunId(), workload, options.copyOptions(), deadlineMillis);
         return createWithClient(backend, client -> {
+            // Without the start-up time, since a new run has no round to collect.
+            Deadline connectDeadline = AttachWindow.createConnectDeadline(Duration.ZERO);
             RunFile runFile = null;
             if (client != null) {
                 // Before the directory exists, so that wrong credentials or a refused run leave nothing behind.
@@ -101,6 +106,7 @@ record RunSetup(
                         backend,
                         StartMode.CREATE,
                         startNanos,
+                        connectDeadline,
                         client,
                         directory,
                         new WriteTime(writeStartNanos, stepEndNanos),
@@ -127,7 +133,11 @@ record RunSetup(
         if (!(backend instanceof Backend.Cluster)) {
             var unused = backend.writeSettings(builder);
         }
-        options.maxGap.ifPresent(builder::setMaxGap);
+        options.maxGap.ifPresent(
+                maxGap -> MaxGapSynchronizer.changeLimit(builder, maxGap, MaxGapChange.MAX_GAP_CHANGE_REPLACE));
+        if (deadlineMillis.isPresent()) {
+            builder.setFleetReserveMillis(options.fleetReserve.toMillis());
+        }
         SettingsChanges.removeExpiredDeadlines(builder, System.currentTimeMillis());
         SettingsChange change = SettingsChanges.createChange(status, options, deadlineMillis);
         if (builder.getUnsentChangesCount() > 0 || !change.equals(SettingsChange.getDefaultInstance())) {
@@ -138,6 +148,8 @@ record RunSetup(
         StartMode mode =
                 SettingsChanges.changesDeadline(changes) ? StartMode.RESUME_WITH_NEW_DEADLINE : StartMode.RESUME;
         return createWithClient(backend, client -> {
+            Deadline connectDeadline =
+                    AttachWindow.createConnectDeadline(Duration.ofNanos(System.nanoTime() - startNanos));
             Workload workload = parseWorkload(definition);
             long knownDeadlineMillis = builder.getDeadlineUnixMillis();
             if (client == null) {
@@ -159,7 +171,17 @@ record RunSetup(
             SlurmBackends.removeAbandonedJobs(directory, status.runFile(), selectRemovalTimeout(runFile));
             StartMode startMode =
                     runFile.getDeadlineUnixMillis() == knownDeadlineMillis ? mode : StartMode.RESUME_WITH_NEW_DEADLINE;
-            return new RunSetup(workload, runFile, backend, startMode, startNanos, client, directory, writeTime, null);
+            return new RunSetup(
+                    workload,
+                    runFile,
+                    backend,
+                    startMode,
+                    startNanos,
+                    connectDeadline,
+                    client,
+                    directory,
+                    writeTime,
+                    null);
         });
     }
 
@@ -192,7 +214,8 @@ record RunSetup(
                             : timeout.minimum(ClusterExecution.selectFallbackTime(cutoff)));
             long searchEndMillis = nowMillis + status.getRemainingMillis();
             if (searchEndMillis > runFile.getDeadlineUnixMillis()) {
-                runFile.setDeadlineUnixMillis(RunDeadlines.addReserve(searchEndMillis, workload, startUpTime));
+                runFile.setDeadlineUnixMillis(RunDeadlines.addReserve(searchEndMillis, workload, startUpTime))
+                        .clearFleetReserveMillis();
             }
         } catch (IOException e) {
             // The execution repeats the call, and reports its failure.

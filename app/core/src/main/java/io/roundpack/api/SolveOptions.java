@@ -29,6 +29,8 @@ public final class SolveOptions implements Cloneable {
     MoveLimits moveLimits = MoveLimits.DEFAULT;
     /** Whether {@link #maxHosts} and the limit on moves apply to the totals of several runs. */
     boolean sharesLimits;
+    /** By how much {@link #deadline} precedes that of the run's fleet. */
+    Duration fleetReserve = Duration.ZERO;
 
     long seed;
     boolean usesAllWorkers;

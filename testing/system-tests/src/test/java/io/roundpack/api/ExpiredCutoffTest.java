@@ -20,7 +20,10 @@ import io.roundpack.system.harness.TestInstance;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,22 +63,71 @@ class ExpiredCutoffTest {
     }
 
     @Test
-    void aDeadlineThatTheResumeSetsEndsTheWaitForTheFirstStatus(@TempDir Path directory) throws Exception {
+    void aResumeWaitsForItsFirstConnection(@TempDir Path directory) throws Exception {
         try (ProcessHarness harness = new ProcessHarness(directory);
                 TestCluster cluster = new TestCluster(harness, 1);
-                MasterNode unused = InProcessMaster.startMaster(cluster)) {
-            Path path = harness.resolvePath("run");
-            createRun(harness, path, new SolveOptions().setBackend(cluster.getBackend()))
-                    .close();
-            try (Run run = Run.open(path, new SolveOptions().setDeadline(Duration.ofMillis(1)))) {
-                waitUntil("the leader", Objects.requireNonNull(run.getSetup().client())::isLeaderReachable);
+                MasterNode unused = InProcessMaster.startMaster(cluster);
+                RunServiceProxy proxy = new RunServiceProxy(cluster.getBackend())) {
+            Path path = finishRun(harness, cluster, proxy);
+            CountDownLatch connectionAllowed = new CountDownLatch(1);
+            proxy.setRequestHook("GetMasterStatus", connectionAllowed::await);
+            Deadline earliestEnd = Deadline.after(1, TimeUnit.SECONDS);
+            try (Run run = Run.open(path, new SolveOptions().setDeadline(Duration.ofHours(1)))) {
+                var unusedFuture = CompletableFuture.runAsync(
+                        connectionAllowed::countDown, CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS));
+                ClusterClient client = Objects.requireNonNull(run.getSetup().client());
 
-                assertThat(new RunLauncher(run.getSetup())
-                                .startExecution(round -> {}, run.getSetup().createDeadlines())
-                                .isAttaching())
-                        .isFalse();
+                assertThat(AttachWindow.create(run.getSetup(), client).getEnd()).isGreaterThan(earliestEnd);
+                assertThat(attachRun(run, client).reason())
+                        .isIn(StopReason.MAX_ROUNDS, StopReason.DEADLINE, StopReason.DEADLINE_WITHOUT_SEARCH);
+                assertThat(cluster.getClient().getRunStatus(run.getId()).getResumeIdsCount())
+                        .isOne();
             }
         }
+    }
+
+    @Test
+    void aLeaderThatHadNoTimeToRespondIsNotUnreachable(@TempDir Path directory) throws Exception {
+        try (ProcessHarness harness = new ProcessHarness(directory);
+                TestCluster cluster = new TestCluster(harness, 1);
+                MasterNode unused = InProcessMaster.startMaster(cluster);
+                RunServiceProxy proxy = new RunServiceProxy(cluster.getBackend());
+                Run opened = Run.open(finishRun(harness, cluster, proxy), new SolveOptions());
+                Run created = createRun(
+                        harness, harness.resolvePath("new"), new SolveOptions().setBackend(proxy.getBackend()))) {
+            waitForStop(opened, StopReason.DEADLINE, Stop.INCOMPLETE_COPY::equals);
+            waitForStop(opened, StopReason.DETACHED, new Stop(StopReason.DETACHED)::equals);
+            waitForStop(created, StopReason.DEADLINE, new Stop(StopReason.DEADLINE)::equals);
+
+            proxy.close();
+
+            Predicate<Stop> isOutage = stop -> stop.reason() == StopReason.CLUSTER_UNREACHABLE;
+            waitForStop(opened, StopReason.DEADLINE, isOutage);
+            waitForStop(opened, StopReason.DETACHED, isOutage);
+            waitForStop(created, StopReason.DEADLINE, isOutage);
+        }
+    }
+
+    /** Waits until an execution that has made no call explains {@code timeoutReason} as expected. */
+    private static void waitForStop(Run run, StopReason timeoutReason, Predicate<Stop> isExpected) {
+        waitUntil(
+                "the stop after " + timeoutReason,
+                () -> isExpected.test(new RunLauncher(run.getSetup())
+                        .startExecution(round -> {}, run.getSetup().createDeadlines())
+                        .explainTimeout(timeoutReason)));
+    }
+
+    /** Returns the directory of a submitted run that has stopped after round 0. */
+    private static Path finishRun(ProcessHarness harness, TestCluster cluster, RunServiceProxy proxy) throws Exception {
+        Path path = harness.resolvePath("run");
+        try (Run run = createRun(
+                harness, path, new SolveOptions().setBackend(proxy.getBackend()).setMaxRounds(0))) {
+            run.submit();
+            waitUntil(
+                    "the end of the run",
+                    () -> cluster.getClient().getRunStatus(run.getId()).hasStop());
+        }
+        return path;
     }
 
     private static Run createRun(ProcessHarness harness, Path path, SolveOptions options) throws Exception {
@@ -88,13 +140,14 @@ class ExpiredCutoffTest {
 
     private static Stop attachRun(Run run, ClusterClient client) throws Exception {
         RunDeadlines deadlines = run.getSetup().createDeadlines().reserveTime(Duration.ofHours(1));
+        Deadline windowEnd = Deadline.after(10, TimeUnit.MINUTES);
         Execution execution = new ClusterExecution(
                 client,
                 run.getDirectory().getStore(),
                 run.getId(),
                 new ClusterSubmission(run.getSetup(), client),
                 deadlines,
-                Deadline.after(10, TimeUnit.MINUTES),
+                new AttachWindow(client, windowEnd, windowEnd),
                 StartMode.RESUME,
                 new ClusterWarnings(round -> {}));
         try {

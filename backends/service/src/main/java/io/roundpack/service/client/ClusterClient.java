@@ -31,6 +31,7 @@ import io.roundpack.service.proto.RunMetadata;
 import io.roundpack.service.proto.RunRequest;
 import io.roundpack.service.proto.RunStatus;
 import io.roundpack.service.proto.RunUpdate;
+import io.roundpack.service.proto.SetMaxGapRequest;
 import io.roundpack.service.proto.SubmitRunRequest;
 import io.roundpack.service.proto.WatchRunRequest;
 import io.roundpack.store.Blob;
@@ -171,6 +172,18 @@ public final class ClusterClient implements AutoCloseable {
         }
     }
 
+    /** Returns the run's new status. Has no effect if its limit on the gap has changed since {@code observed}, so it may be repeated. */
+    public RunStatus setMaxGap(RunStatus observed, int maxGap, long changeId, Deadline deadline) throws IOException {
+        return callLeader(
+                deadline,
+                stub -> stub.setMaxGap(SetMaxGapRequest.newBuilder()
+                        .setRunId(observed.getRunId())
+                        .setMaxGap(maxGap)
+                        .setChangeId(changeId)
+                        .addAllExpectedChangeIds(observed.getGapLimit().getChangeIdsList())
+                        .build()));
+    }
+
     /** Cancels the run in its present state. */
     public RunStatus cancelRun(String runId) throws IOException {
         return cancelRun(getRunStatus(runId));
@@ -238,6 +251,16 @@ public final class ClusterClient implements AutoCloseable {
     /** Returns whether a leader has responded within the timeout of a probe. It makes no call. */
     public boolean isLeaderReachable() {
         return connection.monitor.isLeaderReachable();
+    }
+
+    /** Returns whether the leader is reachable, and has not responded to the last call with an error. It makes no call. */
+    public boolean isLeaderHealthy() {
+        return isLeaderReachable() && !connection.hasLastAttemptFailed();
+    }
+
+    /** Returns whether it is still unknown if the cluster has a leader, as during the first TLS handshake. It makes no call. */
+    public boolean isConnecting() {
+        return connection.monitor.isConnecting();
     }
 
     LeaderConnection getConnection() {
@@ -324,7 +347,8 @@ public final class ClusterClient implements AutoCloseable {
         return connection.awaitResponse(connection.startCall(deadline, call));
     }
 
-    private Deadline createDeadline() {
+    /** Returns when the usual timeout of a call that starts now ends. */
+    public Deadline createDeadline() {
         return Deadline.after(timeout.toMillis(), MILLISECONDS);
     }
 

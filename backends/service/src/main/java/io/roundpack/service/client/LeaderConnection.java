@@ -52,6 +52,8 @@ final class LeaderConnection implements AutoCloseable {
     private final Set<Future<?>> pendingCalls = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean closed = new AtomicBoolean();
 
+    private volatile boolean lastAttemptFailed;
+
     interface Call<T> extends Function<RunServiceFutureStub, ListenableFuture<T>> {}
 
     LeaderConnection(List<HostAndPort> masters, Credentials credentials) {
@@ -100,6 +102,11 @@ final class LeaderConnection implements AutoCloseable {
         return true;
     }
 
+    /** Returns whether the last attempt that has ended, other than by a timeout, has ended with an error. */
+    boolean hasLastAttemptFailed() {
+        return lastAttemptFailed;
+    }
+
     static boolean isFinal(Throwable failure) {
         return FINAL_CODES.contains(Status.fromThrowable(failure).getCode());
     }
@@ -131,6 +138,12 @@ final class LeaderConnection implements AutoCloseable {
                                         .withDeadline(deadline)
                                         .withExecutor(directExecutor()))),
                         directExecutor())
+                .transform(
+                        response -> {
+                            lastAttemptFailed = false;
+                            return response;
+                        },
+                        directExecutor())
                 .catchingAsync(
                         StatusRuntimeException.class,
                         failure -> retryCall(deadline, call, failureCount, failure),
@@ -138,6 +151,9 @@ final class LeaderConnection implements AutoCloseable {
     }
 
     private <T> ListenableFuture<T> retryCall(Deadline deadline, Call<T> call, int failureCount, Throwable failure) {
+        if (!LeaderMonitor.isTimeout(failure)) {
+            lastAttemptFailed = true;
+        }
         Duration delay = Backoff.computeDelay(failureCount, ThreadLocalRandom.current());
         if (isFinal(failure)
                 || LeaderMonitor.isCertificateFailure(failure)

@@ -68,6 +68,7 @@ final class LeaderMonitor {
     private int userCount;
     private List<HostAndPort> masters;
     private @Nullable Leader leader;
+    private boolean hasFoundLeader;
     private SettableFuture<Leader> nextLeader = SettableFuture.create();
     private Deadline nextProbeTime = Deadline.after(0, MILLISECONDS);
     private Deadline silenceStart = nextProbeTime;
@@ -139,6 +140,17 @@ final class LeaderMonitor {
     synchronized boolean isLeaderReachable() {
         return leader != null
                 && !silenceStart.offset(PROBE_TIMEOUT_MILLIS, MILLISECONDS).isExpired();
+    }
+
+    /** Returns whether no leader has been found yet, and some master has neither responded nor refused the connection. */
+    synchronized boolean isConnecting() {
+        return !hasFoundLeader
+                && masters.stream()
+                        .anyMatch(master -> !failures.containsKey(master) || isTimeout(failures.get(master)));
+    }
+
+    static boolean isTimeout(Throwable failure) {
+        return Status.fromThrowable(failure).getCode() == Status.Code.DEADLINE_EXCEEDED;
     }
 
     /** Returns why no leader is known. */
@@ -233,6 +245,7 @@ final class LeaderMonitor {
                 term,
                 requireNonNull(channels.get(master)),
                 leader == null ? Context.ROOT.withCancellation() : leader.calls());
+        hasFoundLeader = true;
         nextProbeTime = Deadline.after(LEADER_PROBE_INTERVAL_MILLIS, MILLISECONDS);
         silenceStart = Deadline.after(SILENCE_MILLIS, MILLISECONDS);
         takeNextLeader().set(leader);
@@ -245,9 +258,7 @@ final class LeaderMonitor {
         if (masters.contains(master)) {
             lastFailure = failure;
         }
-        if (leader != null
-                && leader.address().equals(master)
-                && Status.fromThrowable(failure).getCode() != Status.Code.DEADLINE_EXCEEDED) {
+        if (leader != null && leader.address().equals(master) && !isTimeout(failure)) {
             forgetLeader(String.valueOf(failure.getMessage()));
         }
         if (failures.keySet().containsAll(listCandidates())) {

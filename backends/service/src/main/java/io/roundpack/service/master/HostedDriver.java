@@ -157,6 +157,11 @@ final class HostedDriver {
         requestStop();
     }
 
+    /** Runs {@code action} while this driver cannot close the run. */
+    synchronized void runWithoutClosing(RunService.Action action) throws IOException {
+        action.run();
+    }
+
     private void startStep(Step step) {
         context.executor().accept(Duration.ZERO, () -> runStep(step));
     }

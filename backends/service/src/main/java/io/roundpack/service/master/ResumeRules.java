@@ -38,17 +38,21 @@ final class ResumeRules {
 
     /** Returns the metadata after a request that changes the run. */
     static RunMetadata applyRequest(ResumeRunRequest request, RunInfo run, RunMetadata metadata) {
-        List<Long> ids = metadata.getResumeIdsList();
         return metadata.toBuilder()
                 .setMaxRound(request.getMaxRound())
                 .setMaxWorkerSeconds(request.getMaxWorkerSeconds())
                 .setReopenCount(metadata.getReopenCount() + (run.isOpen() ? 0 : 1))
                 .clearResumeIds()
-                .addAllResumeIds(ids.subList(Math.max(0, ids.size() + 1 - MAX_RESUME_ID_COUNT), ids.size()))
+                .addAllResumeIds(listRetainedIds(metadata.getResumeIdsList()))
                 .addResumeIds(
                         request.hasPrecondition()
                                 ? request.getResumeId()
                                 : ThreadLocalRandom.current().nextLong())
                 .build();
+    }
+
+    /** Returns those of {@code ids} that a run keeps beside a new one. */
+    static List<Long> listRetainedIds(List<Long> ids) {
+        return ids.subList(Math.max(0, ids.size() + 1 - MAX_RESUME_ID_COUNT), ids.size());
     }
 }

@@ -11,9 +11,11 @@ import io.roundpack.rpc.DaemonThreads;
 import io.roundpack.service.client.RunDefinitions;
 import io.roundpack.service.proto.CancelRunRequest;
 import io.roundpack.service.proto.DeleteRunRequest;
+import io.roundpack.service.proto.GapLimit;
 import io.roundpack.service.proto.ResumeRunRequest;
 import io.roundpack.service.proto.RunDefinition;
 import io.roundpack.service.proto.RunMetadata;
+import io.roundpack.service.proto.SetMaxGapRequest;
 import io.roundpack.service.proto.SubmitRunRequest;
 import io.roundpack.store.Blob;
 import io.roundpack.store.WriteRejectedException;
@@ -186,6 +188,30 @@ final class RunSupervisor implements LeadershipListener, Closeable {
                     ResumeRules.applyRequest(request, run, metadata).toByteString());
             getDrivers().addRun(reopened, /* suspected= */ false);
             watches.signalStatusChange(run.runId());
+        }
+    }
+
+    void setMaxGap(SetMaxGapRequest request) throws IOException {
+        String runId = request.getRunId();
+        try (RunLock unused = lockRun(runId)) {
+            RunMetadata metadata = RunMetadata.parseFrom(getRun(runId).metadata());
+            List<Long> changeIds = metadata.getGapLimit().getChangeIdsList();
+            if (!changeIds.equals(request.getExpectedChangeIdsList())) {
+                return;
+            }
+            RunMetadata changed = metadata.toBuilder()
+                    .setGapLimit(GapLimit.newBuilder()
+                            .setMaxGap(request.getMaxGap())
+                            .addAllChangeIds(ResumeRules.listRetainedIds(changeIds))
+                            .addChangeIds(request.getChangeId()))
+                    .build();
+            RunService.Action update = () -> catalog.replaceMetadata(runId, changed.toByteString());
+            Optional<HostedDriver> driver = getDrivers().findDriver(runId);
+            if (driver.isPresent()) {
+                driver.get().runWithoutClosing(update);
+            } else {
+                update.run();
+            }
         }
     }
 

@@ -16,6 +16,7 @@ import io.roundpack.rpc.Credentials;
 import io.roundpack.rpc.DaemonThreads;
 import io.roundpack.service.proto.ResumeRunRequest;
 import io.roundpack.service.proto.RunMetadata;
+import io.roundpack.service.proto.SetMaxGapRequest;
 import io.roundpack.service.proto.SubmitRunRequest;
 import io.roundpack.store.CrashPoints;
 import io.roundpack.store.replicated.Replica;
@@ -30,11 +31,12 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A resume that reads its run as open while the run's driver is closing it. */
+/** A call that reads its run as open while the run's driver is closing it. */
 class ConcurrentCloseTest {
     private final CountDownLatch closeStarted = new CountDownLatch(1);
     private final CountDownLatch closeAllowed = new CountDownLatch(1);
@@ -53,27 +55,55 @@ class ConcurrentCloseTest {
     @CsvSource({"OPTIMAL, 0", "MAX_ROUNDS, 1"})
     void theResumeSeesTheStop(StopReason reason, int expectedReopenCount) throws Exception {
         RunSupervisor supervisor = startSupervisor(reason);
-        Deadline deadline = Deadline.after(1, TimeUnit.HOURS);
+
+        RunInfo run = changeClosingRun(
+                supervisor,
+                () -> supervisor.resumeRun(
+                        ResumeRunRequest.newBuilder()
+                                .setRunId("run")
+                                .setMaxRound(7)
+                                .build(),
+                        Deadline.after(1, TimeUnit.HOURS)));
+
+        RunMetadata metadata = RunMetadata.parseFrom(run.metadata());
+        assertThat(metadata.getResumeIdsCount()).isEqualTo(expectedReopenCount);
+        assertThat(metadata.getReopenCount()).isEqualTo(expectedReopenCount);
+    }
+
+    @Test
+    void aNewLimitOnTheGapKeepsTheStop() throws Exception {
+        RunSupervisor supervisor = startSupervisor(StopReason.OPTIMAL);
+
+        RunInfo run = changeClosingRun(
+                supervisor,
+                () -> supervisor.setMaxGap(SetMaxGapRequest.newBuilder()
+                        .setRunId("run")
+                        .setMaxGap(7)
+                        .build()));
+
+        assertThat(run.isOpen()).isFalse();
+        assertThat(RunMetadata.parseFrom(run.metadata()).getGapLimit().getMaxGap())
+                .isEqualTo(7);
+    }
+
+    /** Returns the run after {@code change}, which starts during its closing. */
+    private RunInfo changeClosingRun(RunSupervisor supervisor, RunService.Action change) throws Exception {
         supervisor.submitRun(
                 SubmitRunRequest.newBuilder()
                         .setDefinition(MasterFixture.createDefinition("run"))
                         .build(),
-                deadline);
+                Deadline.after(1, TimeUnit.HOURS));
         assertThat(closeStarted.await(1, TimeUnit.MINUTES)).isTrue();
-        FutureTask<RunInfo> resume = new FutureTask<>(() -> {
-            supervisor.resumeRun(
-                    ResumeRunRequest.newBuilder().setRunId("run").setMaxRound(7).build(), deadline);
+        FutureTask<RunInfo> call = new FutureTask<>(() -> {
+            change.run();
             return supervisor.getRun("run");
         });
-        Thread thread = new Thread(resume);
+        Thread thread = new Thread(call);
 
         thread.start();
         await().atMost(MasterFixture.TIMEOUT).until(() -> thread.getState() == Thread.State.BLOCKED);
         closeAllowed.countDown();
-
-        RunMetadata metadata = RunMetadata.parseFrom(resume.get().metadata());
-        assertThat(metadata.getResumeIdsCount()).isEqualTo(expectedReopenCount);
-        assertThat(metadata.getReopenCount()).isEqualTo(expectedReopenCount);
+        return call.get();
     }
 
     /** Returns the supervisor of a leader whose drivers close each run for {@code reason}, after {@link #closeAllowed}. */

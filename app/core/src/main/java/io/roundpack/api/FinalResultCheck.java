@@ -1,0 +1,71 @@
+package io.roundpack.api;
+
+import io.grpc.Deadline;
+import io.roundpack.api.ClusterExecution.StartMode;
+import io.roundpack.output.RunResult;
+import io.roundpack.service.client.ClusterClient;
+import io.roundpack.service.client.ClusterUnreachableException;
+import io.roundpack.service.proto.RunStatus;
+import java.io.IOException;
+import java.util.Optional;
+
+/** Decides whether a resume delivers its stored result without an {@link Execution}. */
+record FinalResultCheck(RunSetup setup, RunDeadlines deadlines, ProgressListener listener) {
+    /** Returns whether no round can follow {@code result}. If so, the directory has exchanged the limit on the gap with its cluster. */
+    boolean confirmResult(RunResult result) throws IOException {
+        return switch (result.stop().reason()) {
+            case OPTIMAL, TARGET_DECIDED, MAX_MOVES -> {
+                if (!result.isOptimal() || setup.runFile().hasUnsentMaxGapChange()) {
+                    var unused = synchronizeRun("another --max-gap");
+                }
+                yield true;
+            }
+            // The run may have been extended since, by another directory or by a command that wrote no result.
+            case DEADLINE, DEADLINE_WITHOUT_SEARCH ->
+                setup.mode() == StartMode.RESUME
+                        && deadlines.search().isExpired()
+                        && synchronizeRun("a better one").stream()
+                                .noneMatch(status -> status.getCommitCount()
+                                        > result.lastRound().round() + 1);
+            default -> false;
+        };
+    }
+
+    /** Returns the run's status if a cluster reports it. Otherwise the warning says that the cluster may hold {@code unknownState}. */
+    private Optional<RunStatus> synchronizeRun(String unknownState) throws IOException {
+        ClusterClient client = setup.client();
+        if (client == null) {
+            return Optional.empty();
+        }
+        AttachWindow window = AttachWindow.create(setup, client);
+        RunStatus status;
+        try {
+            status = readStatus(client, window);
+        } catch (IOException e) {
+            if (!RunDeletedException.isRunMissing(e)) {
+                listener.onWarning(
+                        "This is the stored result; the cluster may hold " + unknownState + ". " + e.getMessage());
+            }
+            return Optional.empty();
+        }
+        MaxGapSynchronizer.synchronizeLimit(client, setup.directory(), status, selectTimeout(window));
+        return Optional.of(status);
+    }
+
+    private RunStatus readStatus(ClusterClient client, AttachWindow window) throws IOException {
+        while (true) {
+            try {
+                return client.getRunStatus(setup.runFile().getDefinition().getRunId(), selectTimeout(window));
+            } catch (ClusterUnreachableException e) {
+                if (!window.isOpen()) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private Deadline selectTimeout(AttachWindow window) {
+        return window.extendTimeout(
+                ClusterExecution.createProbeDeadline().minimum(Run.selectCutoff(setup.mode(), deadlines)));
+    }
+}
