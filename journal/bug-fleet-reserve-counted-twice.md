@@ -6,7 +6,7 @@
 
 **Cause.** The runs' deadlines already precede the fleet's by 30 ms for each cluster. The measured estimate of the same output was added to that.
 
-**Fix.** The larger of the two counts. A `resume` without `--deadline` does not know the first, and still adds them.
+**Fix.** The larger of the two counts. A `resume` without `--deadline` added them until [`run.pb` recorded the first](bug-short-deadline-precedes-connection.md).
 
 **Test.** `WriteTimeTest.aFleetReservesTheTimeOfItsOutputOnce`. On 4 busy cores, that input at 18 s went from exit status 5 to 0, and two larger inputs were still on time, by 2.2 and 5.8 s.
 

@@ -1,6 +1,7 @@
-# Five open bugs of clients
+# Five bugs of clients that were left open at first
 
-Models that checked records of requests and tested the fixes found them. Each has an expected failure in `KnownClientIssueTest`. No fix was attempted.
+Models that checked records of requests and tested the fixes found them. All were fixed later: [the first](bug-failed-fleet-command-replaces-totals.md),
+[the second](bug-later-max-gap-stays-in-one-directory.md), [the fourth](bug-detached-search-ignores-reserve.md) and [the other two](bug-short-deadline-precedes-connection.md).
 
 | Symptom | Cause | Obstacle |
 |---|---|---|

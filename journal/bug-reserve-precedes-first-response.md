@@ -9,5 +9,5 @@
   which made one of 8 s late by 2.4 s on an overloaded machine.
 - **Test.** `ExpiredCutoffTest`.
 - **Cost.** Such a command can end up to 4 s later than before, and so after its deadline. An outage costs nothing more.
-- **Not changed.** A model that tested this fix found that `resume --deadline 2s` still gives `cluster_unreachable`, because its cutoff precedes the first connection of a cold client.
-  Waiting for it would exceed the deadline that the user has just set. `fetch` collects a result at once.
+- **Incomplete.** A model that tested this fix found that `resume --deadline 2s` still gave `cluster_unreachable`, because its cutoff preceded the first connection of a cold client.
+  That was [fixed later](bug-short-deadline-precedes-connection.md).
