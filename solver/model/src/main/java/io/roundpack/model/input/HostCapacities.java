@@ -191,6 +191,7 @@ final class HostCapacities {
                             .matches()
                     && UnusedCapacities.holdsQuantities(cells)
                     && vmColumns.hasColumn(name)
+                    && !SharedAttributes.isAttribute(cells, vmColumns)
                     && !(UnusedCapacities.isRootFileSystem(table, name)
                             && table.hasColumn("disk")
                             && sumNumbers(vmColumns.readTexts(name))

@@ -26,8 +26,9 @@ final class HostHints {
     private static final Pattern RESERVATION_NOTE = Pattern.compile(
             "(?i)\\b(do(n'| no)t (use|place|schedule)|decommission|out of service|(in|into|under|entering|(down|offline|drained|closed) for) maintenance"
                     + "|(do.?n.?t.(disrupt|touch|power|shut)|scale-down-disabled)(?!\\W*false))");
-    /** A Kubernetes node with such a role or taint does not take ordinary pods. */
-    private static final Pattern RESERVATION_HEADER = Pattern.compile(".*(roles?|taint.*)");
+    /** A Kubernetes node with such a role or taint does not take ordinary pods. The master of vSphere HA or of a Xen pool takes VMs. */
+    private static final Pattern RESERVATION_HEADER =
+            Pattern.compile("(?!(vsphere)?(ha|fdm|vsan|pool)role$).*(roles?|taint.*)");
 
     private static final Pattern RESERVATION_LABEL = Pattern.compile("node-role.kubernetes.io/(control-plane|master)");
     /** Here 0 and 1 are flags, although the header may mention VMs. */

@@ -1,8 +1,10 @@
 package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.net.InetAddresses;
+import io.roundpack.model.Host;
 import io.roundpack.model.ReadOptions;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -53,6 +55,20 @@ final class HostNameChecks {
                             + " may be one host. Use one spelling, or pass --literal-value " + quoteText(name)
                             + " if they are two hosts."));
         }
+    }
+
+    /** Returns whether {@code name} is as in vSphere's inventory tree, such as "esx2 (Not responding)". */
+    static boolean endsInState(String name) {
+        return requireNonNullElse(HostStates.findState(VmNames.getSuffix(name)), Host.State.ON) != Host.State.ON;
+    }
+
+    /** Refuses a host that would receive VMs although its name ends in another state than on. */
+    static void checkStateSuffixes(List<String> usableHosts, ReadOptions options, InputErrors errors) {
+        usableHosts.stream()
+                .filter(name -> endsInState(name) && !options.literalValues().contains(name))
+                .forEach(name -> errors.addColumnError("the host " + quoteText(name)
+                        + " ends in a state. Move that to the column state of a --hosts file, or pass --literal-value "
+                        + quoteText(name) + " if the host is usable."));
     }
 
     /** The cluster of a standalone host has that host's name, in either spelling. */

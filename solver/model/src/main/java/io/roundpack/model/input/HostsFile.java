@@ -2,7 +2,6 @@ package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
 import static io.roundpack.model.input.OptionValues.normalizeName;
-import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Suppliers;
@@ -60,7 +59,7 @@ record HostsFile(
             HostStates.SCHEDULABLE,
             ColumnHeaders.CLUSTER);
 
-    private static final List<String> NAME_HEADERS = List.of(
+    static final List<String> NAME_HEADERS = List.of(
             "name",
             "host",
             "Host Name",
@@ -85,7 +84,7 @@ record HostsFile(
             Pattern.compile("(local|ephemeral)?(disk|storage)|net(work)?|bandwidth");
 
     /** Other sheets of an export, such as that of the snapshots, also have columns Name, Host and State. */
-    private static final Pattern HOSTS_SHEET = Pattern.compile("(?i)(tab)?vhost|(esxi? ?)?hosts?|nodes|hypervisors");
+    static final Pattern HOSTS_SHEET = Pattern.compile("(?i)(tab)?vhost|(esxi? ?)?hosts?|nodes|hypervisors");
 
     /**
      * A host, with its capacities in the order of the resources.
@@ -409,10 +408,12 @@ record HostsFile(
                 header = nameHeader;
             } else if (key.equals(normalizeName(headers.getHeader(ColumnHeaders.CLUSTER))) && clusterHeader != null) {
                 header = clusterHeader;
-            } else if ((header != null || HostZones.isLocationHeader(filter.header()))
-                    && HostZones.isSiteHeader(filter.header())
-                    && table.hasColumn(filter.header())
-                    && filter.getRole() == RowRoles.Role.EXCLUDED) {
+            } else if (table.hasColumn(filter.header())
+                    && filter.getRole() == RowRoles.Role.EXCLUDED
+                    && ((header != null || HostZones.isLocationHeader(filter.header()))
+                            ? HostZones.isSiteHeader(filter.header())
+                            : SharedDividers.isDivider(
+                                    table, nameHeader, filter.header(), vmColumns, options.reading()))) {
                 new HostSiteFilter(filter, table, nameHeader, clusterHeader).removeRows(vmColumns, errors);
                 continue;
             }
@@ -478,8 +479,7 @@ record HostsFile(
             Cell firstUse = firstUses.putIfAbsent(names.get(index), cell);
             if (LabelChecker.isEmpty(cell.text(), reading)) {
                 errors.addError(cell.createError("is missing."));
-            } else if (requireNonNullElse(HostStates.findState(VmNames.getSuffix(cell.text())), Host.State.ON)
-                    != Host.State.ON) {
+            } else if (HostNameChecks.endsInState(cell.text())) {
                 errors.addError(cell.createError("ends in a state. Move that to a column named state."));
             } else if (firstUse != null && names.get(index).isPresent()) {
                 errors.addError(cell.createError("is a duplicate", ", first used in row " + firstUse.row() + "."));

@@ -16,8 +16,9 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.apache.commons.io.ByteOrderMark;
@@ -83,9 +84,9 @@ final class InputFile {
         return CsvRows.findHeader(decodeText(), requiredColumns);
     }
 
-    /** Returns the match of each sheet but {@code sheetName} that has the columns, by the sheet's name. */
-    Map<String, HeaderMatch> readOtherSheets(String sheetName, List<List<String>> requiredColumns) {
-        return XlsxRows.readOtherSheets(content, sheetName, requiredColumns);
+    /** Returns the problems that {@code checker} finds, given the name and the rows of each sheet but {@code sheetName}. */
+    List<String> checkOtherSheets(String sheetName, BiFunction<String, RowSource, Optional<String>> checker) {
+        return XlsxRows.checkOtherSheets(content, sheetName, checker);
     }
 
     /** Decodes the file with the encoding of its byte order mark, else that of --encoding, else UTF-8. */
@@ -104,7 +105,8 @@ final class InputFile {
                     (new String(content, 0, bytes.position(), charset) + "?")
                             .lines()
                             .count(),
-                    "the file is not " + charset + " text. Pass its encoding, as in --encoding windows-1252, or save it"
+                    "the file is not " + charset
+                            + " text. Pass its encoding, as in --encoding windows-1252 or windows-31j, or save it"
                             + " as \"CSV UTF-8\". A workbook's name must end in .xlsx.");
         }
         if (text.isBlank()) {
@@ -125,7 +127,7 @@ final class InputFile {
         } catch (IOException | IllegalArgumentException e) {
             throw new BadInputException(
                     "--encoding " + quoteText(String.valueOf(encoding))
-                            + " is unknown. Examples: windows-1252, Shift_JIS.",
+                            + " is unknown. Examples: windows-1252, windows-31j.",
                     e);
         }
     }

@@ -3,67 +3,167 @@ package io.roundpack.model.input;
 import static io.roundpack.model.BadInputException.quoteText;
 import static java.util.stream.Collectors.toSet;
 
-import io.roundpack.model.ReadOptions;
-import java.util.HashSet;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import io.roundpack.model.InputOptions;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** Refuses a workbook in which a sheet that is not read has further VMs on the planned hosts. */
-record OtherSheets(InputFile file, ColumnHeaders headers, ReadOptions options, InputErrors errors) {
-    /** {@code allRows} are the rows of {@code source}, the sheet that is read. */
-    void checkSheets(RowSource source, Table allRows, List<String> plannedHosts) {
-        String nameHeader = headers.getHeader(ColumnHeaders.NAME);
-        String hostHeader = headers.getHeader(ColumnHeaders.CURRENT_HOST);
-        // The other sheets of RVTools describe the VMs of vInfo.
-        if (plannedHosts.isEmpty()
-                || !(source instanceof SheetRows sheet)
-                || RvTools.VM_SHEET.matcher(sheet.name()).matches()) {
-            return;
-        }
-        Set<String> hostKeys = plannedHosts.stream().map(OtherSheets::getKey).collect(toSet());
-        Set<String> knownKeys = new HashSet<>(hostKeys);
-        allRows.readFilterColumn(nameHeader).forEach(name -> knownKeys.add(getKey(name.text())));
-        List<String> resourceHeaders =
-                headers.listResources().stream().map(headers::getHeader).toList();
-        file.readOtherSheets(sheet.name(), List.of(List.of(nameHeader), List.of(hostHeader), resourceHeaders))
-                .forEach((sheetName, match) -> {
-                    List<Cell> hosts = readFirstColumn(match, hostHeader);
-                    List<Cell> allNames = readFirstColumn(match, nameHeader);
-                    checkNames(
-                            sheetName,
-                            IntStream.range(0, hosts.size())
-                                    .filter(index -> hostKeys.contains(
-                                            getKey(hosts.get(index).text())))
-                                    .mapToObj(allNames::get)
-                                    .toList(),
-                            knownKeys);
-                });
+/** Refuses a workbook in which a sheet that is not read has further VMs on the planned hosts, rules, or other facts about those hosts. */
+final class OtherSheets {
+    private static final List<String> NAME_HEADERS = List.of(ColumnHeaders.NAME, "VM", "VM Name");
+    private static final List<String> HOST_HEADERS =
+            List.of(ColumnHeaders.CURRENT_HOST, "Host", "VMHost", "ESX Host", "Node");
+
+    private final Table allRows;
+    private final InputOptions options;
+    private final ColumnHeaders headers;
+    private final Set<String> hostKeys;
+    private final List<String> nameHeaders;
+
+    /** {@code allRows} are the rows of the sheet that is read. */
+    OtherSheets(Table allRows, List<String> plannedHosts, InputOptions options) {
+        this.allRows = allRows;
+        this.options = options;
+        headers = new ColumnHeaders(options);
+        hostKeys = plannedHosts.stream().map(OtherSheets::getKey).collect(toSet());
+        nameHeaders = listHeaders(ColumnHeaders.NAME, NAME_HEADERS);
     }
 
-    /** A header may repeat in a sheet that is not planned. */
-    private static List<Cell> readFirstColumn(HeaderMatch match, String header) {
-        int column = match.header().findColumns(header).get(0);
-        return new Table(match, new InputErrors())
-                .getRows().stream().map(row -> row.getCell(column, header)).toList();
+    /** {@code source} is the sheet that is read, and {@code placedNames} are the names of the VMs to place. */
+    void checkSheets(
+            InputFile file, RowSource source, List<Cell> placedNames, UnreadHostsSheet hostsSheet, InputErrors errors) {
+        if (!(source instanceof SheetRows sheet)) {
+            return;
+        }
+        // But for vHost, the other sheets of RVTools describe the VMs of vInfo.
+        boolean isRvTools = RvTools.VM_SHEET.matcher(sheet.name()).matches();
+        Set<String> vmKeys = collectKeys(allRows.readFilterColumn(headers.getHeader(ColumnHeaders.NAME)));
+        Set<String> placedKeys = collectKeys(placedNames);
+        file.checkOtherSheets(sheet.name(), (sheetName, rows) -> {
+                    String optionValue = "sheet " + sheetName;
+                    boolean isNamedAsHosts =
+                            HostsFile.HOSTS_SHEET.matcher(sheetName).matches();
+                    if (options.reading().emptyValues().contains(optionValue) || (isRvTools && !isNamedAsHosts)) {
+                        return Optional.empty();
+                    }
+                    return findOtherVm(rows, Sets.union(vmKeys, hostKeys))
+                            .filter(problem -> !isNamedAsHosts)
+                            .or(() -> findRule(rows, placedKeys))
+                            .or(() -> hostsSheet.findContradiction(sheetName, rows, file))
+                            .map(problem -> "the sheet " + quoteText(sheetName) + " is not read, but " + problem
+                                    + ", pass --empty-value " + quoteText(optionValue) + ".");
+                })
+                .forEach(errors::addColumnError);
+    }
+
+    private List<String> listHeaders(String column, List<String> synonyms) {
+        return Stream.concat(Stream.of(headers.getHeader(column)), synonyms.stream())
+                .toList();
     }
 
     /** A sheet that mostly repeats the known names is another snapshot of the same VMs. */
-    private void checkNames(String sheetName, List<Cell> names, Set<String> knownKeys) {
-        List<Cell> otherNames = names.stream()
-                .filter(name -> !name.text().isEmpty() && !LabelChecker.isFailure(name.text()))
-                .filter(name -> !knownKeys.contains(getKey(name.text())))
+    private Optional<String> findOtherVm(RowSource rows, Set<String> knownKeys) {
+        List<String> hostHeaders = listHeaders(ColumnHeaders.CURRENT_HOST, HOST_HEADERS);
+        List<String> resourceHeaders = headers.listResources().stream()
+                .flatMap(
+                        name -> listHeaders(
+                                name,
+                                ResourceFamily.findByName(name)
+                                        .map(OtherSheets::listDemandHeaders)
+                                        .orElse(List.of()))
+                                .stream())
                 .toList();
-        String optionValue = "sheet " + sheetName;
-        if (2 * otherNames.size() > names.size() && !options.emptyValues().contains(optionValue)) {
-            errors.addColumnError("the sheet " + quoteText(sheetName)
-                    + " is not read, but has other VMs on the planned hosts, such as "
-                    + quoteText(otherNames.get(0).text()) + " in row "
-                    + otherNames.get(0).row()
-                    + ". Put all VMs of these hosts in one sheet or, only if that sheet's VMs are not on them, pass --empty-value "
-                    + quoteText(optionValue) + ".");
-        }
+        return findCompleteHeader(rows, List.of(nameHeaders, hostHeaders, resourceHeaders))
+                .filter(match -> !hostKeys.isEmpty())
+                .flatMap(match -> {
+                    Table table = new Table(match, new InputErrors());
+                    List<Cell> hosts = readFirstColumn(table, hostHeaders);
+                    List<Cell> names = IntStream.range(0, hosts.size())
+                            .filter(index ->
+                                    hostKeys.contains(getKey(hosts.get(index).text())))
+                            .mapToObj(readNames(table, knownKeys)::get)
+                            .toList();
+                    List<Cell> otherNames = names.stream()
+                            .filter(name -> !name.text().isEmpty() && !LabelChecker.isFailure(name.text()))
+                            .filter(name -> !knownKeys.contains(getKey(name.text())))
+                            // In a table of hosts, the header VM may stand for their number.
+                            .filter(name -> !name.isNumeric() || name.column().equals(nameHeaders.get(0)))
+                            .toList();
+                    return otherNames.stream().findFirst().filter(name -> 2 * otherNames.size() > names.size());
+                })
+                .map(name -> "has other VMs on the planned hosts, such as " + quoteText(name.text()) + " in row "
+                        + name.row()
+                        + ". Put all VMs of these hosts in one sheet or, only if that sheet's VMs are not on them");
+    }
+
+    private static List<String> listDemandHeaders(ResourceFamily family) {
+        return switch (family) {
+            case CPU -> List.of("cpu", "CPUs", "vCPU", "vCPUs", "NumCpu", "cores");
+            case MEMORY -> List.of("memory", "mem", "RAM");
+            case STORAGE -> List.of();
+        };
+    }
+
+    /** Where both sheets have a column, the one that is read decides. */
+    private Optional<String> findRule(RowSource rows, Set<String> placedKeys) {
+        return findCompleteHeader(rows, List.of(nameHeaders))
+                .filter(match -> match.header().fields().stream().anyMatch(this::isUnreadRuleHeader))
+                .flatMap(match -> {
+                    Table table = new Table(match, new InputErrors());
+                    Set<Integer> placedRows = readNames(table, placedKeys).stream()
+                            .filter(name -> placedKeys.contains(getKey(name.text())))
+                            .map(Cell::row)
+                            .collect(toSet());
+                    return table.selectRows(placedRows::contains).listUnusedColumns(this::isUnreadRuleHeader).stream()
+                            .flatMap(cells -> RuleColumns.findRuleCell(cells, options.reading()).stream())
+                            .findFirst();
+                })
+                .map(cell -> "its column " + quoteText(cell.column()) + " may be a placement rule, as "
+                        + quoteText(cell.text()) + " in row " + cell.row()
+                        + ". Copy the rules to the sheet of the VMs or, only if they do not apply");
+    }
+
+    private boolean isUnreadRuleHeader(String header) {
+        return RuleColumns.isDefiniteRuleHeader(header)
+                && !allRows.hasColumn(header)
+                && !RuleColumns.isIgnored(header, options.reading());
+    }
+
+    static Optional<HeaderMatch> findCompleteHeader(RowSource rows, List<List<String>> requiredColumns) {
+        return HeaderMatch.findHeader(rows, requiredColumns).filter(HeaderMatch::isComplete);
+    }
+
+    /** Of several columns of names, as those of a snapshot and of its VM, returns the one with the most {@code keys}. */
+    private List<Cell> readNames(Table table, Set<String> keys) {
+        return nameHeaders.stream()
+                .filter(table.getOriginalHeader()::hasColumn)
+                .map(header -> readFirstColumn(table, List.of(header)))
+                .max(Comparator.comparingInt(
+                        cells -> Sets.intersection(collectKeys(cells), keys).size()))
+                .orElseThrow();
+    }
+
+    /** Returns the first column with one of {@code candidates}. A header may repeat in a sheet that is not planned. */
+    private static List<Cell> readFirstColumn(Table table, List<String> candidates) {
+        String header = candidates.stream()
+                .filter(table.getOriginalHeader()::hasColumn)
+                .findFirst()
+                .orElseThrow();
+        int column = table.getOriginalHeader().findColumns(header).get(0);
+        return Lists.transform(table.getRows(), row -> row.getCell(column, header));
+    }
+
+    private static Set<String> collectKeys(List<Cell> names) {
+        return names.stream()
+                .map(name -> getKey(name.text()))
+                .filter(key -> !key.isEmpty())
+                .collect(toSet());
     }
 
     private static String getKey(String name) {

@@ -36,10 +36,14 @@ final class RuleColumns {
 
     private static final Pattern PERMISSION_HEADER = Pattern.compile(RuleTags.MOBILITY + "|.*allowed");
 
+    private static final Pattern DEFINITE_RULE_HEADER =
+            Pattern.compile("(anti)?affinity(group|rule)?s?|(is)?pinned(to)?(host|node)?|keep(apart|together).*|"
+                    + RuleTags.PROTECTION + "|" + RuleTags.MOBILITY);
+
     /** The kinds of column. {@code HEADER} and {@code VALUE} in a remedy stand for the offending cell's. */
     private enum Kind {
         PIN(
-                "(vm)?(is)?pin(ned)?(vm)?(to)?(host|node)?|.*nodeselectors?|(host|node)(pin(ned|ning)?|affinity|selector|group)|(fixed|sticky)(host|node)?|(keep|stay|remain)on(host|node)"
+                "(vm)?(is)?pin(ned)?(vm)?(to)?(current)?(host|node)?(flag)?|muststay|.*nodeselectors?|(host|node)(pin(ned|ning)?|affinity|selector|group)|(fixed|sticky)(host|node)?|(keep|stay|remain)on(host|node)"
                         + "|(required|dedicated|locked)(host|node)|locked|immovable|hostpci\\d*|.*passthr(u|ough)(devices?)?|(no|donot|dont)(move|migrate|migration|evict)|"
                         + RuleTags.PROTECTION,
                 "restricts a VM's host",
@@ -49,8 +53,8 @@ final class RuleColumns {
                 "forbids moving a VM",
                 "A column named pinned keeps a VM on its current host"),
         GROUP(
-                "(?!cpu|numa|core).*affinit.*|(cluster|drs|placement)?rules?(name|type)?s?|colocat.*|conflicts?(with|groups?)?"
-                        + "|(server|placement|ha|spread|replica|failover|separation)groups?(names?|ids?)?|(ha|failover)pair|availabilitysets?(names?)?|.*schedulerhints?"
+                "(?!cpu|numa|core).*affinit.*|antiafinit.*|(cluster|drs|placement)?rules?(name|type)?s?|colocat.*|conflicts?(with|groups?)?"
+                        + "|(server|placement|ha|spread|replica|failover|separation|aa)groups?(names?|ids?)?|(ha|failover)pair|availabilitysets?(names?)?|.*schedulerhints?"
                         + "|(keep)?(apart|separate|together)(from|with)?",
                 "may be a placement rule",
                 "--column 'anti_affinity_group=HEADER' separates the VMs with one value, --column"
@@ -65,8 +69,8 @@ final class RuleColumns {
                 "differs from row ROW, and may restrict a VM's moves",
                 "A column named pinned keeps a VM on its current host"),
         COUNT(
-                "(vm|instance|replica|pod|item)?(count|copies|quantity|qty)|multiplicity|demand|anzahl"
-                        + "|(num|numberof|noof|desired)?(replicas|instances|vms|copies)",
+                "(vm|instance|replica|pod|item|server)?(count|copies|quantity|qty)|multiplicity|demand|anzahl|\\u53F0\\u6570"
+                        + "|(num|number|no|count|qty|anzahl|desired)?(of)?(replicas|instances|vms|copies)|(num|(number|no)?of)servers",
                 "may be a number of copies",
                 "--column 'count=HEADER' repeats each row that often");
 
@@ -106,7 +110,7 @@ final class RuleColumns {
                                     cell)))
                     .or(() -> HostDividers.findDivision(
                                     cells, hosts, clusters, () -> HostDividers.listDeployments(table, names), options)
-                            .map(RuleColumns::describeDivision))
+                            .map(division -> describeDivision(division, options)))
                     .or(() -> checkText(cells, hosts, options))
                     .ifPresent(errors::addColumnError);
         }
@@ -132,7 +136,7 @@ final class RuleColumns {
             checkHeader(ruleCells, clusters, options)
                     .or(() -> checkHostStates(cells, hosts, closedHosts))
                     .or(() -> HostDividers.findBoundary(cells, hosts, clusters, options)
-                            .map(RuleColumns::describeDivision))
+                            .map(division -> describeDivision(division, options)))
                     .or(() -> checkText(ruleCells, hosts, options))
                     .ifPresent(errors::addColumnError);
         }
@@ -154,10 +158,10 @@ final class RuleColumns {
                         "may mark a host in maintenance", "--hosts FILE gives the state of each host", cell, cell));
     }
 
-    private static String describeDivision(HostDividers.Division division) {
+    private static String describeDivision(HostDividers.Division division, ReadOptions options) {
         return describeColumn(
                 "differs from row ROW and no host has two values, so VMs may be unable to move between them",
-                Kind.CLUSTER.remedy,
+                getRemedy(Kind.CLUSTER, division.cell().column(), options),
                 division.cell(),
                 division.firstCell());
     }
@@ -224,6 +228,19 @@ final class RuleColumns {
         return findKind(header).isPresent();
     }
 
+    /** Returns whether this header names a placement rule also in a table of other objects, unlike "Rule" or "Locked". */
+    static boolean isDefiniteRuleHeader(String header) {
+        return isRuleHeader(header) && HeaderKeys.matchesHeader(DEFINITE_RULE_HEADER, header);
+    }
+
+    /** Returns the first of {@code cells}, whose header passes {@link #isDefiniteRuleHeader}, that restricts its VM. */
+    static Optional<Cell> findRuleCell(List<Cell> cells, ReadOptions options) {
+        Kind kind = findKind(cells.get(0).column()).orElseThrow();
+        return cells.stream()
+                .filter(cell -> !LabelChecker.isEmpty(cell.text(), options) && affectsResult(kind, cell, cell.text()))
+                .findFirst();
+    }
+
     /** Returns the unused columns that are not ignored and whose normalized header matches {@code headerPattern}. */
     static List<List<Cell>> listCheckedColumns(Table table, Pattern headerPattern, ReadOptions options) {
         List<List<Cell>> columns = table.listUnusedColumns(
@@ -239,13 +256,19 @@ final class RuleColumns {
     /** Describes the first value that would change the result, if the header suggests a rule. */
     private static Optional<String> checkHeader(
             List<Cell> cells, List<Optional<String>> clusters, ReadOptions options) {
-        boolean isFiltered = OptionValues.containsName(
-                RowFilter.parseFilters(options).stream().map(RowFilter::header).toList(),
-                cells.get(0).column());
-        Function<Kind, String> getRemedy = kind -> kind == Kind.CLUSTER && isFiltered
+        String header = cells.get(0).column();
+        return checkValues(findKind(header), kind -> getRemedy(kind, header, options), cells, clusters, options);
+    }
+
+    private static String getRemedy(Kind kind, String header, ReadOptions options) {
+        return kind == Kind.CLUSTER
+                        && OptionValues.containsName(
+                                RowFilter.parseFilters(options).stream()
+                                        .map(RowFilter::header)
+                                        .toList(),
+                                header)
                 ? "The filter removes hosts only if --hosts has this column too. --column 'cluster=HEADER' confines each VM"
                 : kind.remedy;
-        return checkValues(findKind(cells.get(0).column()), getRemedy, cells, clusters, options);
     }
 
     private static Optional<String> checkValues(

@@ -1,5 +1,6 @@
 package io.roundpack.model.input;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.roundpack.model.ReadOptions;
 import java.util.HashMap;
@@ -9,6 +10,17 @@ import java.util.Set;
 
 /** Finds the columns of both files that divide the hosts under any header, because each VM has the value of its host. */
 record SharedDividers(List<String> hostNames, VmColumns vmColumns, ReadOptions options) {
+    /** Returns whether the column {@code header} of the hosts file {@code table} divides its hosts, so that a filter on it selects among them. */
+    static boolean isDivider(Table table, String nameHeader, String header, VmColumns vmColumns, ReadOptions options) {
+        SharedDividers dividers =
+                new SharedDividers(Lists.transform(table.readFilterColumn(nameHeader), Cell::text), vmColumns, options);
+        return table
+                .listUnusedColumns(text ->
+                        OptionValues.containsName(List.of(header), text) && !RuleColumns.isIgnored(text, options))
+                .stream()
+                .anyMatch(dividers::dividesHosts);
+    }
+
     /** {@code cells} is a column of the hosts file, with one cell for each of {@code hostNames}. */
     boolean dividesHosts(List<Cell> cells) {
         String header = cells.get(0).column();

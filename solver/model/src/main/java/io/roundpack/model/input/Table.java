@@ -32,8 +32,12 @@ final class Table {
         header = match.header();
         originalHeader = header;
         delimiter = match.source().getDelimiter();
+        Set<String> headerFields = Set.copyOf(header.fields());
         match.source().visitRows(row -> {
-            if (row.number() > header.number() && !row.fields().equals(header.fields()) && checkFieldCount(row)) {
+            if (row.number() > header.number()
+                    && !row.fields().equals(header.fields())
+                    && checkFieldCount(row)
+                    && checkColumnOrder(row, headerFields)) {
                 rows.add(row);
                 SizeLimits.checkRowCount(row.number(), rows.size());
             }
@@ -93,6 +97,24 @@ final class Table {
                                 ? "The value of " + quoteText(headers.get(fields.size()))
                                         + " is missing, or the file is truncated."
                                 : "A value that contains the delimiter must be quoted.")));
+        return false;
+    }
+
+    /** The rows below a repeated header in another order would be misread, so no filter may remove it. */
+    private boolean checkColumnOrder(Row row, Set<String> headerFields) {
+        if (!headerFields.containsAll(row.fields())
+                || row.fields().stream()
+                                .filter(text -> !text.isEmpty())
+                                .distinct()
+                                .count()
+                        < 2
+                || IntStream.range(0, row.fields().size())
+                        .allMatch(index -> row.getField(index).isEmpty()
+                                || row.getField(index).equals(header.getField(index)))) {
+            return true;
+        }
+        errors.addColumnError("row " + row.number() + ": the header of row " + header.number()
+                + " is repeated with its columns in another order. Give all rows one order.");
         return false;
     }
 

@@ -124,7 +124,13 @@ final class TableWorkloadParser {
         unplannedRows.checkSeparateHosts(table, fleet);
         List<String> plannedHosts = unplannedRows.listPlannedHosts();
         HostNameChecks.checkPlannedNames(plannedHosts, fleet, reading, errors);
-        new OtherSheets(file, headers, reading, errors).checkSheets(match.source(), allRows, plannedHosts);
+        List<String> usableHosts = plannedHosts.stream()
+                .filter(host -> !closedHosts.contains(host))
+                .toList();
+        HostNameChecks.checkStateSuffixes(usableHosts, reading, errors);
+        UnreadHostsSheet hostsSheet = new UnreadHostsSheet(usableHosts, fleet, options);
+        new OtherSheets(allRows, plannedHosts, options)
+                .checkSheets(file, match.source(), nameCells, hostsSheet, errors);
         hosts.attributes().checkNamedHosts(unplannedRows.listNamedHosts(), hosts.allNames(), errors);
         if (unplannedRows.listNamedHosts().stream().allMatch(String::isEmpty)) {
             hosts.attributes().checkVmColumns(table, allRows, reading, errors);

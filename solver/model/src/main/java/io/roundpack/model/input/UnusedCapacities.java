@@ -44,10 +44,10 @@ final class UnusedCapacities {
                     + "|address|ratio|load|percent|pct|firmware|bios|boot|patch|enclosure|aisle|ticket|phone|height|alarm|alert|incident|criticality|severity|warranty|days|inventory)s?");
 
     /** The attributes that VMs have too, and whose sum has no meaning. Matches normalized names. */
-    static final Pattern NON_ADDITIVE_ATTRIBUTE = Pattern.compile("uptime|age|year|version|build|vlan|rack");
+    static final Pattern NON_ADDITIVE_ATTRIBUTE = Pattern.compile("uptime|age|year|version|build|vlan|rack|sla|mtu");
 
     private static final Pattern SHORT_ATTRIBUTE =
-            Pattern.compile("age|ip|u|(no|nr)\\.?|number|#|tier|zone|site|os|esxi?|kernel|bay|unit|temp");
+            Pattern.compile("age|ip|u|(no|nr)\\.?|number|#|tier|zone|site|os|esxi?|kernel|bay|unit|temp|sla|mtu");
     private static final Splitter WORD_SPLITTER =
             Splitter.onPattern("\\P{L}+|(?<=\\p{Ll})(?=\\p{Lu})|(?<=\\p{Lu})(?=\\p{Lu}\\p{Ll}{2})");
 
@@ -192,7 +192,8 @@ final class UnusedCapacities {
                     ? mayBelongTo(family.get(), cells, limit.unit())
                             && (ResourceFamily.findByMention(header).isPresent()
                                     || !findUnit(cells).isNone()
-                                    || isBelow(cells, limit, family.get()))
+                                    || (isBelow(cells, limit, family.get())
+                                            && !SharedAttributes.holdsRowNumbers(Lists.transform(cells, Cell::text))))
                     : mentionsSameResource(header, name)
                             || (normalizeName(header)
                                             .contains(normalizeName(name).replaceFirst("(?<=...)s$", ""))
@@ -431,7 +432,8 @@ final class UnusedCapacities {
             Predicate<String> isSameColumn = vmHeader -> !options.reading().rvtools()
                     && !isAttribute(header)
                     && mayBeFurtherResource
-                    && normalizeName(Header.parseHeader(vmHeader).name()).equals(normalizeName(name));
+                    && normalizeName(Header.parseHeader(vmHeader).name()).equals(normalizeName(name))
+                    && !SharedAttributes.isAttribute(cells, vmColumns);
             Predicate<String> isSameFamily = vmHeader -> ResourceFamily.findByDemand(vmHeader)
                     .filter(family -> !plannedFamilies.contains(family)
                             && !USAGE.matcher(DEMAND.matcher(normalizeName(vmHeader))

@@ -59,7 +59,7 @@ final class XlsxCells {
     /** A comma after the last digit displays thousands, so the unit of such a format is not that of the value. */
     private static final Pattern SCALING_COMMA = Pattern.compile(",(?![0#?])");
 
-    private static final Pattern DISPLAYED_TEXT = Pattern.compile("\"[^\"]*\"|(?:\\\\.){1,40}");
+    private static final Pattern DISPLAYED_TEXT = Pattern.compile("\"[^\"]*\"|(?:\\\\.){1,40}|(?<=\\[\\$)[^\\]-]+");
     private static final Pattern WORD = Pattern.compile("\\p{L}[\\p{L}/]*");
 
     private final SavedValues savedValues;

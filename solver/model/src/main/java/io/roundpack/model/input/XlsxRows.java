@@ -4,16 +4,15 @@ import static io.roundpack.model.BadInputException.joinEntries;
 import static io.roundpack.model.BadInputException.quoteText;
 
 import com.google.common.base.Throwables;
-import com.google.common.collect.Iterables;
 import io.roundpack.model.BadInputException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -30,25 +29,15 @@ record XlsxRows(Sheet sheet, XlsxCells cells) implements RowSource {
         return readWorkbook(content, parts -> selectSheet(parts, sheetName, preferredSheets, requiredColumns));
     }
 
-    /** Returns the match of each sheet but {@code sheetName} that has the columns, by the sheet's name. */
-    static Map<String, HeaderMatch> readOtherSheets(
-            byte[] content, String sheetName, List<List<String>> requiredColumns) {
+    /** Returns the problems that {@code checker} finds, given the name and the rows of each sheet but {@code sheetName}. */
+    static List<String> checkOtherSheets(
+            byte[] content, String sheetName, BiFunction<String, RowSource, Optional<String>> checker) {
         return readWorkbook(content, parts -> {
-            Map<String, HeaderMatch> matches = new LinkedHashMap<>();
             XlsxCells cells = new XlsxCells(parts.classifySavedValues());
-            for (Sheet sheet : Iterables.filter(
-                    parts.listSheets(), other -> !other.getName().equals(sheetName))) {
-                HeaderMatch.findHeader(new XlsxRows(sheet, cells), requiredColumns)
-                        .filter(HeaderMatch::isComplete)
-                        .ifPresent(match -> {
-                            List<Row> rows = new ArrayList<>();
-                            match.source().visitRows(rows::add);
-                            matches.put(
-                                    sheet.getName(),
-                                    new HeaderMatch(new SheetRows(sheet.getName(), rows), match.header(), List.of()));
-                        });
-            }
-            return matches;
+            return parts.listSheets().stream()
+                    .filter(sheet -> !sheet.getName().equals(sheetName))
+                    .flatMap(sheet -> checker.apply(sheet.getName(), new XlsxRows(sheet, cells)).stream())
+                    .toList();
         });
     }
 

@@ -52,4 +52,30 @@ class OtherSheetsTest {
     void otherHostsSnapshotsAndObjectsAreAccepted(String otherRows) throws IOException {
         assertThat(readLinuxSheet(otherRows).getVms()).hasSize(2);
     }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"VM;vCPU;RAM;Host/c;1;1;h1/d;1;1;h2", "VM Name;Memory (GB);Node/c;1;h1"})
+    void otherVmsUnderOtherHeadersAreRefused(String otherRows) {
+        assertThatThrownBy(() -> readLinuxSheet(otherRows)).hasMessageContaining("has other VMs");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"name;anti_affinity_group/a;x/b;x", "Name;VM;Pinned/dongle;B;yes", "VM;Movable/a;no"})
+    void rulesOfThePlacedVmsAreRefused(String otherRows) throws IOException {
+        assertThatThrownBy(() -> readLinuxSheet(otherRows)).hasMessageContaining("may be a placement rule");
+        assertThat(readLinuxSheet(otherRows, "sheet Other").getVms()).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "name;anti_affinity_group/c;x/d;x/a",
+                "name;pinned/a;no",
+                "name;Rule;Locked/a;allow 443;yes",
+                "Name;VM;Host;Memory/before patch;a;h1;True",
+                "Host;VM;vCPU;RAM/h1;1;1;2/h2;1;2;3"
+            })
+    void sheetWithoutRulesOrOtherVmsIsAccepted(String otherRows) throws IOException {
+        assertThat(readLinuxSheet(otherRows).getVms()).hasSize(2);
+    }
 }

@@ -3,8 +3,11 @@ package io.roundpack.model.input;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.roundpack.model.Host;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -59,5 +62,19 @@ class SharedDividersTest {
                         .readRows("name,cpu,current_host,%s/a,1,h1,%s".formatted(header, first))
                         .getInventory())
                 .hasSize(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Environment=prod,", ",Environment=test"})
+    void filterSelectsTheHostsOfItsPart(@Nullable String inclusion, @Nullable String exclusion) {
+        assertThat(new SiteFixture(directory)
+                        .withHosts(HOSTS)
+                        .withReading(reading -> reading.setInclude(
+                                        Stream.ofNullable(inclusion).toList())
+                                .setExclude(Stream.ofNullable(exclusion).toList()))
+                        .readRows("name,cpu,current_host,Environment/a,1,h1,prod/b,2,h2,prod/c,4,h3,test")
+                        .getInventory())
+                .extracting(Host::name)
+                .containsExactly("h1", "h2");
     }
 }

@@ -1,0 +1,102 @@
+package io.roundpack.model.input;
+
+import static io.roundpack.model.WorkloadFixture.createOptions;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.roundpack.model.ReadOptions;
+import io.roundpack.model.Workload;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A plan without --hosts must not contradict the sheet of hosts in its own workbook. */
+class UnreadHostsSheetTest {
+    @TempDir
+    private Path directory;
+
+    private Path writeWorkbook(String sheetName, String rows) throws IOException {
+        return WorkbookFixture.writeWorkbook(
+                directory,
+                Map.of("VMs", "name;cpu;memory;current_host\na;1;2;h1\nb;2;3;h2", sheetName, rows.replace('/', '\n')));
+    }
+
+    private static List<Workload> readVms(Path workbook, UnaryOperator<ReadOptions.Builder> settings) {
+        return WorkloadReader.readWorkloads(
+                workbook, createOptions("cpu=16,memory=64", reading -> settings.apply(reading.setSheet("VMs"))));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "Hosts,name;state/h1;on/h2;maintenance,the state maintenance",
+        "Nodes,Node;Status/h1;Ready/h2;NotReady,the state unavailable",
+        "Sheet2,Title/Host;Maintenance/h1;no/h2;yes,the state maintenance",
+        "Hosts,name;cpu;memory/h1;16;32/h2;16;32,less memory (32) than --host (64)",
+        "Hosts,name;Cores/h1;16/h2;8,less cpu (8)",
+        "Hardware,Host;Cores;RAM/h1;16;64/h2;16;32,less memory (32)",
+        "Hosts,name;Cluster/h1;prod/h2;dmz,in different clusters"
+    })
+    void contradictionIsRefusedUntilAnOptionSettlesIt(String sheetName, String rows, String expectedMessage)
+            throws IOException {
+        Path workbook = writeWorkbook(sheetName, rows);
+
+        assertThatThrownBy(() -> readVms(workbook, reading -> reading))
+                .hasMessageContainingAll(expectedMessage, "--hosts-sheet");
+        assertThat(readVms(
+                        workbook,
+                        reading -> reading.setHostsFile(workbook.toString()).setHostsSheet(sheetName)))
+                .flatExtracting(Workload::getInventory)
+                .hasSize(2);
+        assertThat(readVms(workbook, reading -> reading.setEmptyValues(List.of("sheet " + sheetName))))
+                .hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "Hosts,name;cpu;memory;state;Cluster/h1;16;64;on;prod/h2;32;128;on;Prod/h3;4;8;maintenance;dmz",
+        "Hosts,name;Cores;memory/h1;8;63.7/h2;8;63.6",
+        "Hosts,name;memory;Status/h1;n.a.;leased/h2;;bought",
+        "Hosts,name;memory;memory/h1;64;2/h2;64;3",
+        "Hosts,name;memory",
+        "Totals,Host;cpu;memory/h1;1;2/h2;2;3",
+        "Backup,Host;Status/h1;Failed/h2;Disabled",
+        "Events,Host;State/h1;maintenance/h1;on",
+        "Guests,VM;Host;State/a;h1;paused/b;h2;maintenance"
+    })
+    void sheetThatAgreesOrDescribesOtherObjectsIsAccepted(String sheetName, String rows) throws IOException {
+        assertThat(readVms(writeWorkbook(sheetName, rows), reading -> reading)).hasSize(1);
+    }
+
+    @Test
+    void hostIsFoundWithItsDomain() throws IOException {
+        Path workbook = writeWorkbook("Hosts", "name;state/h1.corp;on/h2.corp;maintenance");
+
+        assertThatThrownBy(() -> readVms(workbook, reading -> reading))
+                .hasMessageContaining("\"h2\" the state maintenance");
+    }
+
+    private List<Workload> readRvTools(String secondHost) throws IOException {
+        return WorkloadReader.readWorkloads(
+                WorkbookFixture.writeWorkbook(
+                        directory,
+                        Map.of(
+                                "vInfo",
+                                "VM;Powerstate;CPUs;Memory;Host\na;poweredOn;1;2048;h1\nb;poweredOn;2;4096;h2",
+                                "vHost",
+                                "Host;in Maintenance Mode;# Cores;# Memory\nh1;False;32;261,762\nh2;" + secondHost)),
+                createOptions("cpu=128,memory=256GiB", reading -> reading.setRvtools(true)));
+    }
+
+    @Test
+    void hostsOfRvToolsAreCompared() throws IOException {
+        assertThat(readRvTools("False;32;261,762")).hasSize(1);
+        assertThatThrownBy(() -> readRvTools("True;32;261,762")).hasMessageContaining("the state maintenance");
+        assertThatThrownBy(() -> readRvTools("False;32;65,536")).hasMessageContaining("less memory (64GiB)");
+    }
+}
