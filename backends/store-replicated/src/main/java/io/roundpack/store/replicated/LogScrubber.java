@@ -27,7 +27,7 @@ final class LogScrubber {
 
     /**
      * @param committedIndex the commit index when the damage was first seen
-     * @param isConfirmed whether a second pass has seen the same damage
+     * @param isConfirmed whether a second pass has seen the same damage, and an error of the disk has had time to end
      */
     record Damage(String description, long committedIndex, boolean isConfirmed) {}
 
@@ -40,6 +40,7 @@ final class LogScrubber {
     private final Object snapshotTransferLock;
 
     private volatile Optional<Damage> damage = Optional.empty();
+    private long firstFailureNanos;
 
     LogScrubber(LogStorage storage, CatalogStateMachine stateMachine, RaftLog log, Object snapshotTransferLock) {
         this.snapshotTransferLock = snapshotTransferLock;
@@ -86,8 +87,14 @@ final class LogScrubber {
 
     private void recordDamage(IOException error, long committedIndex) {
         String description = "The log in " + storage.getLogDirectory() + " is unusable after a restart: " + error;
+        if (damage.isEmpty() || hasLostVote()) {
+            firstFailureNanos = System.nanoTime();
+        }
+        boolean isPermanent = LogStorage.showsDamage(error)
+                && (!LogStorage.isSystemError(error)
+                        || System.nanoTime() - firstFailureNanos > LogStorage.ACCESS_TIMEOUT_NANOS);
         damage = Optional.of(damage.filter(earlier -> earlier.description().equals(description))
-                .map(earlier -> new Damage(description, earlier.committedIndex(), LogStorage.showsDamage(error)))
+                .map(earlier -> new Damage(description, earlier.committedIndex(), isPermanent))
                 .orElse(new Damage(description, committedIndex, /* isConfirmed= */ false)));
     }
 

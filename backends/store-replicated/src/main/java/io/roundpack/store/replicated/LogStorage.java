@@ -1,7 +1,9 @@
 package io.roundpack.store.replicated;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -23,6 +25,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -38,6 +41,9 @@ import org.slf4j.LoggerFactory;
  * journal/bug-torn-log-write.md.
  */
 final class LogStorage {
+    /** A log that cannot be opened, read or written may be intact, as when the process has no file descriptor left. */
+    static final long ACCESS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
+
     private static final Logger LOGGER = LoggerFactory.getLogger(LogStorage.class);
 
     private final DataDirectory directory;
@@ -49,6 +55,7 @@ final class LogStorage {
     private final EntryFile committedEntryFile;
     private final MembersFile membersFile;
     private final VoteFile voteFile;
+    private final LogCheckpoint checkpoint;
 
     /** An entry that a single master's log must hold. Written by the one thread that applies entries. */
     private volatile TermIndex appliedEntry;
@@ -70,6 +77,7 @@ final class LogStorage {
         committedEntryFile = new EntryFile(groupDirectory.resolve("committed"));
         membersFile = new MembersFile(logDirectory.resolve("raft-meta.conf"), masterCount);
         voteFile = new VoteFile(logDirectory.resolve("raft-meta"), groupDirectory.resolve("term"));
+        checkpoint = new LogCheckpoint(groupDirectory);
         appliedEntry = directory.readAppliedEntry().orElse(RecoveryGuard.EMPTY_LOG);
     }
 
@@ -109,12 +117,36 @@ final class LogStorage {
     }
 
     /**
-     * Must precede the start of Ratis, which takes the members from the last configuration in the log or in their file,
-     * and otherwise takes all masters.
+     * Must precede the start of Ratis. {@link #commitLoad} or {@link #rollBackLoad} follows it. Returns the last entry in the
+     * files, which the loaded log must hold.
      */
-    void rebuildMetadataFiles() throws IOException {
-        Optional<Long> lostTerm =
-                isSingleMaster && voteFile.isEmpty() ? Optional.of(readLastEntryTerm()) : voteFile.findTermToRestore();
+    TermIndex beginLoad() throws IOException {
+        rollBackLoad();
+        TermIndex lastEntry = readLastEntry();
+        rebuildMetadataFiles(lastEntry.getTerm());
+        checkpoint.createLinks(Comparators.max(lastEntry, readRecordedEntry()));
+        return lastEntry;
+    }
+
+    void commitLoad() throws IOException {
+        checkpoint.deleteLinks();
+    }
+
+    void rollBackLoad() throws IOException {
+        checkpoint.restoreFiles(readRecordedEntry());
+    }
+
+    /** Reads the last applied entry from its file, since a write of it may have failed only in its fsync. */
+    private TermIndex readRecordedEntry() throws IOException {
+        return isSingleMaster ? directory.readAppliedEntry().orElse(RecoveryGuard.EMPTY_LOG) : readCommittedEntry();
+    }
+
+    /** Ratis takes the members from the last configuration in the log or in their file, and otherwise takes all masters. */
+    private void rebuildMetadataFiles(long lastEntryTerm) throws IOException {
+        // A single master has acted only in the terms of its log.
+        Optional<Long> lostTerm = isSingleMaster && Files.exists(logDirectory) && voteFile.lacksTerm(lastEntryTerm)
+                ? Optional.of(lastEntryTerm)
+                : voteFile.findTermToRestore();
         if (lostTerm.isPresent()) {
             voteFile.restoreTerm(lostTerm.get());
         }
@@ -272,17 +304,20 @@ final class LogStorage {
         }
     }
 
-    private long readLastEntryTerm() throws IOException {
-        long term = findLatestSnapshot()
-                .map(file -> SimpleStateMachineStorage.getTermIndexFromSnapshotFile(file.toFile())
-                        .getTerm())
-                .orElse(0L);
-        for (LogSegmentFile segment : LogSegmentFile.listSegments(logDirectory)) {
-            for (LogEntryProto entry : segment.readEntries()) {
-                term = Math.max(term, entry.getTerm());
+    private TermIndex readLastEntry() throws IOException {
+        TermIndex snapshotEntry = findLatestSnapshot()
+                .map(file -> SimpleStateMachineStorage.getTermIndexFromSnapshotFile(file.toFile()))
+                .orElse(RecoveryGuard.EMPTY_LOG);
+        if (Files.notExists(logDirectory)) {
+            return snapshotEntry;
+        }
+        for (LogSegmentFile segment : Lists.reverse(LogSegmentFile.listSegments(logDirectory))) {
+            // Unlike readEntries, readContent takes no entry behind a torn header for an intact one.
+            if (segment.readContent().lastIndex() >= segment.startIndex()) {
+                return Comparators.max(snapshotEntry, TermIndex.valueOf(Iterables.getLast(segment.readEntries())));
             }
         }
-        return term;
+        return snapshotEntry;
     }
 
     private Optional<Path> findLatestSnapshot() throws IOException {

@@ -15,6 +15,7 @@ import io.roundpack.store.replicated.proto.LogState;
 import io.roundpack.store.replicated.proto.ProbeReply;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -91,8 +92,9 @@ final class RaftNode implements Closeable {
         guard = new RecoveryGuard(/* trustDisk= */ peers.isEmpty());
         mayCreateCluster = options.startMode() == StartMode.CREATE && !directory.holdsPacks();
         storage = new LogStorage(directory, syncer, masterCount);
+        TermIndex lastStoredEntry;
         try {
-            storage.rebuildMetadataFiles();
+            lastStoredEntry = storage.beginLoad();
         } catch (IOException e) {
             throw createLoadFailure(directory, e);
         }
@@ -117,13 +119,19 @@ final class RaftNode implements Closeable {
             server.start();
             division = server.getDivision(RaftSettings.GROUP_ID);
             RaftLog log = division.getRaftLog();
+            if (!holdsEntry(log, lastStoredEntry)) {
+                // This type shows no damage, so the load is repeated.
+                throw new FileSystemException("Cannot access the file with entry " + lastStoredEntry);
+            }
             checkLogIsComplete(log, appliedEntry);
             storage.recordTerm(division.getInfo().getCurrentTerm());
             if (!peers.isEmpty()) {
                 termRecorder.recordLoadedLog(readEntries(log, log.getNextIndex() - 1), log.getSnapshotIndex());
             }
+            storage.commitLoad();
         } catch (IOException | RuntimeException e) {
             server.close();
+            storage.rollBackLoad();
             throw createLoadFailure(directory, e);
         }
         scrubber = new LogScrubber(storage, stateMachine, division.getRaftLog(), snapshotTransferLock);
@@ -538,12 +546,16 @@ final class RaftNode implements Closeable {
                 cause);
     }
 
+    private static boolean holdsEntry(RaftLog log, TermIndex entry) {
+        return entry.getIndex() <= log.getSnapshotIndex() || log.contains(entry);
+    }
+
     /** Ratis itself starts from a log whose snapshot or last entries are missing. */
     private static void checkLogIsComplete(RaftLog log, TermIndex appliedEntry) throws IOException {
         if (log.getStartIndex() > log.getSnapshotIndex() + 1) {
             throw new IOException("The snapshot before entry " + log.getStartIndex() + " is missing");
         }
-        if (appliedEntry.getIndex() > log.getSnapshotIndex() && !log.contains(appliedEntry)) {
+        if (!holdsEntry(log, appliedEntry)) {
             throw new IOException("The log is truncated: it lacks the applied entry " + appliedEntry);
         }
     }

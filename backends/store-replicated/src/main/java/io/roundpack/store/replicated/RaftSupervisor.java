@@ -24,9 +24,6 @@ final class RaftSupervisor implements Closeable {
     /** Long enough for the other masters to elect a leader with a healthy disk. */
     private static final long RESTART_DELAY_NANOS = SECONDS.toNanos(3);
 
-    /** A log that cannot be opened, read or written may be intact, as when the process has no file descriptor left. */
-    private static final long ACCESS_TIMEOUT_NANOS = SECONDS.toNanos(60);
-
     private static final String LOADING = "Loading the log";
     private static final String RELOADING = "Reloading the log to wait for a readmission to the quorum";
 
@@ -178,7 +175,7 @@ final class RaftSupervisor implements Closeable {
             long sinceNanos = firstLoadFailureNanos.orElse(System.nanoTime());
             firstLoadFailureNanos = OptionalLong.of(sinceNanos);
             boolean isUnusable = (LogStorage.showsDamage(e) && !LogStorage.isSystemError(e))
-                    || System.nanoTime() - sinceNanos > ACCESS_TIMEOUT_NANOS;
+                    || System.nanoTime() - sinceNanos > LogStorage.ACCESS_TIMEOUT_NANOS;
             if (!isUnusable || !canRestoreLog(listRepliesWithLog(this::getReplyBeforeVerification))) {
                 throw e;
             }

@@ -79,7 +79,16 @@ final class VoteFile {
         AtomicFiles.writeFile(file, ("term=" + term + "\nvotedFor=unknown\n").getBytes(ISO_8859_1));
     }
 
-    boolean isEmpty() throws IOException {
+    /** Returns whether the file is missing, is damaged, or has a term below {@code minTerm}. */
+    boolean lacksTerm(long minTerm) throws IOException {
+        String content = Files.notExists(file) ? "" : Files.readString(file, ISO_8859_1);
+        Matcher storedTerm = TERM_PATTERN.matcher(content);
+        return !storedTerm.find()
+                || Long.parseLong(storedTerm.group(1)) < minTerm
+                || !VOTE_PATTERN.matcher(content).find();
+    }
+
+    private boolean isEmpty() throws IOException {
         return Files.exists(file) && Files.size(file) == 0;
     }
 

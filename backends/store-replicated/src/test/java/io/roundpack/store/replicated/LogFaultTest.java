@@ -3,9 +3,11 @@ package io.roundpack.store.replicated;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchIOException;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Iterables;
+import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -26,6 +28,8 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Properties;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
@@ -160,6 +164,107 @@ class LogFaultTest extends ReplicaFixture {
         Files.move(original, file, StandardCopyOption.REPLACE_EXISTING);
         cluster.startMaster(follower, StartMode.JOIN);
         cluster.waitForRecovery();
+    }
+
+    /** The deletions are those of Ratis after a failed stat of the open segment, or of a directory. */
+    @ParameterizedTest
+    @CsvSource({"log_inprogress.*, false", "(log_|snapshot).*, false", "(log_|snapshot).*, true"})
+    void singleMasterRestoresTheFilesThatALoadHasDeleted(String namePattern, boolean crashes) throws IOException {
+        startCluster(1);
+        stopWithoutConfigurationEntry(0);
+        cluster.startAll(StartMode.JOIN);
+        commitRounds(1);
+        cluster.stopAll();
+        Path directory = cluster.getDirectory(0);
+        cluster.setSyncListener(path -> {
+            if (path.endsWith("raft")) {
+                Damage.DELETION.applyTo(listFiles(0, namePattern));
+                copyDirectory(directory, root.resolve("crashed"));
+            }
+        });
+
+        if (catchIOException(() -> cluster.startAll(StartMode.JOIN)) == null) {
+            // A snapshot covers the deleted segment.
+            assertNoCommitIsLost();
+        }
+        cluster.stopAll();
+        cluster.setSyncListener(path -> {});
+        if (crashes) {
+            deleteDirectory(directory);
+            copyDirectory(root.resolve("crashed"), directory);
+        }
+        cluster.startAll(StartMode.JOIN);
+
+        assertNoCommitIsLost();
+        assertThat(listFiles(0, ".*checkpoint.*")).isEmpty();
+    }
+
+    /** No record of an applied entry shows these masters that their logs have become shorter. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void loadThatDeletesTheOpenSegmentOfEachMasterLosesNoCommit(int masterCount) throws IOException {
+        startWithoutSnapshots(masterCount);
+        cluster.stopAll();
+        Files.deleteIfExists(cluster.getDirectory(0).resolve("applied"));
+        Set<Integer> affectedIndexes = ConcurrentHashMap.newKeySet();
+        cluster.setSyncListener(path -> {
+            for (int index = 0; index < masterCount; index++) {
+                if (path.equals(cluster.getDirectory(index).resolve("raft")) && affectedIndexes.add(index)) {
+                    Damage.DELETION.applyTo(listFiles(index, "log_inprogress.*"));
+                }
+            }
+        });
+
+        if (catchIOException(() -> cluster.startAll(StartMode.TRUST_DISK)) != null) {
+            cluster.stopAll();
+            cluster.startAll(StartMode.JOIN);
+        }
+
+        cluster.waitForRecovery();
+        assertNoCommitIsLost();
+        assertThat(affectedIndexes).hasSize(masterCount);
+        assertThat(listFiles(0, DAMAGED_LOGS)).isEmpty();
+    }
+
+    /** An earlier release may have run after a crash during a load. */
+    @Test
+    void singleMasterIgnoresACheckpointThatPrecedesACommit() throws IOException {
+        startCluster(1);
+        cluster.stopAll();
+        Path savedDirectory = Files.createDirectory(root.resolve("saved"));
+        cluster.setSyncListener(path -> {
+            if (path.endsWith("raft")) {
+                Path checkpoint = Iterables.getOnlyElement(listFiles(0, "checkpoint_.*"));
+                copyDirectory(checkpoint, savedDirectory.resolve(checkpoint.getFileName()));
+            }
+        });
+        cluster.startAll(StartMode.JOIN);
+        commitRounds(1);
+        cluster.stopAll();
+        cluster.setSyncListener(path -> {});
+        Path checkpoint = Iterables.getOnlyElement(MoreFiles.listFiles(savedDirectory));
+        Files.move(
+                checkpoint, Iterables.getOnlyElement(listFiles(0, "current")).resolveSibling(checkpoint.getFileName()));
+
+        cluster.startAll(StartMode.JOIN);
+
+        assertNoCommitIsLost();
+    }
+
+    @Test
+    void transientReadErrorDiscardsNoRunningLog() throws IOException {
+        int follower = (startCluster(3) + 1) % 3;
+        Path file = Iterables.getOnlyElement(listFiles(follower, "raft-meta"));
+        Path original = Files.move(file, root.resolve("original"));
+        Files.createDirectory(file);
+
+        await().during(ELECTION_WINDOW)
+                .atMost(Duration.ofMinutes(1))
+                .until(() -> cluster.getStatus(follower).problem().contains("unusable after a restart"));
+
+        Files.move(original, file, StandardCopyOption.REPLACE_EXISTING);
+        cluster.waitForRecovery();
+        assertThat(listFiles(follower, DAMAGED_LOGS)).isEmpty();
     }
 
     @Test
@@ -310,6 +415,23 @@ class LogFaultTest extends ReplicaFixture {
         long lastTerm = cluster.getStatus(0).term();
         cluster.stopAll();
         truncateFile(0, "raft-meta");
+
+        cluster.startAll(StartMode.JOIN);
+
+        assertNoCommitIsLost();
+        assertThat(cluster.getStatus(0).term()).isGreaterThan(lastTerm);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\0\0\0\0\0\0\0\0", "term=", "votedFor=\nterm=0", "missing"})
+    void singleMasterRebuildsADamagedVoteFile(String content) throws IOException {
+        startCluster(1);
+        long lastTerm = cluster.getStatus(0).term();
+        cluster.stopAll();
+        Path file = Files.writeString(Iterables.getOnlyElement(listFiles(0, "raft-meta")), content);
+        if (content.equals("missing")) {
+            Files.delete(file);
+        }
 
         cluster.startAll(StartMode.JOIN);
 

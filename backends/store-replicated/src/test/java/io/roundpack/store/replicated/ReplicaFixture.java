@@ -24,6 +24,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -194,8 +195,14 @@ abstract class ReplicaFixture {
         return Streams.stream(com.google.common.io.Files.fileTraverser()
                         .depthFirstPreOrder(cluster.getDirectory(index).toFile()))
                 .filter(file -> file.getName().matches(namePattern))
+                .filter(file -> !file.getParentFile().getName().contains("checkpoint"))
                 .map(File::toPath)
                 .toList();
+    }
+
+    /** The next write to the log syncs {@code logDirectory} only if that has changed. */
+    static void requireDirectorySync(Path logDirectory) throws IOException {
+        Files.setLastModifiedTime(logDirectory, FileTime.fromMillis(0));
     }
 
     static void deleteDirectory(Path directory) throws IOException {
