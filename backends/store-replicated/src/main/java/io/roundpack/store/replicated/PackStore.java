@@ -3,6 +3,7 @@ package io.roundpack.store.replicated;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
+import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.primitives.Longs;
@@ -140,7 +141,7 @@ final class PackStore {
                 if (!durable) {
                     var unused = table.markDamaged(entry);
                 }
-            } else if (durable && isIntact(entry.id(), entry.location())) {
+            } else if (durable && isIntact(entry)) {
                 table.putEntry(entry);
             } else {
                 table.addGarbage(entry);
@@ -197,7 +198,7 @@ final class PackStore {
                 synchronized (this) {
                     if (missingPacks.contains(new PackKey(entry.runNumber(), entry.id()))
                             && table.findLocation(entry.runNumber(), entry.id()).isEmpty()
-                            && isIntact(entry.id(), entry.location())) {
+                            && isIntact(entry)) {
                         table.putEntry(entry);
                     }
                 }
@@ -273,7 +274,9 @@ final class PackStore {
 
     private Pack readEntry(StoredEntry entry) throws IOException {
         try {
-            return entry.location().readPack(entry.id());
+            Pack pack = entry.location().readPack(entry.id());
+            repairHeader(entry, pack);
+            return pack;
         } catch (IOException e) {
             if (table.markDamaged(entry)) {
                 LOGGER.warn(
@@ -283,6 +286,26 @@ final class PackStore {
                         e.toString());
             }
             throw e;
+        }
+    }
+
+    /** A start finds a pack only by its header. If that is damaged, appends the intact {@code pack} again. */
+    private void repairHeader(StoredEntry entry, Pack pack) throws IOException {
+        try {
+            checkHeader(entry);
+        } catch (IOException e) {
+            LOGGER.warn("Rewriting pack {}: {}", entry.id(), e.toString());
+            directory.checkSpaceForCompaction(pack.content().size());
+            Path file = entry.location().file();
+            closeSegment(file);
+            movePacks(file, Lists.newArrayList(new NewEntry(entry.runNumber(), entry.id(), pack.content())));
+        }
+    }
+
+    /** A pack of format 1 has no header. */
+    private void checkHeader(StoredEntry entry) throws IOException {
+        if (entry.location().file().startsWith(segmentDirectory)) {
+            SegmentFile.checkHeader(entry);
         }
     }
 
@@ -303,7 +326,9 @@ final class PackStore {
         for (RunPack runPack : packs) {
             PackId id = runPack.pack().id();
             Optional<PackLocation> location = table.findLocation(runPack.runNumber(), id);
-            if (location.isEmpty() || !holdsPack(runPack.runNumber(), id) || !isIntact(id, location.get())) {
+            if (location.isEmpty()
+                    || !holdsPack(runPack.runNumber(), id)
+                    || !isIntact(new StoredEntry(runPack.runNumber(), id, location.get()))) {
                 entries.add(new NewEntry(runPack.runNumber(), id, runPack.pack().content()));
             }
         }
@@ -459,9 +484,10 @@ final class PackStore {
         return segment;
     }
 
-    private static boolean isIntact(PackId id, PackLocation location) {
+    private boolean isIntact(StoredEntry entry) {
         try {
-            location.readPack(id);
+            checkHeader(entry);
+            entry.location().readPack(entry.id());
             return true;
         } catch (IOException e) {
             return false;

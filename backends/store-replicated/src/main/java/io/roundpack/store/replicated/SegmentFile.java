@@ -70,7 +70,8 @@ final class SegmentFile {
         long offset = channel.size();
         OutputStream output = new BufferedOutputStream(Channels.newOutputStream(channel), WRITE_BUFFER_BYTES);
         for (NewEntry entry : entries) {
-            output.write(encodeHeader(entry));
+            output.write(
+                    encodeHeader(entry.runNumber(), entry.id(), entry.content().size()));
             entry.content().writeTo(output);
             PackLocation location = new PackLocation(
                     file, offset + HEADER_BYTES, entry.content().size());
@@ -112,13 +113,23 @@ final class SegmentFile {
         }
     }
 
-    private static byte[] encodeHeader(NewEntry entry) {
+    /** Fails unless {@link #readEntries} would find {@code entry}. */
+    static void checkHeader(StoredEntry entry) throws IOException {
+        PackLocation location = entry.location();
+        long offset = location.offset() - HEADER_BYTES;
+        ByteString header = new PackLocation(location.file(), offset, HEADER_BYTES).readContent();
+        if (!header.equals(ByteString.copyFrom(encodeHeader(entry.runNumber(), entry.id(), location.maxLength())))) {
+            throw new IOException("The header at offset " + offset + " of " + location.file() + " is damaged");
+        }
+    }
+
+    private static byte[] encodeHeader(long runNumber, PackId id, int packBytes) {
         ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES)
                 .putLong(MAGIC)
-                .putLong(entry.runNumber())
-                .putLong(entry.id().epoch());
-        entry.id().indexHash().bytes().copyTo(header);
-        header.putInt(entry.content().size());
+                .putLong(runNumber)
+                .putLong(id.epoch());
+        id.indexHash().bytes().copyTo(header);
+        header.putInt(packBytes);
         return header.putInt(computeChecksum(header.array())).array();
     }
 

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -22,6 +23,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each test starts with one segment that holds one pack of each of the runs 1, 2 and 3. */
 class PackStoreTest {
@@ -61,6 +64,24 @@ class PackStoreTest {
         store.writePacks(List.of(createPack(1)));
 
         assertThat(listIntactRuns()).containsExactly(1L, 2L, 3L);
+        store = new PackStore(directory);
+        assertThat(listIntactRuns()).containsExactly(1L, 2L, 3L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, true", "20, false", "58, true", "63, false"})
+    void damagedHeaderIsRewrittenBeforeARestartLosesItsPack(int offset, boolean isFoundByScrub) throws IOException {
+        byte[] content = Files.readAllBytes(segment);
+        content[content.length / 3 + offset] ^= 1;
+        Files.write(segment, content);
+        Files.setLastModifiedTime(segment, FileTime.fromMillis(0));
+
+        if (isFoundByScrub) {
+            var unused = store.readPack(2, createPack(2).pack().id());
+        } else {
+            store.checkChangedFiles();
+        }
+
         store = new PackStore(directory);
         assertThat(listIntactRuns()).containsExactly(1L, 2L, 3L);
     }
