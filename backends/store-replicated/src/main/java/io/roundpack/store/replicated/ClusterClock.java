@@ -2,6 +2,8 @@ package io.roundpack.store.replicated;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Ordering;
 import io.roundpack.store.replicated.CatalogState.ClockHistory;
 import io.roundpack.store.replicated.proto.ClockRecord;
@@ -10,13 +12,14 @@ import io.roundpack.store.replicated.proto.ProbeReply;
 import io.roundpack.store.replicated.proto.RaftMessage;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * The time in which deadlines are stored. It advances with the monotonic clock and passes from master to master in
  * probes and Raft requests, so it ignores wall clocks as long as one master stays up. A master receives it no later than
  * the first log entry that depends on it. After a restart of all masters it resumes from the time that
- * a majority of their clocks has reached (journal/cluster-clock.md, journal/bug-one-fast-clock-deletes-runs.md).
+ * a majority of their machines' clocks has reached (journal/cluster-clock.md, journal/bug-one-fast-clock-deletes-runs.md).
  */
 final class ClusterClock {
     /** A slower probe, such as one that spans a pause of this process, says too little about the peer's clocks. */
@@ -36,31 +39,43 @@ final class ClusterClock {
 
     private final int masterIndex;
     private final InstantSource wallClock;
-    /** Three masters check each other's wall clocks instead. */
+    private final String bootId;
     private final Supplier<Optional<Uptime>> uptimeClock;
     // Each offset is a clock's reading minus this process's monotonic clock.
     private final Map<Integer, Long> wallOffsetByPeer = new HashMap<>();
     private @Nullable Long clusterOffset;
+
+    private final Map<Integer, String> machineByMaster = new HashMap<>();
+    /** A leader of a lower term has been replaced. If its machine was suspended, its clock has stood still. */
+    private long highestPeerTerm;
     /** The part of the last outage that only one wall clock has measured, until the log has it. */
     private long unconfirmedOutageMillis;
 
     ClusterClock(ReplicaOptions options, InstantSource wallClock, Supplier<Optional<Uptime>> uptimeClock) {
         masterIndex = options.masterIndex();
-        this.uptimeClock = options.getMasterCount() == 1 ? uptimeClock : Optional::empty;
+        this.uptimeClock = uptimeClock;
+        bootId = uptimeClock.get().map(Uptime::bootId).orElse("");
+        recordMachine(masterIndex, bootId);
         this.wallClock = wallClock;
     }
 
     synchronized void observeProbe(Peer.Probe probe) {
         long roundTripMillis = NANOSECONDS.toMillis(probe.receivedNanos() - probe.sentNanos());
         ProbeReply reply = probe.reply();
+        if (reply.getLog().getTermVerified()) {
+            highestPeerTerm = Math.max(highestPeerTerm, reply.getLog().getTerm());
+        }
         if (roundTripMillis > MAX_ROUND_TRIP_MILLIS && wallOffsetByPeer.containsKey(reply.getMasterIndex())) {
             return;
         }
         long replyMillis = NANOSECONDS.toMillis(probe.sentNanos()) + roundTripMillis / 2;
         wallOffsetByPeer.put(reply.getMasterIndex(), reply.getWallClockMillis() - replyMillis);
+        recordMachine(reply.getMasterIndex(), reply.getBootId());
         if (reply.hasClusterClockMillis()
-                && (clusterOffset == null || reply.getLog().getLeader())) {
+                && (clusterOffset == null
+                        || (reply.getLog().getLeader() && reply.getLog().getTerm() >= highestPeerTerm))) {
             clusterOffset = reply.getClusterClockMillis() - replyMillis;
+            unconfirmedOutageMillis = 0;
         }
     }
 
@@ -72,19 +87,30 @@ final class ClusterClock {
     }
 
     synchronized void describeClocks(ProbeReply.Builder reply) {
-        reply.setWallClockMillis(wallClock.millis());
+        reply.setWallClockMillis(wallClock.millis()).setBootId(bootId);
         findMillis().ifPresent(reply::setClusterClockMillis);
     }
 
-    /** Returns empty until this master has received the clock, or has read it as the leader. */
+    /** Returns empty until this master has received the clock, or has read it as the leader and recorded the outage. */
     synchronized OptionalLong findMillis() {
-        return clusterOffset == null ? OptionalLong.empty() : OptionalLong.of(readMonotonicMillis() + clusterOffset);
+        return clusterOffset == null || unconfirmedOutageMillis > 0
+                ? OptionalLong.empty()
+                : OptionalLong.of(readMonotonicMillis() + clusterOffset);
     }
 
     /** Only the leader reads the clock, since only its {@code history} is known to be current. */
-    synchronized long readMillis(ClockHistory history) {
+    synchronized long readMillis(ClockHistory history) throws NotLeaderException {
+        if (hasUnrecordedOutage(history)) {
+            throw new NotLeaderException("The leader has not yet recorded the last outage");
+        }
         long offset = resolveClusterOffset(history);
         return readMonotonicMillis() + offset;
+    }
+
+    /** No call may read the age of a run until the log says how much of the outage is confirmed. Only for the leader. */
+    synchronized boolean hasUnrecordedOutage(ClockHistory history) {
+        var unused = resolveClusterOffset(history);
+        return unconfirmedOutageMillis > 0;
     }
 
     /** Returns the command that records the relation of this clock to the masters' clocks. */
@@ -98,6 +124,7 @@ final class ClusterClock {
         wallOffsets.forEach((index, wallOffset) -> record.putSkewMillisByMaster(index, offset - wallOffset));
         uptimeClock
                 .get()
+                .filter(uptime -> isSingleMachine())
                 .ifPresent(uptime -> record.setBootId(uptime.bootId())
                         .setUptimeSkewMillis(readMonotonicMillis() + offset - uptime.millis()));
         return Command.newBuilder()
@@ -135,24 +162,39 @@ final class ClusterClock {
         long minMillis = history.lastMillis().orElse(Long.MIN_VALUE);
         Optional<Long> uptimeMillis = uptimeClock
                 .get()
-                .filter(uptime -> uptime.bootId().equals(record.getBootId()))
+                .filter(uptime -> isSingleMachine() && uptime.bootId().equals(record.getBootId()))
                 .map(uptime -> uptime.millis() + record.getUptimeSkewMillis())
                 // A container can have the boot id of its host and an uptime of its own.
                 .filter(millis -> millis + SKEW_TOLERANCE_MILLIS >= minMillis);
-        List<Long> estimates = new ArrayList<>();
+        ListMultimap<String, Long> estimatesByMachine = ArrayListMultimap.create();
         readWallOffsets()
-                .forEach((index, wallOffset) -> estimates.add(monotonicMillis
-                        + wallOffset
-                        + record.getSkewMillisByMasterOrDefault(index, history.medianSkewMillis())));
+                .forEach((index, wallOffset) -> estimatesByMachine.put(
+                        Objects.requireNonNull(machineByMaster.get(index)),
+                        monotonicMillis
+                                + wallOffset
+                                + record.getSkewMillisByMasterOrDefault(index, history.medianSkewMillis())));
+        List<Long> estimates = estimatesByMachine.asMap().values().stream()
+                .map(ClusterClock::computeLowerMedian)
+                .toList();
         long millis = Math.max(minMillis, computeLowerMedian(estimates));
         if (uptimeMillis.isPresent()) {
             // Either clock may be wrong, so an outage counts as far as both show it.
             return Math.max(minMillis, Math.min(millis, uptimeMillis.get()));
         }
-        if (estimates.size() == 1) {
+        if (isSingleMachine()) {
             unconfirmedOutageMillis = millis - history.lastMillis().orElse(millis);
         }
         return millis;
+    }
+
+    /** A master without a boot id counts as a machine of its own. */
+    private void recordMachine(int index, String masterBootId) {
+        machineByMaster.put(index, masterBootId.isEmpty() ? "master-" + index : masterBootId);
+    }
+
+    /** Several machines check each other's wall clocks, and need no uptime. */
+    private boolean isSingleMachine() {
+        return Set.copyOf(machineByMaster.values()).size() == 1;
     }
 
     private Map<Integer, Long> readWallOffsets() {

@@ -262,12 +262,15 @@ public final class Replica implements Closeable {
     }
 
     private Duration announceLeadership(LeadershipListener listener) {
-        OptionalLong term = supervisor.findNode().map(RaftNode::findLeaderTerm).orElse(OptionalLong.empty());
+        Optional<RaftNode> node = supervisor.findNode();
+        OptionalLong term = node.map(RaftNode::findLeaderTerm).orElse(OptionalLong.empty());
         if (announcedTerm.isPresent() && !announcedTerm.equals(term)) {
             LOGGER.info("Lost the leadership of term {}", announcedTerm.getAsLong());
             announcedTerm = OptionalLong.empty();
             listener.onLeadershipLost();
-        } else if (announcedTerm.isEmpty() && term.isPresent()) {
+        } else if (announcedTerm.isEmpty()
+                && term.isPresent()
+                && !clock.hasUnrecordedOutage(node.orElseThrow().getState().getClockHistory())) {
             LOGGER.info("Gained the leadership of term {}", term.getAsLong());
             announcedTerm = term;
             listener.onLeadershipGained(term.getAsLong());
@@ -352,7 +355,9 @@ public final class Replica implements Closeable {
         }
         CatalogState.ClockHistory history = node.getState().getClockHistory();
         Command command = addClusterId(node, clock.createRecordCommand(history));
-        if (!command.getClusterId().isEmpty() || ClusterClock.isOutdated(history.record(), command.getClockRecord())) {
+        if (!command.getClusterId().isEmpty()
+                || clock.hasUnrecordedOutage(history)
+                || ClusterClock.isOutdated(history.record(), command.getClockRecord())) {
             catalogLog.submitCommand(command);
             clock.markRecorded();
         }

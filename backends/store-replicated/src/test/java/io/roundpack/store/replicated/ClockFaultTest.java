@@ -8,8 +8,10 @@ import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test has one open and one closed run. */
@@ -54,6 +56,25 @@ class ClockFaultTest extends ReplicaFixture {
         cluster.startAll(StartMode.JOIN);
 
         assertElapsedTime(Duration.ofMinutes(10), Duration.ofMinutes(10));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, false, 0", "3, true, 40", "2, true, 0"})
+    void mastersOnOneMachineDoNotConfirmItsWallClock(int colocatedCount, boolean reboots, int expectedDeadlineShiftDays)
+            throws IOException {
+        cluster = new ReplicaCluster(root, 3, SNAPSHOT_INTERVAL);
+        IntStream.range(0, colocatedCount).forEach(index -> cluster.setMachine(index, 0));
+        startMasters();
+        createClosedRun();
+        cluster.stopAll();
+
+        if (reboots) {
+            cluster.rebootMachines();
+        }
+        IntStream.range(0, colocatedCount).forEach(index -> cluster.setClockOffset(index, Duration.ofDays(40)));
+        cluster.startAll(StartMode.JOIN);
+
+        assertElapsedTime(Duration.ofDays(expectedDeadlineShiftDays), Duration.ZERO);
     }
 
     /** As after a move to another container on the same machine. */

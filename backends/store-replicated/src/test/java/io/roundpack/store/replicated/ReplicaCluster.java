@@ -82,6 +82,7 @@ final class ReplicaCluster implements AutoCloseable {
     private volatile boolean probesOmitClusterClock;
     private volatile boolean probesOmitClusterId;
     private volatile FileSyncer syncListener = path -> {};
+    private final Map<Integer, Integer> machineByMaster = new ConcurrentHashMap<>();
     private final AtomicInteger bootCount = new AtomicInteger();
     private final AtomicLong uptimeOffsetMillis = new AtomicLong();
 
@@ -160,8 +161,9 @@ final class ReplicaCluster implements AutoCloseable {
                 new ReplicaOptions(getDirectory(index), addresses, index, mode, reservedBytes),
                 credentials,
                 wallClock,
-                () -> Optional.of(
-                        new Uptime("boot-" + bootCount, System.nanoTime() / 1_000_000 + uptimeOffsetMillis.get())),
+                () -> Optional.of(new Uptime(
+                        "boot-" + bootCount + "-" + machineByMaster.getOrDefault(index, index),
+                        System.nanoTime() / 1_000_000 + uptimeOffsetMillis.get())),
                 address -> isListening(new Link(index, addresses.indexOf(address))),
                 path -> {
                     if (mastersWithFailingSyncs.contains(index)) {
@@ -304,6 +306,11 @@ final class ReplicaCluster implements AutoCloseable {
 
     void advanceUptime(Duration duration) {
         uptimeOffsetMillis.addAndGet(duration.toMillis());
+    }
+
+    /** Must precede the start of the master, which otherwise has a machine of its own. */
+    void setMachine(int index, int machineIndex) {
+        machineByMaster.put(index, machineIndex);
     }
 
     void rebootMachines() {
