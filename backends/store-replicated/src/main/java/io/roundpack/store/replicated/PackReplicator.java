@@ -9,12 +9,14 @@ import io.roundpack.store.Pack;
 import io.roundpack.store.PackId;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 
 /**
  * Writes the leader's new packs to a majority of the masters. Each disk has its own queue, and stores all waiting packs
@@ -26,6 +28,8 @@ final class PackReplicator {
     private static final int MAX_UPLOAD_QUEUE_BYTES = 64 << 20;
 
     private static final long LOCAL_WRITE_TIMEOUT_SECONDS = 5;
+    /** The delay before a failed upload is repeated while the other one is pending. */
+    private static final long RETRY_INTERVAL_SECONDS = 1;
     /** Ends the retries if both other masters stay in the quorum and fail every write. */
     private static final long RETRY_TIMEOUT_SECONDS = 60;
 
@@ -105,23 +109,40 @@ final class PackReplicator {
         return localWrites.submitRequest(pack, pack.getByteCount());
     }
 
-    /** Returns once another master has stored {@code pack}. A repeated upload stores nothing new. */
+    /**
+     * Returns once another master has stored {@code pack}. A failed upload is repeated although the other one is pending,
+     * since that master's disk may have stalled. A repeated upload stores nothing new.
+     */
     private void uploadPack(Leadership leader, RunPack pack) throws IOException {
         long startNanos = System.nanoTime();
+        List<CompletableFuture<Boolean>> results = new ArrayList<>();
+        uploads.forEach(queue -> results.add(queue.submitRequest(pack, pack.getByteCount())));
+        BitSet failedPeers = new BitSet();
         for (int failureCount = 0; ; failureCount++) {
-            List<CompletableFuture<Boolean>> results = uploads.stream()
-                    .map(queue -> queue.submitRequest(pack, pack.getByteCount()))
-                    .toList();
-            if (leader.awaitResult(Waiting.combineResults(results))) {
+            if (leader.awaitResult(
+                    Waiting.combineResults(results).completeOnTimeout(false, RETRY_INTERVAL_SECONDS, SECONDS))) {
                 return;
             }
             Waiting.sleepBeforeRetry(failureCount);
             leader.checkCurrent();
-            checkSpace();
-            if (System.nanoTime() - startNanos > SECONDS.toNanos(RETRY_TIMEOUT_SECONDS)) {
-                throw new IOException("No other master could store pack %s in %d s: %s"
-                        .formatted(pack.pack().id(), RETRY_TIMEOUT_SECONDS, lastUploadError));
+            List<Integer> failedIndexes = IntStream.range(0, results.size())
+                    .filter(index -> results.get(index).isCompletedExceptionally())
+                    .boxed()
+                    .toList();
+            failedIndexes.forEach(failedPeers::set);
+            if (failedPeers.cardinality() == peers.size()) {
+                checkRetry(pack, startNanos);
             }
+            failedIndexes.forEach(
+                    index -> results.set(index, uploads.get(index).submitRequest(pack, pack.getByteCount())));
+        }
+    }
+
+    private void checkRetry(RunPack pack, long startNanos) throws IOException {
+        checkSpace();
+        if (System.nanoTime() - startNanos > SECONDS.toNanos(RETRY_TIMEOUT_SECONDS)) {
+            throw new IOException("No other master could store pack %s in %d s: %s"
+                    .formatted(pack.pack().id(), RETRY_TIMEOUT_SECONDS, lastUploadError));
         }
     }
 

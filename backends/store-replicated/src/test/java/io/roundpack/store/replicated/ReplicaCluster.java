@@ -72,6 +72,7 @@ final class ReplicaCluster implements AutoCloseable {
     private final Map<Integer, Duration> clockOffsets = new ConcurrentHashMap<>();
     private final Map<MethodDescriptor<?, ?>, Duration> replyDelays = new ConcurrentHashMap<>();
     private final Set<Endpoint> failingEndpoints = ConcurrentHashMap.newKeySet();
+    private final Set<Endpoint> stalledEndpoints = ConcurrentHashMap.newKeySet();
     private final Multiset<MethodDescriptor<?, ?>> calledMethods = ConcurrentHashMultiset.create();
 
     private final Map<Integer, Predicate<LogEntryProto>> droppedEntries = new ConcurrentHashMap<>();
@@ -244,6 +245,15 @@ final class ReplicaCluster implements AutoCloseable {
         failingEndpoints.add(new Endpoint(callee, method));
     }
 
+    void restoreCalls(int callee, MethodDescriptor<?, ?> method) {
+        failingEndpoints.remove(new Endpoint(callee, method));
+    }
+
+    /** The calls of {@code method} that reach {@code callee} before {@link #healNetwork} are never answered. */
+    void stallCalls(int callee, MethodDescriptor<?, ?> method) {
+        stalledEndpoints.add(new Endpoint(callee, method));
+    }
+
     /** Until {@link #healNetwork}, fails each request that would append a matching entry to the log of {@code callee}. */
     void dropEntries(int callee, Predicate<LogEntryProto> isDropped) {
         droppedEntries.put(callee, isDropped);
@@ -285,6 +295,7 @@ final class ReplicaCluster implements AutoCloseable {
         pausedMasters.clear();
         replyDelays.clear();
         failingEndpoints.clear();
+        stalledEndpoints.clear();
         droppedEntries.clear();
     }
 
@@ -394,6 +405,9 @@ final class ReplicaCluster implements AutoCloseable {
                         || cutLinks.contains(link)
                         || failingEndpoints.contains(new Endpoint(link.callee(), method))) {
                     call.close(cutLinks.contains(link) ? Status.DEADLINE_EXCEEDED : Status.UNAVAILABLE, new Metadata());
+                    return new ServerCall.Listener<>() {};
+                }
+                if (stalledEndpoints.contains(new Endpoint(link.callee(), method))) {
                     return new ServerCall.Listener<>() {};
                 }
                 ServerCallHandler<?, ?> handler = callee.getService()

@@ -1,20 +1,16 @@
 package io.roundpack.store.replicated;
 
 import static io.roundpack.store.RunStoreContract.writeRound;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.roundpack.store.Commit;
 import io.roundpack.store.RunStore;
 import io.roundpack.store.replicated.proto.ReplicationGrpc;
 import java.io.IOException;
-import java.time.Duration;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class StalledUploadTest extends ReplicaFixture {
-    private static final Duration STALL_DURATION = Duration.ofSeconds(3);
-
-    /** An expected failure: the leader repeats an upload only after those to both followers have failed. */
     @Test
     void failedUploadIsRepeatedWhileTheOtherFollowerIsStalled() throws IOException {
         startCluster(3);
@@ -22,16 +18,17 @@ class StalledUploadTest extends ReplicaFixture {
         int leader = cluster.waitForLeader();
         RunStore store = openLeaderStore();
         long epoch = store.acquireEpoch();
-        cluster.delayReplies(ReplicationGrpc.getPutPacksMethod(), STALL_DURATION);
         cluster.failCalls((leader + 1) % 3, ReplicationGrpc.getPutPacksMethod());
+        cluster.stallCalls((leader + 2) % 3, ReplicationGrpc.getPutPacksMethod());
         int initialUploadCount = cluster.countCalls(ReplicationGrpc.getPutPacksMethod());
 
-        acknowledgedCommits.add(writeRound(store, epoch, 1));
+        FutureTask<Commit> commit = new FutureTask<>(() -> writeRound(store, epoch, 1));
+        new Thread(commit).start();
 
-        int uploadCount = cluster.countCalls(ReplicationGrpc.getPutPacksMethod()) - initialUploadCount;
-        cluster.healNetwork();
+        ReplicaCluster.waitUntil(
+                () -> cluster.countCalls(ReplicationGrpc.getPutPacksMethod()) > initialUploadCount + 12);
+        cluster.restoreCalls((leader + 1) % 3, ReplicationGrpc.getPutPacksMethod());
+        acknowledgedCommits.add(Waiting.awaitResult(commit));
         assertNoCommitIsLost();
-        assertThatThrownBy(() -> assertThat(uploadCount).isGreaterThan(12), "the known issue is fixed")
-                .isInstanceOf(AssertionError.class);
     }
 }
