@@ -22,11 +22,10 @@ are no longer synced for a vote: a start that finds a lower term in `raft-meta` 
 3. The recorded term can exceed the one that the master had reached. Raft lets any master raise its term. That costs one election, and only if none followed the granted pre-vote.
 4. A damaged `term` is ignored beside an intact `raft-meta`. At worst that disk is an old one.
 
-## What stays open
+## What stayed open
 
-A voter whose one fsync takes over about 1.1 s still elects nobody. The timeout is fixed while Ratis runs, and a longer one would delay every failover. A reply before the write of Ratis has ended
-would need a second implementation of its rules for votes.
+A voter whose one fsync took over about 1.1 s still elected nobody, until a [later fix](bug-slow-votes-miss-the-election.md).
 
 ## Tests
 
-In `LogFaultTest`: `mastersWithSlowFsyncsElectALeader`, `outdatedVoteFileIsRestored` and `mastersRestartWithDamagedTermFiles`. `SlowVoteTest` is an expected failure.
+In `LogFaultTest`: `mastersWithSlowFsyncsElectALeader`, `outdatedVoteFileIsRestored` and `mastersRestartWithDamagedTermFiles`.

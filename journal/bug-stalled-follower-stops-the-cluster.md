@@ -15,10 +15,10 @@ deletes run number -1, which changes no state in any release. It only delays an 
 
 A timeout that closes the stalled follower's log was rejected. Without a leader nobody could exclude it, and a restarting master needs the state of that log.
 
-## What stays open
+## What stayed open
 
 If the stalled follower's log is as new as that of the restarted master, and the third master lags, nobody is elected until the stall ends. The first form of this fix let the restarted
-master stand in that case. A model that tested it found that such a master then led, and answered nothing, until it had restored all its packs. `StalledCandidateTest` is an expected failure.
+master stand in that case. A model that tested it found that such a master then led, and answered nothing, until it had restored all its packs. A [later fix](bug-restoring-leader-blocks-the-cluster.md) covers both.
 
 ## Tests
 

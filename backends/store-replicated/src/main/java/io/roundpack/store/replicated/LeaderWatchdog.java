@@ -7,8 +7,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Ends a term in which the leader can never reach a follower. A higher term is safe at any time, and its leader starts
- * afresh. One thread calls this class. See journal/bug-higher-term-blocks-readmission.md.
+ * Ends a term in which the leader can never reach a follower, or is restoring packs that a follower holds. A higher term is
+ * safe at any time, and its leader starts afresh.
+ * One thread calls this class. See journal/bug-higher-term-blocks-readmission.md.
  */
 final class LeaderWatchdog {
     private static final Logger LOGGER = LoggerFactory.getLogger(LeaderWatchdog.class);
@@ -16,7 +17,11 @@ final class LeaderWatchdog {
     /** Far longer than Ratis takes to start or restart an appender. */
     private static final long APPENDER_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
+    /** About as long as another election takes. */
+    private static final long RESTORE_TIMEOUT_NANOS = SECONDS.toNanos(2);
+
     private final List<Peer> peers;
+    private long lastIrreplaceableNanos = System.nanoTime();
     private long lastCompleteNanos = System.nanoTime();
 
     LeaderWatchdog(List<Peer> peers) {
@@ -24,6 +29,7 @@ final class LeaderWatchdog {
     }
 
     void checkLeader(RaftNode node) {
+        checkRestore(node);
         if (!node.isElected()) {
             lastCompleteNanos = System.nanoTime();
             return;
@@ -39,6 +45,19 @@ final class LeaderWatchdog {
             lastCompleteNanos = System.nanoTime();
         } else if (System.nanoTime() - lastCompleteNanos > APPENDER_TIMEOUT_NANOS) {
             LOGGER.warn("Ending term {}, since Ratis has stopped replicating to a master", term);
+            node.getTransport().stepDown(term + 1);
+        }
+    }
+
+    /** See journal/bug-restoring-leader-blocks-the-cluster.md. */
+    private void checkRestore(RaftNode node) {
+        if (node.getGuard().isCaughtUp()
+                || !node.isLeaderReady()
+                || !node.getGuard().hasLivePeerWithEntry(node.getLastEntry())) {
+            lastIrreplaceableNanos = System.nanoTime();
+        } else if (System.nanoTime() - lastIrreplaceableNanos > RESTORE_TIMEOUT_NANOS) {
+            long term = node.getCurrentTerm();
+            LOGGER.info("Ending term {}, since another master has the log and is not restoring packs", term);
             node.getTransport().stepDown(term + 1);
         }
     }

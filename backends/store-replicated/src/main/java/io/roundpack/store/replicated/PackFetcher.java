@@ -77,7 +77,7 @@ final class PackFetcher {
     @CanIgnoreReturnValue
     private ByteString restoreBlob(long runNumber, BlobId id, Consumer<RunPack> packObserver) throws IOException {
         try {
-            return store.getBlobs(runNumber).readBlob(id);
+            return readLocalBlob(runNumber, id);
         } catch (BlobUnavailableException e) {
             FetchPackRequest request = FetchPackRequest.newBuilder()
                     .setRunNumber(runNumber)
@@ -89,8 +89,13 @@ final class PackFetcher {
                 throw result.errorByPeer().isEmpty() ? e : new IOException(e + "; " + result.describeErrors(), e);
             }
             LOGGER.warn("Repaired from another master: {}", e.getMessage());
-            return store.getBlobs(runNumber).readBlob(id);
+            return readLocalBlob(runNumber, id);
         }
+    }
+
+    private ByteString readLocalBlob(long runNumber, BlobId id) throws IOException {
+        return store.getReadWatchdog()
+                .watchReads(() -> store.getBlobs(runNumber).readBlob(id));
     }
 
     /**

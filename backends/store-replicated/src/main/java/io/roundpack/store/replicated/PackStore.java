@@ -1,5 +1,6 @@
 package io.roundpack.store.replicated;
 
+import com.google.common.base.Ticker;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -57,6 +58,8 @@ final class PackStore {
     private final Path segmentDirectory;
     private final PackTable table = new PackTable();
     private final FileVersions versions = new FileVersions();
+    private final ReadWatchdog readWatchdog = new ReadWatchdog();
+    private final PackWriteMonitor writeMonitor = new PackWriteMonitor(Ticker.systemTicker());
     private final Set<Path> unreadableSegments = ConcurrentHashMap.newKeySet();
     private final LoadingCache<Long, BlobIndex> blobsByRun = CacheBuilder.newBuilder()
             .maximumSize(MAX_INDEXED_RUN_COUNT)
@@ -85,6 +88,7 @@ final class PackStore {
 
         @Override
         public PackLocation locatePack(PackId id) throws IOException {
+            readWatchdog.recordReadStart();
             return table.findLocation(runNumber, id)
                     .orElseThrow(() -> new IOException("Pack " + id + " is missing from " + this));
         }
@@ -151,6 +155,14 @@ final class PackStore {
 
     BlobIndex getBlobs(long runNumber) {
         return blobsByRun.getUnchecked(runNumber);
+    }
+
+    ReadWatchdog getReadWatchdog() {
+        return readWatchdog;
+    }
+
+    PackWriteMonitor getWriteMonitor() {
+        return writeMonitor;
     }
 
     List<Long> listRunNumbers() {
@@ -449,6 +461,19 @@ final class PackStore {
     }
 
     private List<StoredEntry> appendEntries(List<NewEntry> entries) throws IOException {
+        String error = "";
+        writeMonitor.recordWriteStart();
+        try {
+            return appendToSegment(entries);
+        } catch (IOException e) {
+            error = e.toString();
+            throw e;
+        } finally {
+            writeMonitor.recordWriteEnd(error);
+        }
+    }
+
+    private List<StoredEntry> appendToSegment(List<NewEntry> entries) throws IOException {
         Path segment = openSegment;
         if (segment == null || openSegmentBytes >= SEGMENT_BYTES || versions.hasChanged(segment)) {
             segment = createSegment();

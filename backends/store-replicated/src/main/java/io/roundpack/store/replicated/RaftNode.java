@@ -3,6 +3,7 @@ package io.roundpack.store.replicated;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Comparators;
 import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.roundpack.store.AtomicFiles;
@@ -71,6 +72,8 @@ final class RaftNode implements Closeable {
     private final RaftTransport transport;
     private final RaftServer server;
     private final RaftServer.Division division;
+    private final RatisInternals internals;
+    private final EntryReceiver entryReceiver;
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong callCount = new AtomicLong();
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
@@ -83,6 +86,28 @@ final class RaftNode implements Closeable {
 
     private volatile boolean readmitting;
     private volatile OptionalLong startNanos = OptionalLong.empty();
+
+    private final class LocalCandidate implements RaftTransport.Candidate {
+        @Override
+        public void checkCandidate() throws IOException {
+            if (!isCandidate()) {
+                throw new IOException("This master is no longer a candidate");
+            }
+        }
+
+        @Override
+        public void checkNoPendingAppend() throws IOException {
+            if (!Uninterruptibles.tryLockUninterruptibly(leaderRequestLock, Waiting.CHECK_INTERVAL)) {
+                throw new IOException("A request of an earlier leader can still change this master's log");
+            }
+            leaderRequestLock.unlock();
+        }
+
+        @Override
+        public void extendElectionTimeout() {
+            internals.extendElectionTimeout();
+        }
+    }
 
     /** Loads the log and starts the server. */
     RaftNode(ReplicaOptions options, DataDirectory directory, FileSyncer syncer, List<Peer> peers, int snapshotInterval)
@@ -102,7 +127,7 @@ final class RaftNode implements Closeable {
         stateMachine = new CatalogStateMachine(storage, termRecorder, snapshotInterval, this::recordFailure);
         Parameters parameters = new Parameters();
         HostAndPort address = options.masterAddresses().get(options.masterIndex());
-        transport = new RaftTransport(address, peers, guard, storage);
+        transport = new RaftTransport(address, peers, guard, storage, new LocalCandidate());
         parameters.put(RaftTransport.PARAMETER_KEY, transport, RaftTransport.class);
         Path raftDirectory = directory.getRaftDirectory();
         AtomicFiles.createDirectories(raftDirectory);
@@ -118,6 +143,7 @@ final class RaftNode implements Closeable {
         try {
             server.start();
             division = server.getDivision(RaftSettings.GROUP_ID);
+            internals = new RatisInternals(division);
             RaftLog log = division.getRaftLog();
             if (!holdsEntry(log, lastStoredEntry)) {
                 // This type shows no damage, so the load is repeated.
@@ -134,6 +160,7 @@ final class RaftNode implements Closeable {
             storage.rollBackLoad();
             throw createLoadFailure(directory, e);
         }
+        entryReceiver = new EntryReceiver(division, this::checkNoFailure, this::recordFailure);
         scrubber = new LogScrubber(storage, stateMachine, division.getRaftLog(), snapshotTransferLock);
     }
 
@@ -320,7 +347,7 @@ final class RaftNode implements Closeable {
         AppendEntriesReplyProto reply;
         leaderRequestLock.lock();
         try {
-            reply = server.appendEntries(request);
+            reply = entryReceiver.appendEntries(request);
         } finally {
             leaderRequestLock.unlock();
         }
@@ -468,7 +495,9 @@ final class RaftNode implements Closeable {
         if (cause != null) {
             return Optional.of(cause.toString());
         }
-        return division.getInfo().isAlive() ? Optional.empty() : Optional.of("Ratis has stopped");
+        return division.getInfo().isAlive() && !internals.hasLogWriterExited()
+                ? Optional.empty()
+                : Optional.of("Ratis has stopped");
     }
 
     /** Ratis stops if an election is due while the log excludes this master, as that of a readmission does for a while. */
@@ -478,9 +507,24 @@ final class RaftNode implements Closeable {
                 && division.getRaftConf().getPeer(server.getId()) == null;
     }
 
+    /**
+     * Waits for as long as a write to the log is stalled. After 3 s {@link #close} would free that write's buffer and
+     * release the files. See journal/bug-stalled-write-outlives-its-log.md.
+     */
+    void stopLogWriter() throws IOException {
+        Waiting.awaitResult(internals.stopLogWriter());
+    }
+
     @Override
     public void close() throws IOException {
         server.close();
+    }
+
+    private void checkNoFailure() throws IOException {
+        Optional<String> description = findFailure();
+        if (description.isPresent()) {
+            throw new IOException("The log has failed: " + description.get());
+        }
     }
 
     /** A joint configuration counts by its new side. */
@@ -489,7 +533,7 @@ final class RaftNode implements Closeable {
                 .anyMatch(member -> member.getId().equals(id));
     }
 
-    private TermIndex getLastEntry() {
+    TermIndex getLastEntry() {
         TermIndex lastEntry =
                 Objects.requireNonNullElse(division.getRaftLog().getLastEntryTermIndex(), RecoveryGuard.EMPTY_LOG);
         // The log is empty after a snapshot has replaced it.

@@ -27,6 +27,9 @@ final class RaftSettings {
     // A follower samples its timer once per timeout, so it notices a lost leader within twice the maximum.
     private static final int MIN_ELECTION_TIMEOUT_MILLIS = 700;
     private static final int MAX_ELECTION_TIMEOUT_MILLIS = 1200;
+    /** As long as a call to another master may take. */
+    private static final int SLOW_ELECTION_TIMEOUT_MILLIS = 5000;
+
     private static final int TYPICAL_ENTRY_BYTES = 256;
     /** Marks the members of a provisional exclusion. Their priorities are equal, so Ratis acts on none of them. */
     private static final int PROVISIONAL_PRIORITY = 1;
@@ -94,6 +97,12 @@ final class RaftSettings {
         RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
         RaftServerConfigKeys.Log.setPurgeGap(properties, 1);
         return properties;
+    }
+
+    /** Replaces the timeout of the first election, which is the only one that a running server reads again. */
+    static void setSlowElectionTimeout(RaftProperties properties) {
+        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, ofMillis(SLOW_ELECTION_TIMEOUT_MILLIS));
+        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, ofMillis(SLOW_ELECTION_TIMEOUT_MILLIS));
     }
 
     private static TimeDuration ofMillis(int millis) {

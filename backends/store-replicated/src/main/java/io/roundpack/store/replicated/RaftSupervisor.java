@@ -203,7 +203,9 @@ final class RaftSupervisor implements Closeable {
     private void closeNode(RaftNode current) throws IOException {
         node = null;
         current.getGuard().revokeBounds().ifPresent(bounds -> knownBounds = Optional.of(bounds));
-        current.close();
+        try (current) {
+            current.stopLogWriter();
+        }
     }
 
     /** The memory of a running master is intact, so it gives that up only if it can be restored, and one at a time. */

@@ -1,5 +1,6 @@
 package io.roundpack.store.replicated;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
 import com.google.common.net.HostAndPort;
 import io.grpc.MethodDescriptor;
@@ -7,11 +8,13 @@ import io.roundpack.store.replicated.proto.RaftMessage;
 import io.roundpack.store.replicated.proto.ReplicationGrpc;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -44,12 +47,29 @@ import org.apache.ratis.server.raftlog.RaftLog;
 final class RaftTransport implements RaftServerRpc, ServerFactory {
     static final String PARAMETER_KEY = "roundpack.transport";
 
+    /** Below the shortest election timeout, at which Ratis interrupts a request. */
+    private static final Duration SLOW_VOTE_DURATION = Duration.ofMillis(600);
+
+    private final Candidate candidate;
     private final Map<RaftPeerId, Peer> peers;
     private final RecoveryGuard guard;
     private final LogStorage storage;
     private final HostAndPort address;
     private final Map<RaftPeerId, LogAppender> appenders = new ConcurrentHashMap<>();
     private final AtomicLong voteRequestCount = new AtomicLong();
+    /** Whether a responsive master has been slow to answer a vote request since the last vote that arrived in time. */
+    private volatile boolean areVotesSlow;
+
+    /** This master, while it asks for votes. */
+    interface Candidate {
+        /** Fails once it leads or follows. Ratis answers no leader and no candidate until its own requests have ended. */
+        void checkCandidate() throws IOException;
+
+        /** Fails if Ratis has accepted entries that it may not have appended yet. */
+        void checkNoPendingAppend() throws IOException;
+
+        void extendElectionTimeout();
+    }
 
     /** Ratis instantiates this class by name, and passes it the transport as a parameter. */
     static final class Type implements RpcType {
@@ -64,7 +84,8 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         }
     }
 
-    RaftTransport(HostAndPort address, List<Peer> peers, RecoveryGuard guard, LogStorage storage) {
+    RaftTransport(HostAndPort address, List<Peer> peers, RecoveryGuard guard, LogStorage storage, Candidate candidate) {
+        this.candidate = candidate;
         this.storage = storage;
         this.address = address;
         this.peers = Maps.uniqueIndex(peers, peer -> RaftSettings.getPeerId(peer.getMasterIndex()));
@@ -88,15 +109,42 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         if (request.getPreVote()) {
             storage.getVoteFile().checkNoPendingWrite();
         } else {
+            candidate.checkNoPendingAppend();
             storage.recordTerm(request.getCandidateTerm());
         }
-        RequestVoteReplyProto reply = RequestVoteReplyProto.parseFrom(getPeer(request.getServerRequest())
-                .callRaft(ReplicationGrpc.getRequestVoteMethod(), request.toByteArray(), () -> {}));
+        RequestVoteReplyProto reply = callVoter(request);
         if (request.getPreVote() && reply.getServerReply().getSuccess()) {
-            // Keeps this fsync out of the election's timeout.
-            storage.recordTerm(request.getCandidateTerm() + 1);
+            // Keeps this fsync out of the election's timeout. The interrupt at the pre-vote's timeout would fail it.
+            FutureTask<Boolean> write = new FutureTask<>(() -> {
+                storage.recordTerm(request.getCandidateTerm() + 1);
+                return true;
+            });
+            new Thread(write, "term-writer").start();
+            Waiting.awaitResult(write);
         }
         return reply;
+    }
+
+    /** See journal/bug-slow-votes-miss-the-election.md. */
+    private RequestVoteReplyProto callVoter(RequestVoteRequestProto request) throws IOException {
+        Peer peer = getPeer(request.getServerRequest());
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        boolean hasVote = false;
+        try {
+            RequestVoteReplyProto reply = RequestVoteReplyProto.parseFrom(peer.callRaft(
+                    ReplicationGrpc.getRequestVoteMethod(), request.toByteArray(), candidate::checkCandidate));
+            hasVote = !request.getPreVote() && reply.getServerReply().getSuccess();
+            return reply;
+        } finally {
+            if (stopwatch.elapsed().compareTo(SLOW_VOTE_DURATION) > 0 && peer.isResponsive()) {
+                areVotesSlow = true;
+            } else if (hasVote) {
+                areVotesSlow = false;
+            }
+            if (areVotesSlow && request.getPreVote()) {
+                candidate.extendElectionTimeout();
+            }
+        }
     }
 
     @Override
@@ -175,6 +223,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
             throws IOException {
         LogAppender appender = getAppender(peer);
         try {
+            guard.checkOpen();
             return peer.callRaft(method, request, () -> extendLeadership(peer, term));
         } catch (IOException e) {
             // Ratis applies the timeout of a readmission only on this event, or when the leader is idle.
@@ -214,6 +263,13 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     /** Also counts the requests that the guard has refused to send. */
     long getVoteRequestCount() {
         return voteRequestCount.get();
+    }
+
+    /** Returns whether a follower has acknowledged this leader's entry at {@code index}. */
+    boolean isAcknowledged(long index) {
+        return appenders.values().stream()
+                .anyMatch(appender ->
+                        appender.isRunning() && appender.getFollower().getMatchIndex() >= index);
     }
 
     boolean hasRunningAppender(Peer peer) {

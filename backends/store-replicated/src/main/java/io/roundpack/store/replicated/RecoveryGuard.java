@@ -34,6 +34,9 @@ final class RecoveryGuard {
     /** The vote requests of several elections. See journal/bug-stalled-follower-stops-the-cluster.md. */
     private static final int MAX_ABSTENTION_COUNT = 6;
 
+    /** Two requests per election, so about 12 s. See journal/bug-restoring-leader-blocks-the-cluster.md. */
+    private static final int MAX_WITHHELD_REQUEST_COUNT = 24;
+
     /** At least the term of each vote of this master, and each entry whose commit has counted its log. */
     record Bounds(long term, TermIndex lastEntry) {}
 
@@ -50,6 +53,9 @@ final class RecoveryGuard {
 
     /** The vote requests that this master has left to the other two since it last heard from a leader. */
     private long abstentionCount;
+
+    /** The own vote requests that it has withheld for a peer with the blobs, since any master last led. */
+    private long withheldRequestCount;
 
     /** The highest term in which this master may have given its own vote to a candidate outside its configuration. */
     private long delegatedTerm;
@@ -113,12 +119,18 @@ final class RecoveryGuard {
         abstentionCount = 0;
     }
 
-    /** Guards a reply to appended entries, on the follower and on the leader, since it can commit them on both. */
-    synchronized void checkAppendReply(AppendEntriesRequestProto request, AppendEntriesReplyProto reply)
-            throws IOException {
+    /** Guards a request of this master as a leader. Ratis keeps running until a stalled write has ended. */
+    synchronized void checkOpen() throws IOException {
         if (bounds == null) {
             throw new IOException("The log is closed");
         }
+    }
+
+    /** Guards a reply to appended entries, on the follower and on the leader, since it can commit them on both. */
+    synchronized void checkAppendReply(AppendEntriesRequestProto request, AppendEntriesReplyProto reply)
+            throws IOException {
+        checkOpen();
+        withheldRequestCount = 0;
         if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS && request.getEntriesCount() > 0) {
             acknowledgedEntry =
                     Comparators.max(acknowledgedEntry, TermIndex.valueOf(Iterables.getLast(request.getEntriesList())));
@@ -132,9 +144,14 @@ final class RecoveryGuard {
             throw new IOException("This master has reserved its vote in term " + delegatedTerm + " for another");
         }
         TermIndex ownEntry = TermIndex.valueOf(request.getCandidateLastEntry());
-        if (!caughtUp && livePeerEntries.stream().anyMatch(entry -> entry.compareTo(ownEntry) >= 0)) {
+        if (!caughtUp && hasLivePeerWithEntry(ownEntry) && ++withheldRequestCount <= MAX_WITHHELD_REQUEST_COUNT) {
             throw new IOException("A restarted master leaves the election to one that already holds the blobs");
         }
+    }
+
+    /** Returns whether a responsive peer has caught up, and has a log that is at least as new as {@code entry}. */
+    synchronized boolean hasLivePeerWithEntry(TermIndex entry) {
+        return livePeerEntries.stream().anyMatch(peerEntry -> peerEntry.compareTo(entry) >= 0);
     }
 
     /** Ends this master's own candidacy up to {@code term}. Returns false if the term's vote was reserved before. */

@@ -50,6 +50,7 @@ public final class Replica implements Closeable {
     private final RaftSupervisor supervisor;
     private final OriginVerifier originVerifier;
     private final LagMonitor lagMonitor;
+    private final WriteWatchdog writeWatchdog;
     private final CatalogLog catalogLog;
     private final Membership membership;
     private final PackStore store;
@@ -98,6 +99,7 @@ public final class Replica implements Closeable {
         supervisor = new RaftSupervisor(options, directory, syncer, identity, peers, snapshotInterval);
         originVerifier = new OriginVerifier(options, identity, supervisor, store, peers);
         lagMonitor = new LagMonitor(peers);
+        writeWatchdog = new WriteWatchdog(peers);
         catalogLog = new CatalogLog(supervisor, peers, threads);
         membership = new Membership(peers);
         replicator = new PackReplicator(directory, store, peers, threads);
@@ -150,10 +152,18 @@ public final class Replica implements Closeable {
             supervisor.findNode().ifPresent(watchdog::checkLeader);
             return PROBE_INTERVAL;
         });
-        WriteWatchdog writeWatchdog = new WriteWatchdog(peers);
         startLoop("check the pending writes", () -> {
             supervisor.findNode().ifPresent(writeWatchdog::checkWrites);
             return WriteWatchdog.CHECK_INTERVAL;
+        });
+        startLoop("check the pending reads", () -> {
+            store.getReadWatchdog()
+                    .pollTimeout()
+                    .ifPresent(error -> supervisor
+                            .findNode()
+                            .filter(node -> !peers.isEmpty() && node.isElected())
+                            .ifPresent(node -> node.recordFailure(error)));
+            return ReadWatchdog.CHECK_INTERVAL;
         });
         startLoop("scrub the log", () -> {
             Optional<RaftNode> node = supervisor.findNode();
@@ -209,6 +219,9 @@ public final class Replica implements Closeable {
             problems.add(maintenance.isScrubbed() ? "" : "Checking the stored packs");
             problems.addAll(maintenance.listMissingPackProblems());
             problems.add(lagMonitor.getProblem());
+            problems.add(writeWatchdog.getProblem());
+            problems.add(store.getWriteMonitor().getProblem());
+            problems.add(store.getReadWatchdog().getProblem());
             problems.add(originVerifier.getProblem());
             for (Peer peer : peers) {
                 if (peer.isUnreachable() && !Membership.excludesMaster(log, peer.getMasterIndex())) {

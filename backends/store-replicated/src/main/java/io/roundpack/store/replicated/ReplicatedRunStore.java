@@ -4,7 +4,6 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.roundpack.store.Blob;
 import io.roundpack.store.BlobId;
-import io.roundpack.store.BlobIndex;
 import io.roundpack.store.BlobUnavailableException;
 import io.roundpack.store.Commit;
 import io.roundpack.store.CrashPoints;
@@ -140,9 +139,10 @@ final class ReplicatedRunStore implements RunStore {
 
     private Set<PackId> selectPacks(long epoch, Commit commit, List<BlobId> blobIds, Set<PackId> retainedPacks)
             throws IOException {
-        BlobIndex index = store.getBlobs(runNumber);
+        ReadWatchdog.Operation<Set<PackId>> selection = () ->
+                store.getBlobs(runNumber).selectPacks(epoch, commit, blobIds, retainedPacks, replicatedPacks::contains);
         try {
-            return index.selectPacks(epoch, commit, blobIds, retainedPacks, replicatedPacks::contains);
+            return store.getReadWatchdog().watchReads(selection);
         } catch (WriteRejectedException rejection) {
             // The commit may name a blob of an earlier round that this master lacks.
             try {
@@ -153,7 +153,7 @@ final class ReplicatedRunStore implements RunStore {
                 rejection.addSuppressed(e);
                 throw rejection;
             }
-            return index.selectPacks(epoch, commit, blobIds, retainedPacks, replicatedPacks::contains);
+            return store.getReadWatchdog().watchReads(selection);
         }
     }
 

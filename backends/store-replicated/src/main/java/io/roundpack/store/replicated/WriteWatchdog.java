@@ -6,15 +6,15 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Reloads the log of a leader or a candidate that a write holds up, so that another election can take place. One thread
- * calls this class. See journal/bug-stalled-leader-keeps-leading.md.
+ * Reloads the log of a leader or a candidate that a write holds up, so that another election can take place. A single
+ * master only reports the write. One thread calls {@link #checkWrites}. See journal/bug-stalled-leader-keeps-leading.md.
  */
 final class WriteWatchdog {
     static final Duration CHECK_INTERVAL = Duration.ofMillis(200);
 
     private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(15);
-    /** For an entry that a follower has already written, while the other two masters can take over. */
-    private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(5);
+    /** For an entry that a follower has already written. */
+    private static final Duration REPLICATED_ENTRY_TIMEOUT = Duration.ofSeconds(5);
 
     /** @param position changes when the write ends */
     private record PendingWrite(String description, long position, Duration timeout) {}
@@ -24,6 +24,8 @@ final class WriteWatchdog {
     /** Counts checks, since the clock also advances while this process is paused. */
     private Duration pendingDuration = Duration.ZERO;
 
+    private volatile String problem = "";
+
     WriteWatchdog(List<Peer> peers) {
         this.peers = peers;
     }
@@ -32,11 +34,19 @@ final class WriteWatchdog {
         Optional<PendingWrite> write = findPendingWrite(node);
         pendingDuration = write.equals(lastWrite) ? pendingDuration.plus(CHECK_INTERVAL) : Duration.ZERO;
         lastWrite = write;
-        if (write.isPresent() && pendingDuration.compareTo(write.get().timeout()) > 0) {
+        problem = write.filter(pending -> pendingDuration.compareTo(pending.timeout()) > 0)
+                .map(pending -> pending.description() + " took over "
+                        + pending.timeout().toSeconds() + " s")
+                .orElse("");
+        if (!problem.isEmpty() && (!peers.isEmpty() || node.isCandidate())) {
             lastWrite = Optional.empty();
-            node.recordFailure(new IOException(write.get().description() + " took over "
-                    + write.get().timeout().toSeconds() + " s"));
+            node.recordFailure(new IOException(problem));
         }
+    }
+
+    /** Returns the empty string unless the last check found a write that has timed out. */
+    String getProblem() {
+        return problem;
     }
 
     private Optional<PendingWrite> findPendingWrite(RaftNode node) {
@@ -45,22 +55,19 @@ final class WriteWatchdog {
             return Optional.of(
                     new PendingWrite("A write of the vote", node.getTransport().getVoteRequestCount(), WRITE_TIMEOUT));
         }
-        if (peers.isEmpty() || !node.isElected()) {
+        if (!node.isElected()) {
             return Optional.empty();
         }
         long appliedIndex = node.getLastApplied().getIndex();
         if (appliedIndex < node.getCommitIndex()) {
             // A snapshot takes several writes.
-            Duration timeout = areBothPeersCaughtUp() && !node.isTakingSnapshot() ? APPLY_TIMEOUT : WRITE_TIMEOUT;
+            Duration timeout = node.isTakingSnapshot() ? WRITE_TIMEOUT : REPLICATED_ENTRY_TIMEOUT;
             return Optional.of(new PendingWrite("Applying a committed entry", appliedIndex, timeout));
         }
-        return node.findUnflushedIndex().map(index -> new PendingWrite("A write to the log", index, WRITE_TIMEOUT));
-    }
-
-    private boolean areBothPeersCaughtUp() {
-        return peers.stream()
-                .allMatch(peer -> peer.findRecentReply()
-                        .filter(reply -> reply.getLog().getCaughtUp())
-                        .isPresent());
+        return node.findUnflushedIndex()
+                .map(index -> new PendingWrite(
+                        "A write to the log",
+                        index,
+                        node.getTransport().isAcknowledged(index) ? REPLICATED_ENTRY_TIMEOUT : WRITE_TIMEOUT));
     }
 }

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -117,12 +118,76 @@ class FollowerRequestTest {
         assertThat(error).hasMessageContaining("term 1");
     }
 
+    @Test
+    void delayedDuplicateKeepsALaterConfiguration() throws IOException {
+        AppendEntriesRequestProto first = createAppendRequest(/* term= */ 2, /* entryCount= */ 1, OptionalInt.empty());
+        var unused = follower.appendEntries(first);
+        AppendEntriesReplyProto expectedReply = follower.appendEntries(first);
+        unused = follower.appendEntries(createSecondRequest(first, /* entryTerm= */ 2));
+
+        AppendEntriesReplyProto reply = follower.appendEntries(first);
+
+        assertThat(Membership.holdsOnly(follower.describeLog(), 1, 2))
+                .as("the exclusion of master 0")
+                .isTrue();
+        assertThat(reply).isEqualTo(expectedReply);
+    }
+
+    /** An entry whose term decreases stands for any failure after Ratis has accepted a request, such as a full heap. */
+    @Test
+    void failedAppendEndsTheNode() throws IOException {
+        AppendEntriesRequestProto first = createAppendRequest(/* term= */ 2, /* entryCount= */ 1, OptionalInt.empty());
+        var unused = follower.appendEntries(first);
+
+        assertThatThrownBy(() -> follower.appendEntries(createSecondRequest(first, /* entryTerm= */ 1)))
+                .isInstanceOf(IOException.class);
+
+        assertThatThrownBy(() -> follower.appendEntries(createSecondRequest(first, /* entryTerm= */ 2)))
+                .isInstanceOf(IOException.class);
+        assertThat(follower.findFailure()).isPresent();
+    }
+
+    @Test
+    void refusedRequestDoesNotEndTheNode() throws IOException {
+        AppendEntriesRequestProto first = createAppendRequest(/* term= */ 2, /* entryCount= */ 1, OptionalInt.empty());
+        var unused = follower.appendEntries(first);
+        AppendEntriesRequestProto second = createSecondRequest(first, /* entryTerm= */ 2);
+
+        assertThatThrownBy(() -> follower.appendEntries(
+                        second.toBuilder().clearPreviousLog().build()))
+                .isInstanceOf(IOException.class);
+
+        assertThat(follower.appendEntries(second).getMatchIndex()).isEqualTo(1);
+    }
+
+    @Test
+    void noVoteIsRequestedWhileAnAppendIsPending() {
+        blocksSyncs = true;
+        var unused = startAppend(createAppendRequest(/* term= */ 1, /* entryCount= */ 1, OptionalInt.empty()));
+        ReplicaCluster.waitUntil(() -> syncStarted.getCount() == 0);
+
+        assertThatThrownBy(() -> follower.getTransport()
+                        .requestVote(RequestVoteRequestProto.newBuilder()
+                                .setCandidateTerm(2)
+                                .build()))
+                .hasMessageContaining("earlier leader");
+    }
+
+    /** Excludes master 0. */
+    private static AppendEntriesRequestProto createSecondRequest(AppendEntriesRequestProto first, int entryTerm) {
+        return first.toBuilder()
+                .setPreviousLog(TermIndex.valueOf(first.getEntries(0)).toProto())
+                .setEntries(0, createEntry(entryTerm, /* index= */ 1, OptionalInt.of(0)))
+                .build();
+    }
+
     /** Returns once the request waits for the disk or for an earlier request. */
     private Future<AppendEntriesReplyProto> startAppend(AppendEntriesRequestProto request) {
         FutureTask<AppendEntriesReplyProto> reply = new FutureTask<>(() -> follower.appendEntries(request));
         Thread thread = new Thread(reply);
         thread.start();
-        ReplicaCluster.waitUntil(() -> thread.getState() == Thread.State.WAITING);
+        ReplicaCluster.waitUntil(
+                () -> Set.of(Thread.State.WAITING, Thread.State.TIMED_WAITING).contains(thread.getState()));
         return reply;
     }
 

@@ -1,6 +1,7 @@
 package io.roundpack.store.replicated;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Iterables;
@@ -143,6 +144,57 @@ class LogReloadTest extends ReplicaFixture {
         } finally {
             stallEnded.countDown();
         }
+        cluster.waitForRecovery();
+        assertNoCommitIsLost();
+    }
+
+    @Test
+    void leaderWhoseLogWriteStallsGivesWayAndReloadsOnlyAfterThatWrite() throws IOException {
+        int leader = startReplicatedCluster();
+        Path logDirectory = Iterables.getOnlyElement(listFiles(leader, "current"));
+        AtomicBoolean isStalled = new AtomicBoolean();
+        CountDownLatch stallEnded = new CountDownLatch(1);
+        cluster.setSyncListener(path -> {
+            if (path.equals(logDirectory) && !isStalled.getAndSet(true)) {
+                Uninterruptibles.awaitUninterruptibly(stallEnded);
+            }
+        });
+        requireDirectorySync(logDirectory);
+
+        try {
+            assertThatThrownBy(openLeaderStore()::acquireEpoch).isInstanceOf(NotLeaderException.class);
+
+            waitForProblem(leader, "A write to the log took over");
+            String problem = cluster.getStatus(leader).problem();
+            commitRounds(1);
+            // Ratis waits 3 s for its writer, and a reload follows 3 s after the failure.
+            await().during(Duration.ofSeconds(6))
+                    .atMost(Duration.ofMinutes(1))
+                    .until(() -> cluster.getStatus(leader).role() == Role.FAILED);
+            assertThat(problem).contains("took over 5 s");
+        } finally {
+            stallEnded.countDown();
+        }
+        cluster.waitForRecovery();
+        assertNoCommitIsLost();
+    }
+
+    @Test
+    void followerWhoseLogWriterRunsOutOfMemoryCatchesUp() throws IOException {
+        int follower = (startReplicatedCluster() + 1) % 3;
+        Path logDirectory = Iterables.getOnlyElement(listFiles(follower, "current"));
+        AtomicBoolean hasFailed = new AtomicBoolean();
+        cluster.setSyncListener(path -> {
+            if (path.equals(logDirectory) && !hasFailed.getAndSet(true)) {
+                throw new OutOfMemoryError("Simulated");
+            }
+        });
+        requireDirectorySync(logDirectory);
+
+        commitRounds(1);
+
+        waitForAppliedEntries(follower);
+        assertThat(hasFailed).isTrue();
         cluster.waitForRecovery();
         assertNoCommitIsLost();
     }

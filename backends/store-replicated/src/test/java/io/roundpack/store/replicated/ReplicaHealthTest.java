@@ -2,15 +2,21 @@ package io.roundpack.store.replicated;
 
 import static io.roundpack.store.RunStoreContract.createBlob;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.roundpack.store.PackLocation;
+import io.roundpack.store.RunStore;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import io.roundpack.store.replicated.proto.ReplicationGrpc;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -65,6 +71,41 @@ class ReplicaHealthTest extends ReplicaFixture {
         Files.delete(segmentDirectory);
         cluster.waitForRecovery();
         waitForPacks(follower);
+    }
+
+    @Test
+    void singleMasterThatCannotWritePacksReportsTheError() throws IOException {
+        startCluster(1);
+        cluster.stopAll();
+        cluster.startAll(StartMode.JOIN);
+        cluster.waitForRecovery();
+        Path nextSegment = Files.createFile(cluster.getDirectory(0).resolve("packs/2.segment"));
+
+        assertThatThrownBy(() -> commitRounds(1)).isInstanceOf(IOException.class);
+
+        assertThat(cluster.getStatus(0).problem()).contains(nextSegment.toString());
+        commitRounds(1);
+        assertThat(cluster.getStatus(0).problem()).isEmpty();
+    }
+
+    @Test
+    void singleMasterReportsAStalledWriteAndKeepsLeading() throws IOException {
+        startCluster(1);
+        RunStore store = openLeaderStore();
+        CountDownLatch stallEnded = new CountDownLatch(1);
+        cluster.setSyncListener(path -> Uninterruptibles.awaitUninterruptibly(stallEnded));
+        requireDirectorySync(Iterables.getOnlyElement(listFiles(0, "current")));
+        FutureTask<Long> epoch = new FutureTask<>(store::acquireEpoch);
+
+        try {
+            new Thread(epoch).start();
+
+            waitForProblem(0, "A write to the log took over");
+        } finally {
+            stallEnded.countDown();
+        }
+        assertThat(Waiting.awaitResult(epoch)).isPositive();
+        cluster.waitForRecovery();
     }
 
     @Test

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -30,18 +31,45 @@ class StalledFollowerTest extends ReplicaFixture {
         int leader = cluster.waitForLeader();
         int stalled = (leader + 1) % 3;
         int restarted = restartsLeader ? leader : (leader + 2) % 3;
-        cluster.dropEntries(stalled, entry -> true);
-        cluster.setSyncListener(path -> {
-            if (path.startsWith(cluster.getDirectory(stalled))) {
-                Uninterruptibles.awaitUninterruptibly(stallEnded);
-            }
-        });
+        stallDisk(stalled);
 
         cluster.stopMaster(restarted);
         // By then the leader would have started an exclusion.
         waitForProblem(stalled, "No contact");
         cluster.startMaster(restarted, StartMode.JOIN);
 
+        assertCommitsContinue();
+    }
+
+    @Test
+    void restartedLeaderIsElectedIfTheOtherFollowerLags() throws IOException {
+        startCluster(3);
+        IntStream.range(0, 3).forEach(this::waitForAppliedEntries);
+        int leader = cluster.waitForLeader();
+        int stalled = (leader + 1) % 3;
+        int lagging = (leader + 2) % 3;
+        cluster.dropEntries(lagging, entry -> true);
+        commitRounds(1);
+        waitForAppliedEntries(stalled);
+        stallDisk(stalled);
+
+        cluster.stopMaster(leader);
+        cluster.dropEntries(lagging, entry -> false);
+        cluster.startMaster(leader, StartMode.JOIN);
+
+        assertCommitsContinue();
+    }
+
+    private void stallDisk(int index) {
+        cluster.dropEntries(index, entry -> true);
+        cluster.setSyncListener(path -> {
+            if (path.startsWith(cluster.getDirectory(index))) {
+                Uninterruptibles.awaitUninterruptibly(stallEnded);
+            }
+        });
+    }
+
+    private void assertCommitsContinue() throws IOException {
         await().atMost(Duration.ofMinutes(1))
                 .ignoreExceptionsInstanceOf(IOException.class)
                 .untilAsserted(() -> commitRounds(1));

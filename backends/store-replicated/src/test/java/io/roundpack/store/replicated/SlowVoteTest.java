@@ -2,7 +2,6 @@ package io.roundpack.store.replicated;
 
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import io.roundpack.store.replicated.proto.ReplicationGrpc;
-import io.roundpack.system.harness.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -11,9 +10,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SlowVoteTest {
-    /** The delay stands for the voter's fsync. Ratis discards a vote that arrives after its fixed election timeout. */
+    /** The delay stands for the voter's fsync. Ratis discards a vote that arrives after its election timeout. */
     @Test
-    @ExpectedFailure("a leader despite slow votes")
     void votesThatTakeLongerThanTheElectionTimeoutElectALeader(@TempDir Path root) throws IOException {
         try (ReplicaCluster cluster = new ReplicaCluster(root, 3, RaftSettings.DEFAULT_SNAPSHOT_INTERVAL)) {
             cluster.delayReplies(ReplicationGrpc.getRequestVoteMethod(), Duration.ofSeconds(2));
@@ -21,7 +19,7 @@ class SlowVoteTest {
             cluster.startAll(StartMode.CREATE);
 
             Awaitility.await("a leader despite slow votes")
-                    .atMost(Duration.ofSeconds(10))
+                    .atMost(Duration.ofMinutes(1))
                     .until(() -> !cluster.getLeaders().isEmpty());
         }
     }

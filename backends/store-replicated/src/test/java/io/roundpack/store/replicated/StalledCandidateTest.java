@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchIOException;
 
 import io.roundpack.store.replicated.proto.LogState;
-import io.roundpack.system.harness.ExpectedFailure;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -14,7 +13,6 @@ import org.junit.jupiter.api.Test;
 class StalledCandidateTest {
     /** A probe does not show that the disk of the only other master that could win has stalled. */
     @Test
-    @ExpectedFailure("a candidacy of the restarted master")
     void restartedMasterStandsIfTheOnlyPeerWithItsLogIsNeverElected() {
         LogState stalledLog = LogState.newBuilder()
                 .setTerm(1)

@@ -1,0 +1,72 @@
+package io.roundpack.store.replicated;
+
+import java.lang.reflect.Field;
+import java.util.Objects;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.ratis.server.RaftServer;
+
+/**
+ * The private fields of Ratis 3.3.0 for which it has no API. The constructor resolves all of them, so a version that lacks
+ * one loads no log. Thread-safe.
+ */
+final class RatisInternals {
+    private final RaftServer.Division division;
+    private final AtomicBoolean usesFirstElectionTimeout;
+    private final Object logWriter;
+    private final Field runningField;
+    private final Future<?> logWriterExit;
+
+    RatisInternals(RaftServer.Division division) {
+        this.division = division;
+        usesFirstElectionTimeout = (AtomicBoolean) readField(division, "firstElectionSinceStartup");
+        logWriter = readField(division.getRaftLog(), "fileLogWorker");
+        runningField = findField(logWriter, "running");
+        // The executor has one thread, and the writer's loop is its only other task.
+        logWriterExit = ((ExecutorService) readField(logWriter, "workerThreadExecutor")).submit(() -> {});
+    }
+
+    /** Ratis does not notice that an {@link Error} has ended the thread that writes its log. */
+    boolean hasLogWriterExited() {
+        return logWriterExit.isDone();
+    }
+
+    /** Completes once the write in progress has ended. No further one starts. */
+    Future<?> stopLogWriter() {
+        try {
+            runningField.setBoolean(logWriter, false);
+        } catch (IllegalAccessException e) {
+            throw new LinkageError("Cannot write " + runningField, e);
+        }
+        return logWriterExit;
+    }
+
+    /** Lets a candidate wait longer for votes. Ratis undoes this when the master leads or follows. */
+    void extendElectionTimeout() {
+        synchronized (division) {
+            if (division.getInfo().isCandidate()) {
+                RaftSettings.setSlowElectionTimeout(division.getRaftServer().getProperties());
+                usesFirstElectionTimeout.set(true);
+            }
+        }
+    }
+
+    private static Object readField(Object owner, String name) {
+        try {
+            return Objects.requireNonNull(findField(owner, name).get(owner));
+        } catch (IllegalAccessException e) {
+            throw new LinkageError("Cannot read the field " + name + " of " + owner.getClass(), e);
+        }
+    }
+
+    private static Field findField(Object owner, String name) {
+        try {
+            Field field = owner.getClass().getDeclaredField(name);
+            field.setAccessible(true);
+            return field;
+        } catch (NoSuchFieldException e) {
+            throw new LinkageError(owner.getClass() + " lacks the field " + name, e);
+        }
+    }
+}
