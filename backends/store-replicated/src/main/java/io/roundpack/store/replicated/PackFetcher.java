@@ -128,6 +128,8 @@ final class PackFetcher {
                     unanswered.add(request);
                     continue;
                 }
+                // Counted before the write, after which another thread can read the pack.
+                fetchedPackCount.incrementAndGet();
                 packObserver.accept(pack.get());
                 Future<Boolean> write = replicator.writeLocally(pack.get());
                 writes.add(write);
@@ -139,7 +141,6 @@ final class PackFetcher {
         }
         for (Future<Boolean> write : writes) {
             awaitWrite(write);
-            fetchedPackCount.incrementAndGet();
         }
         return new Result(remaining, remaining.isEmpty() ? Map.of() : errorByPeer);
     }
