@@ -22,7 +22,7 @@ master stand in that case. A model that tested it found that such a master then 
 
 ## Tests
 
-`StalledFollowerTest` and `RecoveryGuardTest.stopsAbstainingWithinItsBoundsWhileNoLeaderIsElected`. No test counts the threads.
+`StalledFollowerTest` and `RecoveryGuardTest.stopsAbstainingWithinItsBoundsWhileNoLeaderIsElected`. `StalledPreVoteTest` counts the threads that received pre-votes block.
 
 ## Cost
 
