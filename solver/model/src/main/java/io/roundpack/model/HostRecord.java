@@ -43,6 +43,11 @@ public record HostRecord(
                 name, state, location, capacities, vmCount, sites, systemVmMebibytes, uncheckedCells, cells);
     }
 
+    public HostRecord withSites(Map<String, String> cells) {
+        return new HostRecord(
+                name, state, location, capacities, vmCount, cells, systemVmMebibytes, uncheckedCells, platformCells);
+    }
+
     /** Returns the record without the components that 0.4.0 did not store. */
     public HostRecord toFirstFormat() {
         return new HostRecord(name, state, location, capacities, vmCount, sites, 0, "", Map.of());

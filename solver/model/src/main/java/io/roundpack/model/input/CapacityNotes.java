@@ -20,6 +20,13 @@ final class CapacityNotes {
             "(?i)(?<![\\w.,]|\\d ?[x*\u00D7] ?)(\\d[\\d.,]{0,20}+) ?"
                     + "(?:(cores|vcpus|kernen?|c(?:oe|\u0153)urs|n[u\u00FA]cleos)|[gt]i?b|go|g(?= (?:of )?(?:ram|mem)))\\b(?: (?:of )?\\p{L}++)?");
 
+    /** The cores, perhaps the threads, and the gigabytes, as in "16C/64G" and "16C32T 64G". */
+    private static final Pattern ABBREVIATED_SIZE = Pattern.compile(
+            "(?i)(?:(?<![\\w.,-])|(?<=\\dx))(\\d{1,3})c(?:/?(\\d{1,3})t)?[ /,]{0,3}(\\d{1,4})(?:g|gi?b)(?![\\w-])");
+
+    /** A host's memory is a multiple of this, unlike a link speed such as 10G. */
+    private static final int MEMORY_STEP_GIGABYTES = 16;
+
     /** Gigabits of Ethernet or Fibre Channel. Gb is also typed for gigabytes, so the number or the next word must agree. */
     private static final Pattern LINK_SPEED = Pattern.compile(
             "(1|2\\.5|10|25|40|50|[124]00) ?Gb\\b(?!.*(?i:ram|ddr|dimm|ecc)).*|.*Gb (?i:fc|fibre|fiber|hba|sas|sata|nic|ethernet|iscsi|infiniband)");
@@ -96,7 +103,12 @@ final class CapacityNotes {
 
     /** Returns the numbers of the quantities in {@code cell} that may be of {@code family}. */
     static List<Cell> listQuantities(Cell cell, ResourceFamily family) {
-        return streamMatches(cell, family)
+        String text = ABBREVIATED_SIZE
+                .matcher(cell.text())
+                .replaceAll(size -> Integer.parseInt(size.group(3)) % MEMORY_STEP_GIGABYTES == 0
+                        ? requireNonNullElse(size.group(2), size.group(1)) + " cores, $3 GB"
+                        : size.group());
+        return streamMatches(cell.withText(text), family)
                 .map(match -> cell.withText(match.group(1)))
                 .toList();
     }

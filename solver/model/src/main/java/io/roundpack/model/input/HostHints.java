@@ -24,7 +24,7 @@ final class HostHints {
             "(maint|mant[ei]n|manuten|wartung|onderhoud|underh|konserwac|drain|cordon|evacuat|unschedul|quarant|decom|retired)");
     /** Free text, such as a note, that reserves a host. */
     private static final Pattern RESERVATION_NOTE = Pattern.compile(
-            "(?i)\\b(do(n'| no)t (use|place|schedule)|decommission|out of service|(in|into|under|entering|(down|offline|drained|closed) for) maintenance"
+            "(?i)\\b(do(n'| no)t (use|place|schedule)|decommission|out of service|no (new|more) (vms|guests)(?! on (?!this|it))|(in|into|under|entering|(down|offline|drained|closed) for) maintenance"
                     + "|(do.?n.?t.(disrupt|touch|power|shut)|scale-down-disabled)(?!\\W*false))");
     /** A Kubernetes node with such a role or taint does not take ordinary pods. The master of vSphere HA or of a Xen pool takes VMs. */
     private static final Pattern RESERVATION_HEADER =
@@ -55,7 +55,9 @@ final class HostHints {
             "(has|ht|ats).*|(?!vmotion).*(hyperthread|smt|gpu|ssd|nvme|numa|tpm|secureboot|uefi|support|capable|lockdown|ssh|shell|ntp"
                     + "|dhcp|ipv6|firewall|monitor|backup|licen[cs]|certificate|complian|config|alarm|warranty|tiering|vsan"
                     + "|session|crypto|encrypt|iov|patch|update|firmware|bios|supply|temperature|colou?r|evc|gbe|lease"
-                    + "|master|primary|coordinator|leader|spm|hostedengine).*");
+                    + "|master|primary|coordinator|leader|spm|hostedengine"
+                    // Japanese for monitoring, backup, contract, redundancy, licence and warranty.
+                    + "|\u76E3\u8996|\u30D0\u30C3\u30AF\u30A2\u30C3\u30D7|\u5951\u7D04|\u5197\u9577|\u30E9\u30A4\u30BB\u30F3\u30B9|\u4FDD\u8A3C).*");
     /** Here 0 and 1 are numbers. */
     private static final Pattern NUMBER_HEADER = Pattern.compile(
             ".*([#%]|count|number|num|vms|pods|instances|index|id|rack|row|slot|usage|used|load|cpu|core|mem|disk|nic|console"
@@ -70,6 +72,10 @@ final class HostHints {
 
     /** The reason after a state. A colon may instead precede a value, as in "maintenance: Dell". */
     private static final Pattern EXPLANATION = Pattern.compile("(?s)(\\s\\p{Pd}\\s|[(!]|\\.$| since | until ).*");
+
+    /** The normalized words around a state, as in "host is down" and "maintenance=true". "Server maintenance" may be a contract. */
+    private static final Pattern STATE_AFFIX =
+            Pattern.compile("^((host|node|server)(?!maint))?(is)?(currently|being)?|[=:](true|yes)$");
 
     private static final Pattern CLOSED_STATE =
             Pattern.compile("down|offline|unreachable|disconnected|notresponding|broken|defective|faulty");
@@ -141,7 +147,9 @@ final class HostHints {
         return LabelReader.LIST_SPLITTER
                 .splitToStream(
                         holdsTags && LabelReader.LIST_SEPARATORS.matchesNoneOf(text) ? text.replace(' ', ',') : text)
-                .map(entry -> normalizeName(EXPLANATION.matcher(entry).replaceFirst("")))
+                .map(entry -> STATE_AFFIX
+                        .matcher(normalizeName(EXPLANATION.matcher(entry).replaceFirst("")))
+                        .replaceAll(""))
                 .anyMatch(word -> CLOSED_STATE.matcher(word).matches()
                         || (requireNonNullElse(HostStates.findState(word), State.ON) != State.ON
                                 && MAINTENANCE_HINT.matcher(word).find()));

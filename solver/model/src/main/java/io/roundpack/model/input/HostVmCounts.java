@@ -28,7 +28,7 @@ final class HostVmCounts {
     private static final List<String> PREFERRED_HEADERS = List.of("# VMs", "Running VMs", HEADER, "Guest VM Count");
     private static final Pattern OTHER_HEADER = Pattern.compile(
             "(#|num(ber)?(of)?|no\\.?of|anzahl|running|active|poweredon|total|guest){0,4}(vms|vps|containers|allocs|v(irtual)?machines|guests|(vm|pod|container|guest|alloc)s?(?=count))"
-                    + "(count|running|poweredon|total)?|(#|num(ber)?(of)?|running)(vm|instances|pods)|instancecount");
+                    + "(count|running|poweredon|total)?|(#|num(ber)?(of)?|running)(vm|instances|pods)|instancecount|vm\u53F0?\u6570");
     /** Any other header that mentions VMs, unless it is about a limit, a ratio, a resource or the stopped ones. */
     private static final Pattern MENTIONING_HEADER = Pattern.compile(
             "(?!.*(max|limit|capacity|allow|accept|new|deny|block|enable|free|remain|slots|fit|support|licen|(?<!hy)per|ratio|avg|average|%|cpu|core|mem|ram|disk"

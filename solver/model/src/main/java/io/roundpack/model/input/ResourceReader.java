@@ -84,6 +84,7 @@ final class ResourceReader {
                     errors);
             columns.add(readColumn(name, table.getHeaderText(header), cells.get(columns.size()), numbers, lists));
         }
+        CpuFactors.checkColumns(table, headers, options.reading(), errors);
         if (assumesMark) {
             boolean hasFractions = columns.stream()
                     .anyMatch(column -> createSeparatorTest(column).requiresFractions(column.cells()));

@@ -79,9 +79,14 @@ final class UnusedCapacities {
 
     private static final Pattern INCIDENT_HEADER = Pattern.compile("(?i)incident|ticket");
 
-    /** A size or a link speed among other words, as in "SSD 2TB" and "2x10GbE". */
-    private static final Pattern EMBEDDED_QUANTITY =
-            Pattern.compile("(?i)(?:(?<![\\w.,])|(?<=\\dx))(\\d[\\d.,]*+) ?([mgt]i?[bo](e|it|ps)?|gige?|[gt])\\b");
+    /** The normalized headers under which a single digit is the number of a VM's network adapters. */
+    private static final Pattern ADAPTER_HEADER = Pattern.compile("nic|net(work)?(adapter|interface|card)s?");
+
+    private static final Pattern SIZE_WITH_MEDIUM =
+            Pattern.compile("(?i)((ssd|hdd|nvme|sata|sas) )?\\d[\\d.,]*+ ?[mgt]i?[bo]");
+
+    /** Unless the VM table has the same header, such a column describes the hardware. Matches normalized headers. */
+    private static final Pattern SLOTS_OR_SPEED = Pattern.compile("(v?gpu|vm)?slots|(port|io)speed.*");
 
     private static final Pattern CORES_HEADER = Pattern.compile("(#|cpu|physical|total|num)*cores|corecount");
 
@@ -105,6 +110,7 @@ final class UnusedCapacities {
 
     private final List<List<Cell>> columns;
     private final List<List<Cell>> textColumns;
+    private final Map<String, List<Cell>> usageTotals;
     private final Table table;
     private final InputOptions options;
     private final VmColumns vmColumns;
@@ -126,6 +132,7 @@ final class UnusedCapacities {
                 .collect(partitioningBy(UnusedCapacities::holdsQuantities));
         columns = requireNonNull(columnsByKind.get(true));
         textColumns = requireNonNull(columnsByKind.get(false));
+        usageTotals = UsageTotals.readColumns(table, options.reading());
     }
 
     /** In a list of Proxmox nodes, maxdisk is the size of the root file system, which need not hold the guests. */
@@ -186,7 +193,9 @@ final class UnusedCapacities {
                         textColumns,
                         texts -> holdsUnparsedQuantity(texts)
                                 || isBelow(
-                                        listEmbeddedAmounts(texts), limit, family.orElse(ResourceFamily.STORAGE))))) {
+                                        DeviceDescriptions.listAmounts(texts),
+                                        limit,
+                                        family.orElse(ResourceFamily.STORAGE))))) {
             String header = cells.get(0).column();
             boolean isCandidate = family.isPresent()
                     ? mayBelongTo(family.get(), cells, limit.unit())
@@ -202,6 +211,9 @@ final class UnusedCapacities {
                 refuseColumn(header, name);
             }
         }
+        usageTotals.forEach((header, cells) -> family.filter(
+                        value -> mayBelongTo(value, cells, limit.unit()) && isBelow(cells, limit, value))
+                .ifPresent(value -> refuseColumn(header, name)));
         family.ifPresent(value -> streamDescriptions(value)
                 .filter(cells -> cells.stream()
                         .anyMatch(cell -> isBelow(CapacityNotes.listQuantities(cell, value), limit, value)))
@@ -245,21 +257,6 @@ final class UnusedCapacities {
                 && cells.stream().map(Cell::text).anyMatch(UNPARSED_QUANTITY.asMatchPredicate());
     }
 
-    /** Returns the numbers of the sizes and link speeds in a column whose header names memory, storage or a network. */
-    private static List<Cell> listEmbeddedAmounts(List<Cell> cells) {
-        String header = cells.get(0).column();
-        if (ResourceFamily.findByMention(header)
-                        .filter(family -> family != ResourceFamily.CPU)
-                        .isEmpty()
-                && !mentionsSameResource(header, "network")) {
-            return List.of();
-        }
-        return cells.stream()
-                .flatMap(cell ->
-                        EMBEDDED_QUANTITY.matcher(cell.text()).results().map(match -> cell.withText(match.group(1))))
-                .toList();
-    }
-
     private static boolean isDiskRate(String header) {
         return DISK_RATE.matcher(normalizeName(header)).matches();
     }
@@ -278,6 +275,26 @@ final class UnusedCapacities {
                         .stream()
                         .filter(UnusedCapacities::holdsQuantities)
                         .forEach(cells -> refuseResource(cells.get(0).column(), vmHeader)));
+    }
+
+    /** A speed that all VMs share is the nominal one of their virtual adapter, and no demand. */
+    private void checkUnplannedSlotsAndSpeeds() {
+        for (String vmHeader : vmColumns.listOtherHeaders()) {
+            String key = normalizeName(vmHeader);
+            if (SLOTS_OR_SPEED.matcher(key).matches()
+                    && vmColumns.readTexts(vmHeader).stream()
+                                    .filter(text -> mayBeQuantity(vmHeader, text))
+                                    .distinct()
+                                    .count()
+                            > (key.contains("speed") ? 1 : 0)) {
+                table
+                        .listUnusedColumns(header ->
+                                normalizeName(header).equals(key) && !RuleColumns.isIgnored(header, options.reading()))
+                        .stream()
+                        .filter(UnusedCapacities::holdsQuantities)
+                        .forEach(cells -> refuseResource(cells.get(0).column(), vmHeader));
+            }
+        }
     }
 
     /** A speed is an attribute, except for a resource that is one. */
@@ -408,14 +425,17 @@ final class UnusedCapacities {
         if (plannedNames.stream().noneMatch(UnusedCapacities::isDiskRate)) {
             checkUnplannedDiskRate();
         }
+        checkUnplannedSlotsAndSpeeds();
         List<ResourceFamily> plannedFamilies = plannedNames.stream()
                 .filter(text -> !isDiskRate(text))
                 .flatMap(text -> ResourceFamily.findByDemand(text).stream())
                 .toList();
         for (List<Cell> cells : Iterables.concat(
                 columns,
+                usageTotals.values(),
                 Iterables.filter(
-                        textColumns, texts -> !listEmbeddedAmounts(texts).isEmpty()))) {
+                        textColumns,
+                        texts -> !DeviceDescriptions.listAmounts(texts).isEmpty()))) {
             String header = cells.get(0).column();
             if (isRootFileSystem(table, header)) {
                 continue;
@@ -460,7 +480,7 @@ final class UnusedCapacities {
         }
     }
 
-    private static boolean mentionsSameResource(String header, String name) {
+    static boolean mentionsSameResource(String header, String name) {
         return !isAttribute(header)
                 && OTHER_RESOURCES.stream()
                         .anyMatch(pattern ->
@@ -470,7 +490,12 @@ final class UnusedCapacities {
 
     /** Demands of 0 count too: next-hosts.csv has only the planned resources, and a later VM may need this one. */
     private boolean hasDemands(String vmHeader) {
-        return vmColumns.readTexts(vmHeader).stream().anyMatch(text -> mayBeQuantity(vmHeader, text));
+        boolean mayCountAdapters =
+                ADAPTER_HEADER.matcher(normalizeName(vmHeader)).matches();
+        return vmColumns.readTexts(vmHeader).stream()
+                .filter(text -> !(mayCountAdapters && text.matches("\\d")))
+                .anyMatch(text -> mayBeQuantity(vmHeader, text)
+                        || SIZE_WITH_MEDIUM.matcher(text).matches());
     }
 
     /** PowerShell prints a type name for every list, so that may be a quantity only under the header of a resource. */
@@ -528,15 +553,30 @@ final class UnusedCapacities {
 
     /** Refuses a column that may be the capacity of the planned resource {@code name}. */
     void refuseColumn(String header, String name) {
-        if (refusedHeaders.add(header)) {
+        if (usageTotals.containsKey(header)) {
+            refuseTotal(header, name);
+        } else if (refusedHeaders.add(header)) {
             errors.addColumnError("the column " + quoteText(header) + " is not used, but may be a host's capacity. Pass"
                     + " --hosts-column " + quoteText(name + "=" + header) + " if it is that of " + name + ", or else "
                     + IgnoredHostColumns.OPTION + " " + quoteText(header) + ".");
         }
     }
 
-    private void refuseResource(String header, String vmHeader) {
+    /** --hosts-column cannot read such a column. */
+    private void refuseTotal(String header, String name) {
         if (refusedHeaders.add(header)) {
+            errors.addColumnError(
+                    "the column " + quoteText(header) + " is not used, but its totals may be the capacity for "
+                            + quoteText(name)
+                            + ". Put them in a column of their own, or state the lowest in --host, or else pass "
+                            + IgnoredHostColumns.OPTION + " " + quoteText(header) + ".");
+        }
+    }
+
+    private void refuseResource(String header, String vmHeader) {
+        if (usageTotals.containsKey(header)) {
+            refuseTotal(header, vmHeader);
+        } else if (refusedHeaders.add(header)) {
             errors.addColumnError("the column " + quoteText(header) + " is not used, but may be the capacity for the"
                     + " column " + quoteText(vmHeader) + " of the VMs. Pass --hosts-column "
                     + quoteText(Header.parseHeader(vmHeader).name() + "=" + header) + " to plan that resource, or else "

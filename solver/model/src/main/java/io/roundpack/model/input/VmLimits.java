@@ -22,8 +22,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Plans or refuses the unused columns of a hosts file that limit a host's number of VMs. */
 final class VmLimits {
@@ -40,6 +42,8 @@ final class VmLimits {
     /** The normalized headers that may be those of a limit or of the current number. */
     private static final Set<String> AMBIGUOUS_POD_HEADERS = Set.of(POD_RESOURCE, "podsalloc");
 
+    private static final Pattern REMARK = Pattern.compile("\\(([^()%]*)\\)$");
+
     private VmLimits() {}
 
     /** Such a column is planned or refused only if a host can exceed it, so next-hosts.csv repeats it. */
@@ -48,28 +52,50 @@ final class VmLimits {
     }
 
     private static boolean isVmLimitHeader(String header) {
-        return VM_LIMIT_HEADER.matcher(RuleColumns.normalizeText(header)).matches();
+        return Stream.of(header, removeRemark(header))
+                .map(RuleColumns::normalizeText)
+                .anyMatch(VM_LIMIT_HEADER.asMatchPredicate());
+    }
+
+    /** Removes the remark from "Max VMs (licence)". A unit or a resource, as in "Max per VM (GB)", shows that the limit is no count. */
+    private static String removeRemark(String header) {
+        Matcher remark = REMARK.matcher(header);
+        return remark.find()
+                        && Header.parseHeader(header).unit().isNone()
+                        && ResourceFamily.findByMention(remark.group(1)).isEmpty()
+                ? header.substring(0, remark.start())
+                : header;
     }
 
     private static boolean isPodLimitHeader(String header) {
         return POD_LIMIT_HEADER.matcher(RuleColumns.normalizeText(header)).matches();
     }
 
-    /** Refuses the limits on VMs that are no plain numbers or share their header, which {@link #addPodResource} cannot compare. */
+    /** Refuses the limits that {@link #addPodResource} cannot compare: different ones under one header, and those on VMs that are no plain numbers. */
     static void checkColumns(Table table, ReadOptions options, InputErrors errors) {
-        List<List<Cell>> columns =
-                table.listUnusedColumns(header -> !RuleColumns.isIgnored(header, options) && isVmLimitHeader(header));
-        Multiset<String> headers = columns.stream()
-                .filter(cells -> !cells.isEmpty())
-                .map(cells -> cells.get(0).column())
-                .collect(ImmutableMultiset.toImmutableMultiset());
-        columns.stream()
-                .filter(cells -> UnusedCapacities.holdsQuantities(cells)
-                        || cells.stream().anyMatch(cell -> cell.text().matches("\\d.*")))
-                .filter(cells -> headers.count(cells.get(0).column()) > 1
-                        || !cells.stream().allMatch(cell -> cell.text().matches("\\d{0,9}")))
-                .forEach(cells ->
-                        errors.addColumnError(describeColumn(cells.get(0).column())));
+        Map<String, List<Cell>> columnsByHeader = new HashMap<>();
+        for (List<Cell> cells :
+                table.listUnusedColumns(header -> !RuleColumns.isIgnored(header, options) && isLimitHeader(header))) {
+            if (cells.isEmpty()) {
+                continue;
+            }
+            String header = cells.get(0).column();
+            List<Cell> firstColumn = columnsByHeader.computeIfAbsent(header, key -> cells);
+            if (!firstColumn.equals(cells) && (holdsNumbers(firstColumn) || holdsNumbers(cells))) {
+                errors.addColumnError("the column " + quoteText(header) + " occurs twice, and may limit a host's VMs."
+                        + " Rename the one that is no limit, or pass " + IgnoredHostColumns.OPTION + " "
+                        + quoteText(header) + ".");
+            } else if (isVmLimitHeader(header)
+                    && holdsNumbers(cells)
+                    && !cells.stream().allMatch(cell -> cell.text().matches("\\d{0,9}"))) {
+                errors.addColumnError(describeColumn(header));
+            }
+        }
+    }
+
+    private static boolean holdsNumbers(List<Cell> cells) {
+        return UnusedCapacities.holdsQuantities(cells)
+                || cells.stream().anyMatch(cell -> cell.text().matches("\\d.*"));
     }
 
     /** Returns {@code options} without their values for pods, if they have some and only {@link #addPodResource} can add that resource. */

@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** The entry point for input files. A name that ends in .vbp or .xlsx selects that format; any other file is CSV. */
 public final class WorkloadReader {
@@ -126,7 +128,14 @@ public final class WorkloadReader {
 
     /** Returns the host records as a run of {@code source} has them. */
     private static List<HostRecord> listComparableRecords(Workload workload, InputSource source) {
-        List<HostRecord> records = workload.getSource().hostRecords();
+        Set<String> storedHeaders = source.hostRecords().stream()
+                .flatMap(host -> host.sites().keySet().stream())
+                .collect(Collectors.toSet());
+        // Up to 0.5.0, fewer headers were limits. One that a plan could exceed has been refused or planned.
+        List<HostRecord> records = Lists.transform(
+                workload.getSource().hostRecords(),
+                host -> host.withSites(Maps.filterKeys(
+                        host.sites(), header -> storedHeaders.contains(header) || !VmLimits.isLimitHeader(header))));
         if (source.hostRecords().stream().allMatch(host -> host.equals(host.toFirstFormat()))) {
             return Lists.transform(records, HostRecord::toFirstFormat);
         }

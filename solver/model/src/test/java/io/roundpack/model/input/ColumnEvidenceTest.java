@@ -63,6 +63,10 @@ class ColumnEvidenceTest {
             Under maintenance => N => N => until Friday
             Usable for VMs => \u25CB => \u25CB => \u00D7
             \u4FDD\u5B88\u4E2D => \u3044\u3044\u3048 => \u3044\u3044\u3048 => \u306F\u3044
+            Notes => Server maintenance - Dell => host was down => Host is down
+            Notes => '' => battery drained => being drained
+            Notes => no more VMs on the old SAN => for new VMs => no new VMs
+            labels => env=prod => env=prod;maintenance=false => env=prod;maintenance=true
             Live migration => supported => supported => -
             Live migration => allowed => allowed => ''
             vMotion => 10.0.0.1 => 10.0.0.2 => n/a
@@ -132,6 +136,46 @@ class ColumnEvidenceTest {
                 .hasSize(1);
         assertThat(fixture.readFleet("name,cpu,maxcpu / a,0.5,8 / b,2,4", options))
                 .hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "cores,sockets,vcpus",
+        "CoresPerSocket,Sockets,NumCpu",
+        "Sockets,Cores per Socket,CPUs",
+        "vCPUs,Cores per vCPU,Cores"
+    })
+    void factorOfTheCoresIsNoDemand(String factorHeader, String otherHeader, String totalHeader) throws IOException {
+        String vms = "name,%s,%s / a,4,1 / b,8,%d";
+        InputOptions options = InputOptions.forHost(Map.of("cpu", "64"));
+        InputOptions factorOptions = options.withColumns(Map.of("cpu", factorHeader));
+
+        assertThatThrownBy(() -> fixture.readFleet(vms.formatted(factorHeader, otherHeader, 2), factorOptions))
+                .hasMessageContaining("--ignore-column \"" + otherHeader);
+        assertThat(fixture.readFleet(vms.formatted(factorHeader, otherHeader, 1), factorOptions))
+                .hasSize(1);
+        assertThat(fixture.readFleet(
+                        vms.formatted(totalHeader, otherHeader, 2), options.withColumns(Map.of("cpu", totalHeader))))
+                .hasSize(1);
+    }
+
+    @Test
+    void coresThatAreTheProductOfBothFactorsAreAccepted() throws IOException {
+        String vms = "name,Cores,Sockets,Cores per socket / a,4,1,4 / b,8,2,";
+        InputOptions options = InputOptions.forHost(Map.of("cores", "64"));
+
+        assertThat(fixture.readFleet(vms + 4, options)).hasSize(1);
+        assertThatThrownBy(() -> fixture.readFleet(vms + 8, options)).hasMessageContaining("Sockets");
+    }
+
+    /** The headers mean monitoring, backup and redundant power supply. */
+    @ParameterizedTest
+    @CsvSource({"\u76E3\u8996", "\u30D0\u30C3\u30AF\u30A2\u30C3\u30D7", "\u96FB\u6E90\u5197\u9577"})
+    void circlesUnderTheHeaderOfAFeatureAreAccepted(String header) throws IOException {
+        String hosts = "name," + header + " / h1,\u25CB / h2,\u00D7";
+
+        assertThat(fixture.readWorkload("name,cpu / a,1", hosts, "cpu=8").getInventory())
+                .hasSize(2);
     }
 
     @Test

@@ -1,18 +1,22 @@
 package io.roundpack.model.input;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.Workload;
+import io.roundpack.model.files.InstanceJson;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A resource that both files give is planned with its real capacity, or refused. */
 class SharedResourcesTest {
@@ -60,6 +64,81 @@ class SharedResourcesTest {
                 .isEqualByComparingTo(expectedCapacity);
     }
 
+    @Test
+    void totalOfAUsageIsRefusedIfItsResourceIsNotPlanned() throws IOException {
+        String vms = "name,cpu,memory / a,1,40";
+        String hosts = "name,Memory Used/Total / h1,20/64 GB";
+
+        assertThatThrownBy(() -> fixture.readWorkload(vms, hosts, "cpu=8"))
+                .hasMessageContaining("the lowest in --host");
+        assertThat(fixture.readWorkload(vms, hosts, "cpu=8,memory=64").getResources())
+                .hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"NIC", "Network adapters"})
+    void countOfAdaptersIsNoBandwidth(String header) throws IOException {
+        String vms = "name,cpu," + header + " / a,1,1 / b,2,";
+        String hosts = "name,cpu,Uplink / h1,8,2x10GbE";
+
+        assertThat(fixture.readWorkload(vms + 2, hosts, "cpu=8").getVms()).hasSize(2);
+        assertThatThrownBy(() -> fixture.readWorkload(vms + 800, hosts, "cpu=8"))
+                .hasMessageContaining("Uplink");
+    }
+
+    @Test
+    void portSpeedIsADemandOnlyIfTheVmsDiffer() throws IOException {
+        String vms = "name,cpu,Port speed / a,1,400 / b,2,";
+        String hosts = "name,cpu,Port speed / h1,8,1000";
+
+        assertThatThrownBy(() -> fixture.readWorkload(vms + 800, hosts, "cpu=8"))
+                .hasMessageContaining("Port speed");
+        assertThat(fixture.readWorkload(vms + 400, hosts, "cpu=8").getVms()).hasSize(2);
+    }
+
+    @Test
+    void countOfVmsUnderAJapaneseHeaderIsCompared() throws IOException {
+        String vms = "name,cpu,current_host / a,1,h1";
+        String hosts = "name,cpu,VM\u6570 / h1,8,";
+
+        assertThatThrownBy(() -> fixture.readWorkload(vms, hosts + 12, null)).hasMessageContaining("VM\u6570");
+        assertThat(fixture.readWorkload(vms, hosts + 1, null).getVms()).hasSize(1);
+    }
+
+    @Test
+    void inputMatchesARunThatStoredNoLimit() throws IOException {
+        String vms = "name,cpu / a,1";
+        String json = new String(
+                InstanceJson.formatWorkload(fixture.readWorkload(vms, "name,cpu,Max VMs (licence) / h1,8,50", null)),
+                UTF_8);
+        String earlierJson = json.replaceAll(",\\s*\"sites\" ?: ?\\{[^}]*}", "");
+
+        assertThat(earlierJson).isNotEqualTo(json);
+        assertThat(WorkloadReader.yieldsWorkload(
+                        fixture.writeFile("vms.csv", vms), InstanceJson.parseWorkload(earlierJson.getBytes(UTF_8))))
+                .isTrue();
+    }
+
+    @Test
+    void demandInWordsIsRefusedBesideItsCapacity() {
+        assertThatThrownBy(() ->
+                        fixture.readWorkload("name,cpu,disk / a,1,SSD 900GB", "name,cpu,disk / h1,8,2000", "cpu=8"))
+                .hasMessageContaining("--hosts-column \"disk=disk\"");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiterString = "=>",
+            value = {"Max VMs (licence) => 1 => 50", "PODS,PODS => 1,110 => 110,110"})
+    void limitOnVmsIsNotLost(String headers, String lowLimits, String highLimits) throws IOException {
+        String vms = "name,cpu / a,1 / b,2";
+        String hosts = "name,cpu," + headers + " / h1,8,";
+
+        assertThatThrownBy(() -> fixture.readWorkload(vms, hosts + lowLimits, null))
+                .hasMessageContaining("may limit a host's VMs");
+        assertThat(fixture.readWorkload(vms, hosts + highLimits, null).getVms()).hasSize(2);
+    }
+
     private Workload readFurtherColumn(String resource, String vmHeader, String hostHeader, String capacity)
             throws IOException {
         return fixture.readWorkload(
@@ -79,7 +158,10 @@ class SharedResourcesTest {
         "cpu,network,NIC,2x10Gb",
         "cpu,disk,disk,NVMe 1.92TB",
         "cpu,disk,disk,2 To",
-        "cpu,memory,Mem,64Gb"
+        "cpu,memory,Mem,64Gb",
+        "cpu,slots,slots,1000",
+        "cpu,network,network,10 Gigabit",
+        "cpu,network,network,1000BASE-T"
     })
     void unplannedResourceIsRefused(String resource, String vmHeader, String hostHeader, String capacity) {
         assertThatThrownBy(() -> readFurtherColumn(resource, vmHeader, hostHeader, capacity))
@@ -95,7 +177,17 @@ class SharedResourcesTest {
         "cpu,network,network,VLAN 10",
         "cpu,network,network,10.0.0.0/24",
         "cpu,disk,Storage,SSD RAID 10",
-        "cpu,owner,network,10GbE"
+        "cpu,owner,network,10GbE",
+        "cpu,owner,slots,4",
+        "cpu,disk,Storage,FC 16Gb",
+        "cpu,disk,Storage,SAN via 100G",
+        "cpu,disk,Storage network,iSCSI 200GbE",
+        "cpu,disk,Storage controller,PERC H740P 8GB",
+        "cpu,owner,CPU usage min/max,40/4000",
+        "memory,owner,Notes,port 1c 10G",
+        "cpu,memory,Memory usage avg/peak,20/64 GB",
+        "cpu,owner,Max per VM (TB),0",
+        "memory,Memory usage,Memory usage,20/64 GB"
     })
     void columnWithoutACapacityIsAccepted(String resource, String vmHeader, String hostHeader, String value)
             throws IOException {
@@ -104,7 +196,12 @@ class SharedResourcesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"disk,Storage,SSD 2TB,SSD 4TB", "network,NIC,Intel I350 1GbE,Intel X710 10GbE"})
+    @CsvSource({
+        "disk,Storage,SSD 2TB,SSD 4TB",
+        "memory,Memory usage,200 GB of 2000 GB,2000 GB of 4000 GB",
+        "memory,Spec,16C/2000G,16C/4000G",
+        "network,NIC,Intel I350 1GbE,Intel X710 10GbE"
+    })
     void describedCapacityIsRefusedOnlyBelowTheHostOption(
             String resource, String header, String lowValue, String highValue) throws IOException {
         String vms = "name," + resource + " / a,400";

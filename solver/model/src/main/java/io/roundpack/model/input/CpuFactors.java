@@ -1,0 +1,71 @@
+package io.roundpack.model.input;
+
+import static io.roundpack.model.BadInputException.quoteText;
+
+import io.roundpack.model.ReadOptions;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/** Refuses a planned column that may be only one factor of a VM's cpu, as the cores of Proxmox are beside its sockets. */
+final class CpuFactors {
+    private static final String SOCKETS = "(v?cpu|num)?sockets";
+    private static final Pattern FACTOR_HEADER = Pattern.compile(SOCKETS + "|(num)?cores(per)?socket");
+
+    /** The patterns match normalized headers. */
+    private record Product(Pattern plannedHeader, Pattern otherHeader) {
+        Product(String plannedHeader, String otherHeader) {
+            this(Pattern.compile(plannedHeader), Pattern.compile(otherHeader));
+        }
+    }
+
+    private static final List<Product> PRODUCTS = List.of(
+            new Product("cores(persocket)?", SOCKETS),
+            new Product(SOCKETS, "cores(persocket)?"),
+            new Product("(num)?v?cpus?", "(num)?corespervcpu"));
+
+    private CpuFactors() {}
+
+    /** Checks the unused columns of {@code table}, which has the rows to place. */
+    static void checkColumns(Table table, ColumnHeaders headers, ReadOptions options, InputErrors errors) {
+        for (String resource : headers.listResources()) {
+            String header = headers.getHeader(resource);
+            if (!ResourceFamily.findByMention(resource).equals(Optional.of(ResourceFamily.CPU))
+                    || isProduct(table, header)) {
+                continue;
+            }
+            PRODUCTS.stream()
+                    .filter(product -> product.plannedHeader
+                            .matcher(RuleColumns.normalizeText(header))
+                            .matches())
+                    .flatMap(product -> RuleColumns.listCheckedColumns(table, product.otherHeader, options).stream())
+                    .flatMap(List::stream)
+                    .filter(cell -> parseCount(cell) > 1)
+                    .findFirst()
+                    .ifPresent(cell -> errors.addColumnError("row " + cell.row() + ": the column "
+                            + quoteText(cell.column())
+                            + " is not used, but " + quoteText(cell.text()) + " may multiply " + quoteText(header)
+                            + ". Plan a column with their product or, if " + quoteText(header)
+                            + " is the total, pass --ignore-column " + quoteText(cell.column()) + "."));
+        }
+    }
+
+    /** Returns whether the column {@code header} equals the sockets times the cores per socket in each row, and so is the total. */
+    private static boolean isProduct(Table table, String header) {
+        List<List<Cell>> factors = table.listUnusedColumns(
+                other -> FACTOR_HEADER.matcher(RuleColumns.normalizeText(other)).matches());
+        if (factors.size() != 2) {
+            return false;
+        }
+        List<Cell> totals = table.readColumn(header, header);
+        return IntStream.range(0, totals.size())
+                .allMatch(index -> parseCount(totals.get(index))
+                        == parseCount(factors.get(0).get(index))
+                                * parseCount(factors.get(1).get(index)));
+    }
+
+    private static int parseCount(Cell cell) {
+        return HostVmCounts.parseCount(cell.text());
+    }
+}
