@@ -137,8 +137,6 @@ final class ImplicitRules {
             }
         }
         antiAffinityTags.checkLists(cells);
-        affinityTags.checkSeparators(options);
-        antiAffinityTags.checkSeparators(options);
         affinityTags.checkFalseFlags(options);
         antiAffinityTags.checkFalseFlags(options);
     }

@@ -129,18 +129,29 @@ final class LabelChecker {
             Collection<Cell> names, Set<String> knownNames, ReadOptions options, InputErrors errors) {
         Map<String, String> namesByWordKey = new HashMap<>();
         knownNames.forEach(name -> namesByWordKey.put(computeWordKey(name), name));
+        Map<String, Cell> cellsByText = new HashMap<>();
         for (Cell name : names) {
+            cellsByText.putIfAbsent(name.text(), name);
             String firstName = namesByWordKey.putIfAbsent(computeWordKey(name.text()), name.text());
             if (firstName != null
                     && !computeKey(firstName).equals(computeKey(name.text()))
                     && !options.literalValues().contains(firstName)
                     && !options.literalValues().contains(name.text())) {
-                errors.addError(name.createError(
-                        "is ambiguous: another name differs only in its separators",
-                        " (" + quoteText(firstName) + "). Use one spelling, or pass --literal-value="
-                                + quoteText(name.text()) + " if they are two names."));
+                errors.addError(createSeparatorError(name, firstName));
+                // The caller may report only the errors of some rows.
+                Cell firstCell = cellsByText.get(firstName);
+                if (firstCell != null) {
+                    errors.addError(createSeparatorError(firstCell, name.text()));
+                }
             }
         }
+    }
+
+    private static RowException createSeparatorError(Cell name, String otherName) {
+        return name.createError(
+                "is ambiguous: another name differs only in its separators",
+                " (" + quoteText(otherName) + "). Use one spelling, or pass --literal-value=" + quoteText(name.text())
+                        + " if they are two names.");
     }
 
     /** Returns whether {@code text} is known to stand for no value. */

@@ -67,7 +67,6 @@ record LabelReader(ReadOptions options, InputErrors errors) {
         LabelChecker checker = new LabelChecker(options, /* acceptsZero= */ false);
         List<List<String>> groups =
                 errors.parseCells(cells, cell -> parseGroups(cell, checker, allowsSeveral), List.of());
-        checker.checkSeparators(errors);
         checkOtherSeparators(cells, groups);
         return groups;
     }

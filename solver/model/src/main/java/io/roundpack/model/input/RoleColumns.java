@@ -71,6 +71,7 @@ final class RoleColumns {
     private static final Pattern JOB_TYPE = Pattern.compile("system|sysbatch|service|batch");
 
     private static final Pattern LOCK_HEADER = Pattern.compile("lock");
+    private static final Pattern NO_LOCK = Pattern.compile("(?i)(un|not?.?)lock(ed)?|off|disabled");
 
     /** The locks of Proxmox, each of which makes a migration fail. */
     private static final Pattern LOCK = Pattern.compile(
@@ -131,7 +132,10 @@ final class RoleColumns {
 
     private void markLocks(List<Cell> cells) {
         for (Cell cell : selectCells(
-                cells, text -> !isEmpty(text) && (RuleColumns.statesRule(text) || LabelChecker.isUnknown(text)))) {
+                cells,
+                text -> !isEmpty(text)
+                        && !NO_LOCK.matcher(text).matches()
+                        && (RuleColumns.statesRule(text) || LabelChecker.isUnknown(text)))) {
             if (LOCK.matcher(cell.text()).matches()) {
                 markCell(cell, Role.PINNED);
             } else if (!roles.isExcluded(cell.row())) {

@@ -147,8 +147,17 @@ final class RuleColumns {
             List<Cell> cells, List<Optional<String>> hosts, List<Optional<String>> clusters, ReadOptions options) {
         return hosts.stream().allMatch(Optional::isEmpty)
                         && identifiesCluster(cells.get(0).column())
+                        && !identifiesRows(cells)
                 ? checkValues(Optional.of(Kind.CLUSTER), kind -> kind.remedy, cells, clusters, options)
                 : Optional.empty();
+    }
+
+    /** Returns whether each of several rows has a value of its own, as under a "Site name" of web sites. */
+    private static boolean identifiesRows(List<Cell> cells) {
+        List<String> texts =
+                cells.stream().map(Cell::text).filter(text -> !text.isEmpty()).toList();
+        return texts.size() > HostDividers.MAX_SINGLE_HOST_PART_COUNT
+                && Set.copyOf(texts).size() == texts.size();
     }
 
     private static Optional<String> checkHostStates(

@@ -2,8 +2,13 @@ package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.SetMultimap;
 import io.roundpack.model.ReadOptions;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -13,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads what restricts the host of each row: its groups and its pin. */
@@ -86,7 +92,54 @@ final class RuleReader {
                     hosts.get(index).orElse(null),
                     flagPins.get(index) || hostPins.get(index) || implicitRules.isPinned(index)));
         }
+        checkSeparators(
+                ColumnHeaders.AFFINITY_GROUP,
+                Lists.transform(
+                        rules, rule -> Stream.ofNullable(rule.affinityGroup()).toList()),
+                Lists.transform(clusterRules, RvTools.Rules::affinity),
+                clusters);
+        checkSeparators(
+                ColumnHeaders.ANTI_AFFINITY_GROUP,
+                Lists.transform(rules, RowRules::antiAffinityGroups),
+                Lists.transform(clusterRules, RvTools.Rules::antiAffinity),
+                clusters);
         return rules;
+    }
+
+    /**
+     * Refuses the groups of one cluster that differ only in separators. A row without a cluster may be in any. The names of {@code
+     * clusterRules} are exported, so two of them are two groups.
+     */
+    private void checkSeparators(
+            String column,
+            List<List<String>> groups,
+            List<List<String>> clusterRules,
+            List<Optional<String>> clusters) {
+        ListMultimap<Optional<String>, Cell> cellsByCluster = LinkedListMultimap.create();
+        SetMultimap<Optional<String>, String> rulesByCluster = HashMultimap.create();
+        SetMultimap<Optional<String>, String> groupsByCluster = LinkedHashMultimap.create();
+        for (int index = 0; index < names.size(); index++) {
+            Optional<String> cluster = clusters.get(index);
+            rulesByCluster.putAll(cluster, clusterRules.get(index));
+            for (String group : groups.get(index)) {
+                if (groupsByCluster.put(cluster, group) && !rulesByCluster.containsEntry(cluster, group)) {
+                    cellsByCluster.put(
+                            cluster,
+                            new Cell(
+                                    names.get(index).row(),
+                                    column,
+                                    TagGroups.removeTagKey(group),
+                                    /* isNumeric= */ false));
+                }
+            }
+        }
+        for (Optional<String> cluster : groupsByCluster.keySet()) {
+            List<Cell> cells = Stream.of(cluster, Optional.<String>empty())
+                    .distinct()
+                    .flatMap(key -> cellsByCluster.get(key).stream())
+                    .toList();
+            LabelChecker.checkSeparators(cells, rulesByCluster.get(cluster), options, errors);
+        }
     }
 
     private TagGroups createTagGroups(List<List<String>> columnGroups, List<List<String>> clusterRules) {

@@ -8,12 +8,14 @@ import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Ints;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Recognizes by its values a column of numbers that both files have under an unknown header, and that is no resource. */
 final class SharedAttributes {
     private static final int MIN_NUMBERED_ROW_COUNT = 3;
+    private static final Pattern ZERO_FRACTION = Pattern.compile("\\.0?$");
 
     /** A VM with this fraction of the largest host's value would fill a host alone. */
     private static final double FULL_HOST_FRACTION = 0.9;
@@ -44,7 +46,8 @@ final class SharedAttributes {
 
     private static List<Integer> parseIntegers(List<String> texts) {
         return texts.stream()
-                .flatMap(text -> Stream.ofNullable(Ints.tryParse(text)))
+                .flatMap(text -> Stream.ofNullable(
+                        Ints.tryParse(ZERO_FRACTION.matcher(text).replaceFirst(""))))
                 .sorted()
                 .toList();
     }

@@ -34,7 +34,7 @@ final class StateColumns {
 
     private static final String COMPONENT_WORDS =
             "guest|tools|agent|service|backup|replica|monitor|link|job|task|antivirus|firewall"
-                    + "|desired|action|policy|response|last|previous";
+                    + "|^[ex]dr|sensor|snapshot|checkpoint|desired|action|policy|response|last|previous";
 
     /** These describe the guest, unless the header names the host. */
     private static final String PROBE_WORDS = "heartbeat|health|ping";

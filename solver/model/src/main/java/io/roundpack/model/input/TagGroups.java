@@ -53,12 +53,17 @@ final class TagGroups {
 
     /** Returns the same text for all names that a group gets, which depend on the first row that has it. */
     static String computeNameKey(String name) {
-        return LabelChecker.computeKey(RuleTags.parseTags(name).stream()
+        return LabelChecker.computeKey(removeTagKey(name));
+    }
+
+    /** Returns "web" for the group "anti_affinity=web". */
+    static String removeTagKey(String name) {
+        return RuleTags.parseTags(name).stream()
                 .filter(tag -> tag.text().equals(name) && !tag.argument().isEmpty())
                 .filter(tag -> tag.kind() == RuleTags.Kind.AFFINITY || tag.kind() == RuleTags.Kind.ANTI_AFFINITY)
                 .map(RuleTags.Tag::argument)
                 .findFirst()
-                .orElse(name));
+                .orElse(name);
     }
 
     /** Returns the group of {@code tag}, which is in {@code cell}. It has the name of a column's group, or of its first tag. */
@@ -87,11 +92,6 @@ final class TagGroups {
 
     private static String getTagKey(String text) {
         return LabelChecker.computeKey(text.substring(0, text.lastIndexOf('=') + 1));
-    }
-
-    /** Refuses a tag whose group differs from another only in its separators. */
-    void checkSeparators(ReadOptions options) {
-        LabelChecker.checkSeparators(cellsByName.values(), columnGroups, options, errors);
     }
 
     /** Refuses a tag such as anti_affinity_web=0, unless another value of its key shows that the values are names. */

@@ -51,4 +51,27 @@ class GroupSpellingTest {
         assertThatThrownBy(() -> new SiteFixture(directory).readRows("name,cpu,anti_affinity_group/a,1,db/b,2," + mark))
                 .hasMessageContaining("the row above");
     }
+
+    @ParameterizedTest
+    @CsvSource({"anti_affinity_group,''", "affinity_group,''", "tags,plb_anti_affinity_"})
+    void spellingsAreComparedWithinACluster(String header, String prefix) {
+        SiteFixture fixture = new SiteFixture(directory);
+        String rows = "name,cpu,current_host,cluster,state,%1$s/a,1,h1,A,running,%2$ssql-ha/b,2,h2,B,running,%2$ssql_ha"
+                .formatted(header, prefix);
+
+        assertThat(fixture.readRows(rows).getVms()).hasSize(1);
+        for (String thirdRow : List.of("/c,4,h1,A,running,", "/c,4,h1,A,stopped,", "/c,4,h1,,stopped,")) {
+            assertThatThrownBy(() -> fixture.readRows(rows + thirdRow + prefix + "sql_ha"))
+                    .hasMessageContaining("only in its separators");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"stopped,running", "running,stopped"})
+    void spellingOfAStoppedVmIsComparedInEitherOrder(String firstState, String secondState) {
+        assertThatThrownBy(() -> new SiteFixture(directory)
+                        .readRows("name,cpu,current_host,state,anti_affinity_group/a,1,h1,%s,sql-ha/b,2,h1,%s,sql_ha"
+                                .formatted(firstState, secondState)))
+                .hasMessageContaining("only in its separators");
+    }
 }

@@ -4,6 +4,7 @@ import static io.roundpack.model.WorkloadFixture.createOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.roundpack.model.Vm;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -94,5 +95,19 @@ class HandwrittenTableTest {
         assertThat(fixture.readRows(rows + "kernel pinned to 5.15").getVms()).hasSize(1);
         assertThatThrownBy(() -> fixture.readRows(rows + "VM pinned to 10.0.0.1"))
                 .hasMessageContaining("Notes");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "name,cpu,Site Name/a,1,shop.example/b,2,blog.example/c,4,wiki.example/d,2,mail.example/e,1,",
+                "name,cpu,current_host,Lock/a,1,h1,Unlocked/b,2,h1,not locked",
+                "name,cpu,current_host,Status,Snapshot state/a,1,h1,Running,poweredOn/b,2,h1,Stopped,poweredOn",
+                "name,cpu,current_host,Status,EDR status/a,1,h1,Running,Running/b,2,h1,Stopped,Running/c,4,h1,Stopped,Stopped"
+            })
+    void descriptiveColumnIsAccepted(String rows) {
+        assertThat(new SiteFixture(directory).readRows(rows).getVms())
+                .isNotEmpty()
+                .noneMatch(Vm::pinned);
     }
 }

@@ -26,6 +26,7 @@ class SharedAttributesTest {
     @ParameterizedTest
     @CsvSource({
         "Item,1 2,1 2 3 4",
+        "Item,1 2,1.0 2.0 3.0 4.0",
         "\u9805\u756A,2 1,4 1 3 2",
         "Unnamed: 0,1 2,0 1 2 3",
         "Availability target,99.99 99.99,99.9 99.5 99.9 99",
