@@ -104,10 +104,13 @@ final class RunFetcher {
                 ClusterExecution.computeInitialRound(follower, definition.getSpec());
             }
             MaxGapSynchronizer.adoptLimit(directory, status);
+            // The stored result counts only if it is that of the last round, which may have just been copied.
+            var unused = directory.getRoundLog().appendNewRounds();
             ResultFiles files = new ResultFiles(directory, definition);
             Optional<RunResult> storedResult = files.readResult(setup.workload())
                     .filter(result -> result.maxGap().equals(directory.getMaxGap()));
             return storedResult.isPresent()
+                            && directory.getRoundLog().getRejection().isEmpty()
                             && status.hasStop()
                             && files.matchesStop(storedResult.get(), stop)
                             && (deadlines.cutoff().isExpired() || !StoredProof.isOwed(outputDirectory))
