@@ -2,6 +2,7 @@ package io.roundpack.batch.slurm;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.MoreExecutors;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.roundpack.batch.Attempt;
 import io.roundpack.batch.BatchBackend;
 import io.roundpack.batch.Job;
@@ -14,6 +15,8 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +32,11 @@ public final class SlurmBackend implements BatchBackend, Closeable {
 
     /** Removes ended jobs, so that a slow controller or file system cannot delay a job's result. */
     private final ExecutorService cleaner = Executors.newSingleThreadExecutor();
+
+    /** Each job holds the read lock until it has passed its removal to {@link #cleaner}. */
+    private final ReadWriteLock jobLock = new ReentrantReadWriteLock();
+
+    private volatile boolean closed;
 
     /** Throws if the caller no longer owns the configured directory. */
     public interface DirectoryCheck {
@@ -50,11 +58,20 @@ public final class SlurmBackend implements BatchBackend, Closeable {
 
     @Override
     public JobResult runJob(Job job) throws IOException, InterruptedException {
+        jobLock.readLock().lock();
+        try {
+            return closed ? createEmptyResult(job, JobResult.Status.CANCELLED) : monitorJob(job);
+        } finally {
+            jobLock.readLock().unlock();
+        }
+    }
+
+    private JobResult monitorJob(Job job) throws IOException, InterruptedException {
         directoryCheck.checkOwnership();
         AtomicFiles.createDirectories(config.directory());
         OwnerFiles files = new OwnerFiles(config.directory(), job.owner());
         if (files.hasEpochAbove(job.epoch())) {
-            return createFencedResult(job);
+            return createEmptyResult(job, JobResult.Status.FENCED);
         }
         if (files.recordEpoch(job.epoch())) {
             // These jobs belong to a driver that was killed or is now fenced.
@@ -65,6 +82,9 @@ public final class SlurmBackend implements BatchBackend, Closeable {
         JobDirectory directory = files.createJobDirectory();
         JobMonitor monitor = new JobMonitor(job, files, directory, client, capacity, config.queryInterval());
         ownerByRunningJob.put(monitor, job.owner());
+        if (closed) {
+            monitor.cancelJob();
+        }
         boolean hasBusyElements = true;
         try {
             JobResult result = monitor.runJob();
@@ -74,7 +94,7 @@ public final class SlurmBackend implements BatchBackend, Closeable {
         } catch (IOException e) {
             // A later epoch ends this job by deleting its directory.
             if (files.hasEpochAbove(job.epoch())) {
-                return createFencedResult(job);
+                return createEmptyResult(job, JobResult.Status.FENCED);
             }
             throw e;
         } finally {
@@ -83,8 +103,8 @@ public final class SlurmBackend implements BatchBackend, Closeable {
         }
     }
 
-    private static JobResult createFencedResult(Job job) {
-        return new AttemptTracker(job.tasks()).createResult(JobResult.Status.FENCED, Duration.ZERO);
+    private static JobResult createEmptyResult(Job job, JobResult.Status status) {
+        return new AttemptTracker(job.tasks()).createResult(status, Duration.ZERO);
     }
 
     /**
@@ -151,9 +171,14 @@ public final class SlurmBackend implements BatchBackend, Closeable {
         return Math.min(client.getMaxArraySize(), capacity.getWorkerCount());
     }
 
-    /** Waits until the ended jobs have been removed from Slurm's queue and from the directory. */
+    /** Cancels the running jobs, and waits until all have been removed from Slurm's queue and from the directory. */
     @Override
     public void close() {
+        closed = true;
+        ownerByRunningJob.keySet().forEach(JobMonitor::cancelJob);
+        if (Uninterruptibles.tryLockUninterruptibly(jobLock.writeLock(), SlurmClient.COMMAND_TIMEOUT)) {
+            jobLock.writeLock().unlock();
+        }
         MoreExecutors.shutdownAndAwaitTermination(cleaner, SlurmClient.COMMAND_TIMEOUT);
     }
 }

@@ -430,6 +430,21 @@ class SlurmBackendTest {
         assertThat(directory.readNode(new ElementId(jobId + "_0", 0))).isEqualTo("compute");
     }
 
+    @Test
+    void closeRemovesTheArrayOfARunningJobAndAdmitsNoOther() throws Exception {
+        SlurmBackend backend = createBackend(ECHO_COMMAND, "--hold");
+        Future<JobResult> result;
+        try (backend) {
+            result = startJob(backend, "echo:a");
+            waitUntil(() -> !cluster.listElements("PENDING").isEmpty());
+            backend.cancelJobs("run");
+        }
+
+        assertThat(cluster.listElements("PENDING")).isEmpty();
+        assertThat(result.get().status()).isEqualTo(Status.CANCELLED);
+        assertThat(startJob(backend, "echo:a").get().status()).isEqualTo(Status.CANCELLED);
+    }
+
     private String submitPendingJob(String name) throws Exception {
         return cluster.runCommand("sbatch", "--parsable", "--hold", "--job-name=" + name, "--wrap=true");
     }
