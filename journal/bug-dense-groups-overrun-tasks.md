@@ -29,3 +29,10 @@ the budget. It also interrupts tasks at a fixed test. Eight of these 72 cases fa
 identical. In total the moves went from 2,891 to 2,872, and their bounds stayed at 2,720. The worst changes were 2 more moves, and a bound 9 lower.
 
 **What remains.** The order of a plan and the path to a count tree's first node must finish, so they can exceed a short budget. With dense groups that path took 1.3 s. Stopping either would leave the task without a result. `UnboundedStepTest` shows both as expected failures.
+
+**Later attempts.** Two prototypes met the limit of that test, and were rejected.
+
+- Once the budget is exhausted, the order tried fewer than its 8 candidates for a staging, on fewer hosts. With 4, the work fell from 535 to 262 ms, but the plan needed 70 temporary hosts
+  instead of 23. With 1, it took 118 ms and needed 166.
+- Once the budget is exhausted, the count tree applied the rest of the path without evaluating its nodes. A path of 209 steps took 136 ms instead of 1,768. But the subtree then lacks
+  its ancestors' tightenings, and is no longer the one that a proof replays. After 12 s of work, three of four dense trees had more open subtrees, at worst 18 instead of 8.
