@@ -19,6 +19,7 @@ The checkpoint is named after that entry. It is ignored once a later entry has b
 ## Failed attempts
 
 The first version covered only a single master, and relied on `applied` to notice the loss. The same error on all three masters, or on a master without that file, still lost commits.
+The second discarded an intact log if no link could be created for 60 s, which a model found in a review (`LogFaultTest.failedCheckpointDiscardsNoLog`).
 
 ## Tests
 

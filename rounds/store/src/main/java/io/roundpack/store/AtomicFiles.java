@@ -88,6 +88,14 @@ public final class AtomicFiles {
         return created;
     }
 
+    /** Returns the message for a {@link Files#createLink} of {@code link} that has failed with {@code error}. */
+    public static String describeLinkFailure(Path link, Exception error) {
+        String cause = error instanceof FileSystemException failure ? failure.getReason() : null;
+        return "Cannot create " + link + " as a hard link: " + Objects.requireNonNullElse(cause, error.toString())
+                + ". Its file system must support hard links, which FAT, exFAT and many SMB and"
+                + " object-store mounts do not.";
+    }
+
     /** Creates {@code directory} and its missing ancestors, owner-only and durably. */
     public static void createDirectories(Path directory) throws IOException {
         if (Files.isDirectory(directory)) {
@@ -128,12 +136,7 @@ public final class AtomicFiles {
             // A later driver has deleted the temporary file.
             throw e;
         } catch (FileSystemException | UnsupportedOperationException e) {
-            String cause = e instanceof FileSystemException failure ? failure.getReason() : null;
-            throw new IOException(
-                    "Cannot create " + file + " as a hard link: " + Objects.requireNonNullElse(cause, e.toString())
-                            + ". Its file system must support hard links, which FAT, exFAT and many SMB and"
-                            + " object-store mounts do not.",
-                    e);
+            throw new IOException(describeLinkFailure(file, e), e);
         } finally {
             Files.deleteIfExists(temporaryFile);
         }

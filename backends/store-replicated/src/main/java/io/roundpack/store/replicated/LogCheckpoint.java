@@ -28,6 +28,15 @@ final class LogCheckpoint {
     private final Path snapshotDirectory;
     private final Path incompleteDirectory;
 
+    /** Says nothing about the log's content. It has no cause, since the failure of a start reports only its root cause. */
+    static final class CreationException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        CreationException(String message) {
+            super(message);
+        }
+    }
+
     LogCheckpoint(Path groupDirectory) {
         this.groupDirectory = groupDirectory;
         logDirectory = groupDirectory.resolve("current");
@@ -41,14 +50,20 @@ final class LogCheckpoint {
         if (files.isEmpty()) {
             return;
         }
-        Files.createDirectory(incompleteDirectory);
-        for (Path file : files) {
-            Files.createLink(incompleteDirectory.resolve(file.getFileName()), file);
+        try {
+            Files.createDirectory(incompleteDirectory);
+            for (Path file : files) {
+                createLink(incompleteDirectory.resolve(file.getFileName()), file);
+            }
+            AtomicFiles.syncPath(incompleteDirectory);
+            renameDirectory(
+                    incompleteDirectory,
+                    groupDirectory.resolve("checkpoint_" + lastEntry.getTerm() + "_" + lastEntry.getIndex()));
+        } catch (IOException e) {
+            throw e instanceof CreationException
+                    ? e
+                    : new CreationException("Cannot write " + incompleteDirectory + ": " + e);
         }
-        AtomicFiles.syncPath(incompleteDirectory);
-        renameDirectory(
-                incompleteDirectory,
-                groupDirectory.resolve("checkpoint_" + lastEntry.getTerm() + "_" + lastEntry.getIndex()));
     }
 
     /** Undoes a load that has failed, or during which the process has ended. Ratis must not be running. */
@@ -109,6 +124,15 @@ final class LogCheckpoint {
         List<Path> files = new ArrayList<>(listFiles(logDirectory, FILE_PATTERN));
         files.addAll(listFiles(snapshotDirectory, FILE_PATTERN));
         return files;
+    }
+
+    private static void createLink(Path link, Path file) throws CreationException {
+        try {
+            Files.createLink(link, file);
+        } catch (IOException | UnsupportedOperationException e) {
+            throw new CreationException(
+                    AtomicFiles.describeLinkFailure(link, e) + " The master's user must own " + file);
+        }
     }
 
     private static void renameDirectory(Path source, Path target) throws IOException {

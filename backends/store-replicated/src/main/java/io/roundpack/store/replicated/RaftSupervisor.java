@@ -172,6 +172,10 @@ final class RaftSupervisor implements Closeable {
         try {
             openNode();
         } catch (IOException e) {
+            if (e.getCause() instanceof LogCheckpoint.CreationException) {
+                firstLoadFailureNanos = OptionalLong.empty();
+                throw e;
+            }
             long sinceNanos = firstLoadFailureNanos.orElse(System.nanoTime());
             firstLoadFailureNanos = OptionalLong.of(sinceNanos);
             boolean isUnusable = (LogStorage.showsDamage(e) && !LogStorage.isSystemError(e))

@@ -226,6 +226,24 @@ class LogFaultTest extends ReplicaFixture {
         assertThat(listFiles(0, DAMAGED_LOGS)).isEmpty();
     }
 
+    /** No hard link to a directory can be created. */
+    @Test
+    void failedCheckpointDiscardsNoLog() throws IOException {
+        int follower = (startCluster(3) + 1) % 3;
+        cluster.stopMaster(follower);
+        Path unlinkableFile = Files.createDirectory(
+                Iterables.getOnlyElement(listFiles(follower, "current")).resolve("log_directory"));
+
+        cluster.startMaster(follower, StartMode.JOIN);
+
+        await().during(ELECTION_WINDOW)
+                .atMost(Duration.ofMinutes(1))
+                .until(() -> cluster.getStatus(follower).problem().contains("must support hard links"));
+        Files.delete(unlinkableFile);
+        cluster.waitForRecovery();
+        assertThat(listFiles(follower, DAMAGED_LOGS)).isEmpty();
+    }
+
     /** An earlier release may have run after a crash during a load. */
     @Test
     void singleMasterIgnoresACheckpointThatPrecedesACommit() throws IOException {
