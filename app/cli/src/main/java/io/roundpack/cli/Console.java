@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
+import io.roundpack.model.ShellArguments;
 import io.roundpack.planning.PlanSummary;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -43,7 +44,7 @@ public final class Console {
     public static String formatCommand(Object... arguments) {
         return Stream.concat(Stream.of(System.getProperty("roundpack.command", "roundpack")), Arrays.stream(arguments))
                 .map(Object::toString)
-                .map(word -> word.matches("[\\w@+=:,./-]+") ? word : "'" + word.replace("'", "'\\''") + "'")
+                .map(ShellArguments::formatArgument)
                 .collect(joining(" "));
     }
 }

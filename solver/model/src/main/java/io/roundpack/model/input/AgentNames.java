@@ -1,6 +1,6 @@
 package io.roundpack.model.input;
 
-import static io.roundpack.model.BadInputException.quoteText;
+import static io.roundpack.model.ShellArguments.quoteArgument;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ListMultimap;
@@ -178,10 +178,11 @@ final class AgentNames {
         if (options.literalValues().contains(pattern)) {
             return;
         }
-        String filter = quoteText(nameHeader + "=" + pattern);
+        String filter = quoteArgument(nameHeader + "=" + pattern);
         rows.forEach(row -> errors.addError(row.name.createError(
                 reason + ", so it may be unable to move",
                 ". Pass --agent " + filter + " if they stop with their hosts, --exclude " + filter
-                        + " if they keep them on, or --literal-value " + quoteText(pattern) + " if they may move.")));
+                        + " if they keep them on, or --literal-value " + quoteArgument(pattern)
+                        + " if they may move.")));
     }
 }

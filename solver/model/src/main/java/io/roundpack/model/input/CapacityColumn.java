@@ -1,6 +1,8 @@
 package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
+import static io.roundpack.model.ShellArguments.formatArgument;
+import static io.roundpack.model.ShellArguments.quoteArgument;
 import static io.roundpack.model.input.OptionValues.normalizeName;
 import static java.util.Objects.requireNonNullElse;
 
@@ -287,9 +289,9 @@ final class CapacityColumn {
     private RowException createUnitError(Cell cell, Capacity limit) {
         return cell.createError("seems to have another unit than --host " + name + " ("
                 + Resource.formatNumber(limit.amount()) + limit.unit().symbol()
-                + "). Give that a unit and state the column's with " + UNIT_OPTION + " " + name
+                + "). Give that a unit and state the column's with " + UNIT_OPTION + " " + formatArgument(name)
                 + "=UNIT. If the column is no capacity, pass " + IgnoredHostColumns.OPTION + " "
-                + quoteText(cell.column()) + ".");
+                + quoteArgument(cell.column()) + ".");
     }
 
     private static Stream<Unit> streamUnits(Stream<String> spellings) {

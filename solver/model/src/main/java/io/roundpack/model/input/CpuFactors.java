@@ -1,6 +1,7 @@
 package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
+import static io.roundpack.model.ShellArguments.quoteArgument;
 
 import io.roundpack.model.ReadOptions;
 import java.util.List;
@@ -47,7 +48,7 @@ final class CpuFactors {
                             + quoteText(cell.column())
                             + " is not used, but " + quoteText(cell.text()) + " may multiply " + quoteText(header)
                             + ". Plan a column with their product or, if " + quoteText(header)
-                            + " is the total, pass --ignore-column " + quoteText(cell.column()) + "."));
+                            + " is the total, pass --ignore-column " + quoteArgument(cell.column()) + "."));
         }
     }
 

@@ -1,6 +1,7 @@
 package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
+import static io.roundpack.model.ShellArguments.formatArgument;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Splitter;
@@ -71,8 +72,9 @@ final class DemandParser {
         }
         if (LabelChecker.isEmpty(cell.text(), options)) {
             if (!readsBlankAsZero) {
-                throw cell.createError("is missing. Write 0 for no demand, pass --blank-as-zero " + resource.name()
-                        + ", or remove the row with --exclude. If it is not running, pass --stopped.");
+                throw cell.createError(
+                        "is missing. Write 0 for no demand, pass --blank-as-zero " + formatArgument(resource.name())
+                                + ", or remove the row with --exclude. If it is not running, pass --stopped.");
             }
             return BigDecimal.ZERO;
         }
@@ -126,7 +128,8 @@ final class DemandParser {
 
     private RowException createPercentageError(Cell cell) {
         return cell.createError("is a percentage, which a workbook stores as a fraction of 1. Give the capacity"
-                + " that way, as in --host " + resource.name() + "=1 for 100%, or format the cells as numbers.");
+                + " that way, as in --host " + formatArgument(resource.name())
+                + "=1 for 100%, or format the cells as numbers.");
     }
 
     private BigDecimal parseQuantity(Cell cell, String quantity) {
@@ -173,12 +176,12 @@ final class DemandParser {
         if (hostUnit.isNone()) {
             Unit exampleUnit = cellUnit.kind() == Unit.Kind.CORES ? Unit.CORES : cellUnit;
             return "has a unit (" + cellUnit.symbol() + "), but " + capacity
-                    + " has none. Add the host's unit, as in --host " + resource.name() + "="
+                    + " has none. Add the host's unit, as in --host " + formatArgument(resource.name()) + "="
                     + resource.hostCapacity().toPlainString() + exampleUnit.symbol() + ".";
         }
         if (cellUnit.isNone()) {
-            return "has no unit, but " + capacity + " has one. State the column's unit with --unit " + resource.name()
-                    + "=UNIT, or give the capacity as a plain number in that unit.";
+            return "has no unit, but " + capacity + " has one. State the column's unit with --unit "
+                    + formatArgument(resource.name()) + "=UNIT, or give the capacity as a plain number in that unit.";
         }
         return "has a unit (" + cellUnit.symbol() + ") that does not convert to the unit of " + capacity + ".";
     }

@@ -1,6 +1,7 @@
 package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
+import static io.roundpack.model.ShellArguments.quoteArgument;
 
 import io.roundpack.model.ReadOptions;
 import java.util.List;
@@ -38,7 +39,7 @@ record DeviceColumns(ColumnHeaders headers, List<String> unusedHostHeaders, Read
                 errors.addColumnError("row " + cell.row() + ": the column " + quoteText(cell.column())
                         + " is not used, but " + quoteText(cell.text())
                         + " may be a device that other hosts lack. Pin such VMs in a column pinned, plan a column of numbers for each kind of device, or pass --ignore-column "
-                        + quoteText(cell.column()) + " if every host can run these VMs.");
+                        + quoteArgument(cell.column()) + " if every host can run these VMs.");
             }
         }
     }

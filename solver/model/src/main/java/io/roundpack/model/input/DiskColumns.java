@@ -1,6 +1,7 @@
 package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
+import static io.roundpack.model.ShellArguments.quoteArgument;
 
 import com.google.common.base.Splitter;
 import io.roundpack.model.ReadOptions;
@@ -45,7 +46,7 @@ final class DiskColumns {
                             + " may be a further disk beside "
                             + quoteText(plannedHeaders.get(0))
                             + ". Add it to that column if it uses the same storage, and pass --ignore-column "
-                            + quoteText(cell.column()) + "."));
+                            + quoteArgument(cell.column()) + "."));
         }
     }
 

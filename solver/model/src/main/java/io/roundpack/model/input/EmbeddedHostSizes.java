@@ -1,6 +1,7 @@
 package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
+import static io.roundpack.model.ShellArguments.quoteArgument;
 import static java.util.Objects.requireNonNullElse;
 
 import io.roundpack.model.Host;
@@ -59,7 +60,7 @@ record EmbeddedHostSizes(List<ResourceColumn> columns, ReadOptions options, Inpu
                                 + resource.name() + ", and the plan would fill it to "
                                 + resource.formatQuantity(capacity)
                                 + ". Give the real sizes with --host or --hosts, or pass --ignore-column "
-                                + quoteText(cell.column()) + " if it is no capacity.");
+                                + quoteArgument(cell.column()) + " if it is no capacity.");
                         break;
                     }
                 }

@@ -1,6 +1,7 @@
 package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
+import static io.roundpack.model.ShellArguments.quoteArgument;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashBasedTable;
@@ -119,7 +120,7 @@ final class HostAttributes {
                         "the current_host " + quoteText(key) + " identifies a host of --hosts by its "
                                 + quoteText(String.valueOf(headerByIdentifier.get(key)))
                                 + ". Write the host's name in all its rows, or pass --hosts-column "
-                                + quoteText("name=" + headerByIdentifier.get(key)) + "."));
+                                + quoteArgument("name=" + headerByIdentifier.get(key)) + "."));
     }
 
     /** Checks a VM table without current hosts. {@code table} has the rows to place, and {@code allRows} the others too. */
@@ -134,9 +135,10 @@ final class HostAttributes {
                     .ifPresent(cell -> errors.addColumnError("row " + cell.row() + ": the column "
                             + quoteText(cell.column()) + " is not used, but " + quoteText(cell.text())
                             + " identifies a host of --hosts, so the VM may run there. Pass --column "
-                            + quoteText("current_host=" + cell.column()) + " and --hosts-column "
-                            + quoteText("name=" + headerByIdentifier.get(getKey(cell)))
-                            + " or, only if no VM runs on the listed hosts, --ignore-column " + quoteText(cell.column())
+                            + quoteArgument("current_host=" + cell.column()) + " and --hosts-column "
+                            + quoteArgument("name=" + headerByIdentifier.get(getKey(cell)))
+                            + " or, only if no VM runs on the listed hosts, --ignore-column "
+                            + quoteArgument(cell.column())
                             + "."));
         }
     }
@@ -169,7 +171,7 @@ final class HostAttributes {
                                 + quoteText(cell.text()) + " as its " + quoteText(header)
                                 + cluster.map(name -> " in cluster " + quoteText(name))
                                         .orElse("")
-                                + ". Pass usable hosts of that site, or --ignore-column " + quoteText(header)
+                                + ". Pass usable hosts of that site, or --ignore-column " + quoteArgument(header)
                                 + " if the VMs are to go to these."));
             }
         }
@@ -201,8 +203,8 @@ final class HostAttributes {
                     .ifPresent(cell -> errors.addColumnError("row " + cell.row() + ": the column " + quoteText(header)
                             + " has only failed formulas, such as " + quoteText(cell.text())
                             + ", and may hold the current hosts. Correct it and pass --column "
-                            + quoteText("current_host=" + header) + " if it does, or else --ignore-column "
-                            + quoteText(header) + "."));
+                            + quoteArgument("current_host=" + header) + " if it does, or else --ignore-column "
+                            + quoteArgument(header) + "."));
         }
     }
 }

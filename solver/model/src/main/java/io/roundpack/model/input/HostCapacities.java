@@ -1,6 +1,8 @@
 package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
+import static io.roundpack.model.ShellArguments.formatArgument;
+import static io.roundpack.model.ShellArguments.quoteArgument;
 import static io.roundpack.model.input.OptionValues.normalizeName;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toMap;
@@ -202,8 +204,8 @@ final class HostCapacities {
                     String header = cells.get(0).column();
                     table.markUsed(header);
                     errors.addColumnError("both files have a column " + quoteText(name)
-                            + " of numbers. Pass --hosts-column " + quoteText(name + "=" + header)
-                            + " if it is a resource, or else --ignore-column " + quoteText(header) + ".");
+                            + " of numbers. Pass --hosts-column " + quoteArgument(name + "=" + header)
+                            + " if it is a resource, or else --ignore-column " + quoteArgument(header) + ".");
                 }
             }
         }
@@ -344,7 +346,7 @@ final class HostCapacities {
             throw new BadInputException("the column " + quoteText(name) + " is ambiguous: it matches "
                     + BadInputException.joinEntries(
                             best.stream().map(BadInputException::quoteText).toList())
-                    + ". Select one with " + HostsFile.COLUMN_OPTION + " " + name + "=HEADER.");
+                    + ". Select one with " + HostsFile.COLUMN_OPTION + " " + formatArgument(name) + "=HEADER.");
         }
         return best.isEmpty() ? null : best.get(0);
     }

@@ -1,6 +1,6 @@
 package io.roundpack.model.input;
 
-import static io.roundpack.model.BadInputException.quoteText;
+import static io.roundpack.model.ShellArguments.quoteArgument;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Lists;
@@ -118,7 +118,7 @@ final class HostCaptions {
                 errors.addError(name.createError(
                         "may be a caption or a comment",
                         ". Remove the row, and put what it says of the hosts into a column such as state or cluster. Pass --literal-value="
-                                + quoteText(text) + " if it is a host."));
+                                + quoteArgument(text) + " if it is a host."));
             }
         }
     }

@@ -1,6 +1,7 @@
 package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
+import static io.roundpack.model.ShellArguments.quoteArgument;
 import static io.roundpack.model.input.HostStems.getKey;
 
 import com.google.common.base.CharMatcher;
@@ -52,14 +53,14 @@ final class HostColumns {
                         .ifPresent(cell -> addError(
                                 cell,
                                 "names a host, so it may say where the VM runs or must run. Pass --column "
-                                        + quoteText("pinned_host=" + header) + " if such VMs must stay, --column "
-                                        + quoteText("current_host=" + header) + " if they run there, or else"));
+                                        + quoteArgument("pinned_host=" + header) + " if such VMs must stay, --column "
+                                        + quoteArgument("current_host=" + header) + " if they run there, or else"));
             } else {
                 findCurrentHost(cells)
                         .ifPresent(cell -> addError(
                                 cell,
                                 "may be the VM's current host. Without one, all VMs count as new, and their hosts as"
-                                        + " empty. Pass --column " + quoteText("current_host=" + header)
+                                        + " empty. Pass --column " + quoteArgument("current_host=" + header)
                                         + " or, only if no VM runs on the listed hosts,"));
             }
         }
@@ -67,7 +68,7 @@ final class HostColumns {
 
     private void addError(Cell cell, String problem) {
         errors.addColumnError("row " + cell.row() + ": the column " + quoteText(cell.column()) + " is not used, but "
-                + quoteText(cell.text()) + " " + problem + " --ignore-column " + quoteText(cell.column()) + ".");
+                + quoteText(cell.text()) + " " + problem + " --ignore-column " + quoteArgument(cell.column()) + ".");
     }
 
     /** Any mention of a host counts, as in a path. A number counts only if its column has no other values. */

@@ -1,6 +1,7 @@
 package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
+import static io.roundpack.model.ShellArguments.quoteArgument;
 import static io.roundpack.model.input.OptionValues.normalizeName;
 import static java.util.Objects.requireNonNullElse;
 
@@ -104,11 +105,11 @@ final class HostHints {
                     .ifPresent(cell -> errors.addColumnError("row " + cell.row() + ": the column " + quoteText(header)
                             + " is not used, but " + quoteText(cell.text())
                             + " may keep VMs off the host. Select it with"
-                            + " --hosts-column " + quoteText("state=" + header) + ", "
-                            + quoteText("maintenance=" + header)
-                            + " or " + quoteText("schedulable=" + header)
+                            + " --hosts-column " + quoteArgument("state=" + header) + ", "
+                            + quoteArgument("maintenance=" + header)
+                            + " or " + quoteArgument("schedulable=" + header)
                             + ", remove such hosts from the file, or pass " + IgnoredHostColumns.OPTION + " "
-                            + quoteText(header)
+                            + quoteArgument(header)
                             + "."));
         }
     }

@@ -1,6 +1,7 @@
 package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
+import static io.roundpack.model.ShellArguments.quoteArgument;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.net.InetAddresses;
@@ -52,7 +53,7 @@ final class HostNameChecks {
                                     && !options.literalValues().contains(name))
                     .findFirst()
                     .ifPresent(shortName -> errors.addColumnError(quoteText(shortName) + " and " + quoteText(name)
-                            + " may be one host. Use one spelling, or pass --literal-value " + quoteText(name)
+                            + " may be one host. Use one spelling, or pass --literal-value " + quoteArgument(name)
                             + " if they are two hosts."));
         }
     }
@@ -68,7 +69,7 @@ final class HostNameChecks {
                 .filter(name -> endsInState(name) && !options.literalValues().contains(name))
                 .forEach(name -> errors.addColumnError("the host " + quoteText(name)
                         + " ends in a state. Move that to the column state of a --hosts file, or pass --literal-value "
-                        + quoteText(name) + " if the host is usable."));
+                        + quoteArgument(name) + " if the host is usable."));
     }
 
     /** The cluster of a standalone host has that host's name, in either spelling. */

@@ -1,6 +1,7 @@
 package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
+import static io.roundpack.model.ShellArguments.quoteArgument;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
@@ -361,7 +362,7 @@ final class HostPlatforms {
         return "row " + cell.row() + " of --hosts: the column " + quoteText(cell.column()) + " is not used, but "
                 + quoteText(cell.text()) + " " + problem
                 + ". Give such hosts a name of their own in a column cluster, or pass " + IgnoredHostColumns.OPTION
-                + " " + quoteText(cell.column())
+                + " " + quoteArgument(cell.column())
                 + " if each VM that is not pinned can move to every host.";
     }
 }

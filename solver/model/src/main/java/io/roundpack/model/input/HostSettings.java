@@ -1,6 +1,8 @@
 package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
+import static io.roundpack.model.ShellArguments.formatArgument;
+import static io.roundpack.model.ShellArguments.quoteArgument;
 import static io.roundpack.model.input.OptionValues.normalizeName;
 import static java.util.Objects.requireNonNullElse;
 
@@ -64,7 +66,7 @@ final class HostSettings {
                 findLowRatio(header, cells, name, options)
                         .ifPresent(cell -> errors.addColumnError(describeCell(
                                 cell,
-                                "is below the planned overcommit. Pass --overcommit " + name
+                                "is below the planned overcommit. Pass --overcommit " + formatArgument(name)
                                         + "=FACTOR with the lowest ratio")));
                 List<Integer> indexes = IntStream.range(0, column.size())
                         .filter(index -> states.get(index).acceptsVms()
@@ -191,7 +193,7 @@ final class HostSettings {
                 cell,
                 "may be reserved for the host itself. "
                         + (listedCapacity == null ? "Give each host's total in a column " + name + " and pass" : "Pass")
-                        + " at most --host " + name + "="
+                        + " at most --host " + formatArgument(name) + "="
                         + freeCapacity.stripTrailingZeros().toPlainString()
                         + limit.unit().symbol() + " if it is"));
     }
@@ -233,6 +235,6 @@ final class HostSettings {
     private static String describeCell(Cell cell, String problem) {
         return "row " + cell.row() + ": the column " + quoteText(cell.column()) + " is not used, but "
                 + quoteText(cell.text()) + " " + problem + ", or else " + IgnoredHostColumns.OPTION + " "
-                + quoteText(cell.column()) + ".";
+                + quoteArgument(cell.column()) + ".";
     }
 }

@@ -1,6 +1,7 @@
 package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
+import static io.roundpack.model.ShellArguments.quoteArgument;
 
 import io.roundpack.model.Host;
 import io.roundpack.model.ReadOptions;
@@ -59,7 +60,7 @@ final class HostZones {
                                     + quoteText(cell.text()) + " differs from " + quoteText(firstCell.text())
                                     + " in row " + firstCell.row()
                                     + ", and VMs may be unable to move between them. Give each part its own name in a column cluster, or pass "
-                                    + IgnoredHostColumns.OPTION + " " + quoteText(cell.column()) + " if they can.");
+                                    + IgnoredHostColumns.OPTION + " " + quoteArgument(cell.column()) + " if they can.");
                     break;
                 }
             }

@@ -1,6 +1,6 @@
 package io.roundpack.model.input;
 
-import static io.roundpack.model.BadInputException.quoteText;
+import static io.roundpack.model.ShellArguments.formatArgument;
 import static io.roundpack.model.input.OptionValues.normalizeName;
 import static java.util.stream.Collectors.toSet;
 
@@ -329,9 +329,7 @@ record HostsFile(
                     && (isCompute || capacity.compareTo(maxTotal.multiply(MAX_UNIT_RATIO)) < 0)
                     && capacity.compareTo(MIN_UNIT_RATIO) >= 0
                     && capacity.compareTo(demand.multiply(MIN_UNIT_RATIO)) >= 0) {
-                String unitOption = resource.name().contains(" ")
-                        ? quoteText(resource.name() + "=UNIT")
-                        : resource.name() + "=UNIT";
+                String unitOption = formatArgument(resource.name() + "=UNIT");
                 throw new BadInputException("the smallest host has " + Resource.formatNumber(capacity) + " of "
                         + resource.name() + " and the largest VM needs " + Resource.formatNumber(demand)
                         + ", so the two files may have different units. State them with --hosts-unit " + unitOption

@@ -1,6 +1,7 @@
 package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
+import static io.roundpack.model.ShellArguments.quoteArgument;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
@@ -130,8 +131,8 @@ final class ImplicitRules {
                     errors.addError(cell.createError(
                             "has a tag that may be a placement rule",
                             " (" + quoteText(tag.text()) + "). State the rule in a column anti_affinity_group,"
-                                    + " affinity_group or pinned. --empty-value=" + quoteText(tag.text())
-                                    + " ignores the tag, and --ignore-column " + quoteText(cell.column())
+                                    + " affinity_group or pinned. --empty-value=" + quoteArgument(tag.text())
+                                    + " ignores the tag, and --ignore-column " + quoteArgument(cell.column())
                                     + " the column."));
                 }
             }

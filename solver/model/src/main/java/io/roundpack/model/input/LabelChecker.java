@@ -1,6 +1,7 @@
 package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
+import static io.roundpack.model.ShellArguments.quoteArgument;
 
 import com.google.common.base.CharMatcher;
 import io.roundpack.model.ReadOptions;
@@ -96,7 +97,7 @@ final class LabelChecker {
                         ? "is the type of a list, not its content. Join the list in the export, as PowerShell's -join ';'"
                                 + " does."
                         : "is no value, and may hide a rule. Correct the cell, or pass --empty-value="
-                                + quoteText(cell.text()) + " if the row has none.");
+                                + quoteArgument(cell.text()) + " if the row has none.");
     }
 
     /** Returns the same text for the spellings that a reader takes for one name. */
@@ -150,8 +151,8 @@ final class LabelChecker {
     private static RowException createSeparatorError(Cell name, String otherName) {
         return name.createError(
                 "is ambiguous: another name differs only in its separators",
-                " (" + quoteText(otherName) + "). Use one spelling, or pass --literal-value=" + quoteText(name.text())
-                        + " if they are two names.");
+                " (" + quoteText(otherName) + "). Use one spelling, or pass --literal-value="
+                        + quoteArgument(name.text()) + " if they are two names.");
     }
 
     /** Returns whether {@code text} is known to stand for no value. */
@@ -180,13 +181,14 @@ final class LabelChecker {
         if (DITTO.matcher(label).matches() && !options.literalValues().contains(label)) {
             throw cell.createError(
                     "may stand for the value of the row above. Write that value, or pass --literal-value="
-                            + quoteText(label) + " if it is a name.");
+                            + quoteArgument(label) + " if it is a name.");
         }
         if (isPlaceholder(label) && !options.literalValues().contains(label) && !(acceptsZero && label.equals("0"))) {
             throw cell.createError("is ambiguous: " + quoteText(label)
                     + " may be a name or a placeholder, as a spreadsheet"
-                    + " shows for a failed lookup. Pass --empty-value=" + quoteText(label) + " if it means no value, or"
-                    + " --literal-value=" + quoteText(label) + " if it is a name."
+                    + " shows for a failed lookup. Pass --empty-value=" + quoteArgument(label)
+                    + " if it means no value, or"
+                    + " --literal-value=" + quoteArgument(label) + " if it is a name."
                     + (cell.column().equals(ColumnHeaders.CURRENT_HOST) && isUnknown(label)
                             ? " A VM without a host counts as new, so fill in the host of one that runs."
                             : ""));

@@ -1,6 +1,6 @@
 package io.roundpack.model.input;
 
-import static io.roundpack.model.BadInputException.quoteText;
+import static io.roundpack.model.ShellArguments.quoteArgument;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
@@ -84,7 +84,7 @@ record LabelReader(ReadOptions options, InputErrors errors) {
                     errors.addError(cells.get(index)
                             .createError(
                                     "may list several groups.",
-                                    " Separate them with semicolons, or pass --literal-value=" + quoteText(group)
+                                    " Separate them with semicolons, or pass --literal-value=" + quoteArgument(group)
                                             + " if it is one name."));
                 }
             }

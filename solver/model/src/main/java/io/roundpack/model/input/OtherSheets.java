@@ -1,6 +1,7 @@
 package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
+import static io.roundpack.model.ShellArguments.quoteArgument;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Lists;
@@ -57,7 +58,7 @@ final class OtherSheets {
                             .or(() -> findRule(rows, placedKeys))
                             .or(() -> hostsSheet.findContradiction(sheetName, rows, file))
                             .map(problem -> "the sheet " + quoteText(sheetName) + " is not read, but " + problem
-                                    + ", pass --empty-value " + quoteText(optionValue) + ".");
+                                    + ", pass --empty-value " + quoteArgument(optionValue) + ".");
                 })
                 .forEach(errors::addColumnError);
     }

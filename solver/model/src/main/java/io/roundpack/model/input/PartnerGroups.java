@@ -1,6 +1,6 @@
 package io.roundpack.model.input;
 
-import static io.roundpack.model.BadInputException.quoteText;
+import static io.roundpack.model.ShellArguments.quoteArgument;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
@@ -45,8 +45,8 @@ record PartnerGroups(List<Cell> names, ReadOptions options, InputErrors errors) 
                     errors.addError(cells.get(index)
                             .createError(
                                     "names a VM that is not in this group.",
-                                    " Give both VMs the same group name, or pass --literal-value=" + quoteText(group)
-                                            + " if the group is unrelated to that VM."));
+                                    " Give both VMs the same group name, or pass --literal-value="
+                                            + quoteArgument(group) + " if the group is unrelated to that VM."));
                 }
             }
         }

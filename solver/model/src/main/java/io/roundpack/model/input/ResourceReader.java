@@ -1,6 +1,7 @@
 package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
+import static io.roundpack.model.ShellArguments.formatArgument;
 import static io.roundpack.model.input.OptionValues.normalizeName;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -191,7 +192,8 @@ final class ResourceReader {
                 && hostUnit.symbol().endsWith("B/s")
                 && LOWER_CASE_RATE.matcher(headerText).find()) {
             errors.addColumnError("the header " + quoteText(headerText) + " may mean bits or bytes per second. State"
-                    + " its unit, as in --unit " + name + "=MB/s or --unit " + name + "=Mbit/s.");
+                    + " its unit, as in --unit " + formatArgument(name) + "=MB/s or --unit " + formatArgument(name)
+                    + "=Mbit/s.");
         }
         Matcher powerCliSize = POWER_CLI_SIZE.matcher(headerText);
         if (hostUnit.kind() == Unit.Kind.SIZE && powerCliSize.matches()) {

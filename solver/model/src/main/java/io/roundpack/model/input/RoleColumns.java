@@ -1,6 +1,7 @@
 package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
+import static io.roundpack.model.ShellArguments.quoteArgument;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Streams;
@@ -142,7 +143,7 @@ final class RoleColumns {
                 roles.addError(cell.createError(
                         "may forbid moving the VM",
                         ". Pin such VMs in a column pinned, if it does, and pass --ignore-column "
-                                + quoteText(cell.column()) + "."));
+                                + quoteArgument(cell.column()) + "."));
             }
         }
     }
@@ -197,7 +198,7 @@ final class RoleColumns {
         for (Cell cell : selectCells(cells, text -> holdsFlags && !isFlag.test(text) && !isUnset.test(text))) {
             roles.addError(cell.createError(
                     "must be true, yes or 1, or else false, no, 0 or empty. If the column holds no flags, pass"
-                            + " --ignore-column " + quoteText(cell.column()) + "."));
+                            + " --ignore-column " + quoteArgument(cell.column()) + "."));
         }
     }
 
@@ -223,7 +224,7 @@ final class RoleColumns {
                     && doubts.computeIfAbsent(cell.text(), this::isDoubtfulHostState)) {
                 roles.addError(cell.createError(
                         "must be connected, maintenance or disconnected for a host that has or may get a running VM."
-                                + " Write one of these, or pass --ignore-column " + quoteText(cell.column())
+                                + " Write one of these, or pass --ignore-column " + quoteArgument(cell.column())
                                 + " if all hosts are usable."));
             }
         }
@@ -242,7 +243,7 @@ final class RoleColumns {
                 roles.addError(cell.createError(
                         "may mark a host that is down",
                         ". Give that host the state disconnected in --hosts, if it is, and pass --ignore-column "
-                                + quoteText(cell.column()) + "."));
+                                + quoteArgument(cell.column()) + "."));
             }
         }
     }
@@ -302,8 +303,8 @@ final class RoleColumns {
             if (!roles.hasRole(cell.row(), Role.AGENT) && !roles.isPinned(cell.row()) && roles.isRunning(cell.row())) {
                 roles.addError(cell.createError(
                         "may mark a per-host agent",
-                        ". Pass --ignore-column " + quoteText(cell.column()) + " if such rows are ordinary VMs, or"
-                                + " --agent " + quoteText(cell.column() + "=" + cell.text())
+                        ". Pass --ignore-column " + quoteArgument(cell.column()) + " if such rows are ordinary VMs, or"
+                                + " --agent " + quoteArgument(cell.column() + "=" + cell.text())
                                 + " if they stop with their hosts."));
             }
         }
@@ -474,8 +475,8 @@ final class RoleColumns {
                 roles.addError(stopCell.createError(
                         "contradicts the column " + quoteText(cell.column()),
                         ", whose " + quoteText(cell.text()) + " says that the VM runs. Pass --ignore-column "
-                                + quoteText(stopCell.column()) + " if it does, or --stopped "
-                                + quoteText(stopCell.column() + "=" + stopCell.text()) + " if it does not."));
+                                + quoteArgument(stopCell.column()) + " if it does, or --stopped "
+                                + quoteArgument(stopCell.column() + "=" + stopCell.text()) + " if it does not."));
             }
         }
     }

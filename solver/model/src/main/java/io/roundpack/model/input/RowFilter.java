@@ -2,6 +2,7 @@ package io.roundpack.model.input;
 
 import static com.google.common.collect.ImmutableMap.toImmutableMap;
 import static io.roundpack.model.BadInputException.quoteText;
+import static io.roundpack.model.ShellArguments.quoteArgument;
 import static io.roundpack.model.input.OptionValues.normalizeName;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toCollection;
@@ -174,7 +175,7 @@ record RowFilter(String option, String header, Map<String, Pattern> values) {
                     throw new BadInputException(option + " " + quoteText(header + "=" + value) + " does not match "
                             + quoteText(text) + ", which may mean the same. Write * for any further text, repeat "
                             + option
-                            + " for each spelling, or pass --literal-value=" + quoteText(value)
+                            + " for each spelling, or pass --literal-value=" + quoteArgument(value)
                             + " to match only whole cells with this spelling.");
                 }
             });

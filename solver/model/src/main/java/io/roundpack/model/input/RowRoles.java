@@ -1,6 +1,6 @@
 package io.roundpack.model.input;
 
-import static io.roundpack.model.BadInputException.quoteText;
+import static io.roundpack.model.ShellArguments.quoteArgument;
 
 import io.roundpack.model.ReadOptions;
 import java.util.ArrayList;
@@ -99,7 +99,7 @@ final class RowRoles {
                 .filter(cell -> !isExcluded(cell.row()))
                 .forEach(cell -> addError(cell.createError(
                         "is the error of a formula, so the filter on this column cannot be applied",
-                        ". Correct the cell, or pass --literal-value=" + quoteText(cell.text())
+                        ". Correct the cell, or pass --literal-value=" + quoteArgument(cell.text())
                                 + " to compare its text.")));
     }
 

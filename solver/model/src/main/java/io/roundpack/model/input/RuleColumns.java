@@ -9,6 +9,7 @@ import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Streams;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.ReadOptions;
+import io.roundpack.model.ShellArguments;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -39,6 +41,8 @@ final class RuleColumns {
     private static final Pattern DEFINITE_RULE_HEADER =
             Pattern.compile("(anti)?affinity(group|rule)?s?|(is)?pinned(to)?(host|node)?|keep(apart|together).*|"
                     + RuleTags.PROTECTION + "|" + RuleTags.MOBILITY);
+
+    private static final Pattern TEMPLATE_ARGUMENT = Pattern.compile("'([a-z_=]*)HEADER([^']*)'");
 
     /** The kinds of column. {@code HEADER} and {@code VALUE} in a remedy stand for the offending cell's. */
     private enum Kind {
@@ -388,12 +392,14 @@ final class RuleColumns {
 
     private static String describeColumn(String problem, String remedy, Cell cell, Cell firstCell) {
         String header = BadInputException.CONTROL_CHARACTERS.replaceFrom(cell.column(), ' ');
-        String value = quoteText(cell.text());
-        return "row " + cell.row() + ": the column " + quoteText(header) + " is not used, but " + value + " "
-                + problem.replace("ROW", Integer.toString(firstCell.row())) + ". "
-                + remedy.replace("VALUE", value.substring(1, value.length() - 1))
-                        .replace("HEADER", header)
-                + ", and --ignore-column '" + header + "' ignores the column.";
+        // One pass, because a header or a value may itself contain a placeholder.
+        String advice = TEMPLATE_ARGUMENT
+                .matcher(remedy + ", and --ignore-column 'HEADER' ignores the column.")
+                .replaceAll(match ->
+                        Matcher.quoteReplacement(ShellArguments.addSingleQuotes(ShellArguments.sanitizeText(
+                                match.group(1) + header + match.group(2).replace("VALUE", cell.text())))));
+        return "row " + cell.row() + ": the column " + quoteText(header) + " is not used, but " + quoteText(cell.text())
+                + " " + problem.replace("ROW", Integer.toString(firstCell.row())) + ". " + advice;
     }
 
     static String normalizeText(String text) {

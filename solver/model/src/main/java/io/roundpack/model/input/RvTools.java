@@ -1,6 +1,7 @@
 package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
+import static io.roundpack.model.ShellArguments.quoteArgument;
 import static io.roundpack.model.input.OptionValues.normalizeName;
 
 import com.google.common.collect.HashMultimap;
@@ -175,7 +176,7 @@ final class RvTools {
         if (names.stream().anyMatch(doubtfulNames::contains) && names.size() > 1) {
             throw namesCell.createError(
                     "is ambiguous: it may be one rule's name, or list several.",
-                    " Pass --literal-value=" + quoteText(namesCell.text()) + " if it is one name, or else give each"
+                    " Pass --literal-value=" + quoteArgument(namesCell.text()) + " if it is one name, or else give each"
                             + " name its kind in " + quoteText(RULE_KINDS_HEADER) + ".");
         }
         if (kinds.size() != names.size()
@@ -194,7 +195,8 @@ final class RvTools {
                 case "antiaffinity" -> rules.antiAffinity.add(name);
                 default ->
                     throw kindsCell.createError("has a rule (" + quoteText(name) + ") that is neither Affinity nor Anti"
-                            + " Affinity. Pass --empty-value=" + quoteText(name) + " to ignore it, and pin its VMs if"
+                            + " Affinity. Pass --empty-value=" + quoteArgument(name)
+                            + " to ignore it, and pin its VMs if"
                             + " they must not move.");
             }
         }

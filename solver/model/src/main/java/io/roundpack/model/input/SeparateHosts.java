@@ -1,6 +1,7 @@
 package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
+import static io.roundpack.model.ShellArguments.quoteArgument;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
@@ -118,6 +119,6 @@ final class SeparateHosts {
                 "row " + cell.row() + ": " + quoteText(cell.text()) + " in the column " + quoteText(cell.column())
                         + " shows that host " + quoteText(entry.host) + " " + problem
                         + ". Write each host's cluster in a column cluster, or its own name if it is standalone. Only if every VM can move to every host, pass --ignore-column "
-                        + quoteText(cell.column()) + ".");
+                        + quoteArgument(cell.column()) + ".");
     }
 }

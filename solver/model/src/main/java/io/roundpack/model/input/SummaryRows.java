@@ -1,6 +1,7 @@
 package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
+import static io.roundpack.model.ShellArguments.quoteArgument;
 
 import com.google.common.math.Quantiles;
 import io.roundpack.model.InputOptions;
@@ -125,8 +126,8 @@ final class SummaryRows {
                 row,
                 problem,
                 quoteText(label) + " " + problem + ". Delete the row"
-                        + (labelHeader == null ? "" : " or pass --exclude " + quoteText(labelHeader + "=" + label))
-                        + "; if it is a VM, pass --literal-value " + quoteText(label) + ".");
+                        + (labelHeader == null ? "" : " or pass --exclude " + quoteArgument(labelHeader + "=" + label))
+                        + "; if it is a VM, pass --literal-value " + quoteArgument(label) + ".");
     }
 
     private Verdict classifyRow(Candidate candidate) {

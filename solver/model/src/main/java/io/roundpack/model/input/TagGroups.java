@@ -1,6 +1,7 @@
 package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
+import static io.roundpack.model.ShellArguments.quoteArgument;
 
 import com.google.common.base.Splitter;
 import io.roundpack.model.ReadOptions;
@@ -101,8 +102,8 @@ final class TagGroups {
                     && !options.literalValues().contains(text)) {
                 errors.addError(cell.createError(
                         "has a tag whose value may be a flag, or the name of a group",
-                        ". Pass --empty-value=" + quoteText(text) + " if it means no group, or --literal-value="
-                                + quoteText(text) + " if it is one."));
+                        ". Pass --empty-value=" + quoteArgument(text) + " if it means no group, or --literal-value="
+                                + quoteArgument(text) + " if it is one."));
             }
         });
     }

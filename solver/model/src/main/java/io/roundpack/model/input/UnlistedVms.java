@@ -1,6 +1,7 @@
 package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
+import static io.roundpack.model.ShellArguments.quoteArgument;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
@@ -232,7 +233,7 @@ final class UnlistedVms {
                 + "), so its load is unknown. Export all VMs, and select among them with --exclude. Only if the others are"
                 + " per-host agents or no longer run, or if the column is no count, pass "
                 + host.entry.vmCount().headers().stream()
-                        .map(header -> IgnoredHostColumns.OPTION + " " + quoteText(header))
+                        .map(header -> IgnoredHostColumns.OPTION + " " + quoteArgument(header))
                         .collect(joining(" or "))
                 + ".";
     }

@@ -1,6 +1,7 @@
 package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
+import static io.roundpack.model.ShellArguments.quoteArgument;
 import static java.util.Objects.requireNonNull;
 
 import io.roundpack.model.BadInputException;
@@ -70,7 +71,7 @@ final class UnreadHostsSheet {
                     }
                 })
                 .map(problem -> problem + ". Pass this workbook as --hosts too, with --hosts-sheet "
-                        + quoteText(sheetName) + ", or, only if that sheet does not apply");
+                        + quoteArgument(sheetName) + ", or, only if that sheet does not apply");
     }
 
     /** Returns the row of each usable host, or none if the sheet lists other objects. */

@@ -1,6 +1,7 @@
 package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
+import static io.roundpack.model.ShellArguments.quoteArgument;
 import static io.roundpack.model.input.OptionValues.normalizeName;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.partitioningBy;
@@ -246,7 +247,7 @@ final class UnusedCapacities {
                                     "row " + note.row() + ": the column " + quoteText(header) + " is not used, but "
                                             + quoteText(note.text()) + " may lower the host's " + name
                                             + ". Correct its capacity if it does, or else pass "
-                                            + IgnoredHostColumns.OPTION + " " + quoteText(header) + "."));
+                                            + IgnoredHostColumns.OPTION + " " + quoteArgument(header) + "."));
                 }));
     }
 
@@ -334,9 +335,9 @@ final class UnusedCapacities {
                 && !DEMAND.matcher(normalizeName(name)).find()) {
             errors.addColumnError(
                     "the column " + quoteText(header) + " may be the total of a host's VMs. Pass --hosts-column "
-                            + quoteText(name + "=" + header) + " if it is the capacity, or else "
+                            + quoteArgument(name + "=" + header) + " if it is the capacity, or else "
                             + IgnoredHostColumns.OPTION + " "
-                            + quoteText(header) + ".");
+                            + quoteArgument(header) + ".");
         }
     }
 
@@ -557,8 +558,9 @@ final class UnusedCapacities {
             refuseTotal(header, name);
         } else if (refusedHeaders.add(header)) {
             errors.addColumnError("the column " + quoteText(header) + " is not used, but may be a host's capacity. Pass"
-                    + " --hosts-column " + quoteText(name + "=" + header) + " if it is that of " + name + ", or else "
-                    + IgnoredHostColumns.OPTION + " " + quoteText(header) + ".");
+                    + " --hosts-column " + quoteArgument(name + "=" + header) + " if it is that of " + name
+                    + ", or else "
+                    + IgnoredHostColumns.OPTION + " " + quoteArgument(header) + ".");
         }
     }
 
@@ -569,7 +571,7 @@ final class UnusedCapacities {
                     "the column " + quoteText(header) + " is not used, but its totals may be the capacity for "
                             + quoteText(name)
                             + ". Put them in a column of their own, or state the lowest in --host, or else pass "
-                            + IgnoredHostColumns.OPTION + " " + quoteText(header) + ".");
+                            + IgnoredHostColumns.OPTION + " " + quoteArgument(header) + ".");
         }
     }
 
@@ -579,8 +581,9 @@ final class UnusedCapacities {
         } else if (refusedHeaders.add(header)) {
             errors.addColumnError("the column " + quoteText(header) + " is not used, but may be the capacity for the"
                     + " column " + quoteText(vmHeader) + " of the VMs. Pass --hosts-column "
-                    + quoteText(Header.parseHeader(vmHeader).name() + "=" + header) + " to plan that resource, or else "
-                    + IgnoredHostColumns.OPTION + " " + quoteText(header) + ".");
+                    + quoteArgument(Header.parseHeader(vmHeader).name() + "=" + header)
+                    + " to plan that resource, or else "
+                    + IgnoredHostColumns.OPTION + " " + quoteArgument(header) + ".");
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
+import static io.roundpack.model.ShellArguments.quoteArgument;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ImmutableMultiset;
@@ -84,7 +85,7 @@ final class VmLimits {
             if (!firstColumn.equals(cells) && (holdsNumbers(firstColumn) || holdsNumbers(cells))) {
                 errors.addColumnError("the column " + quoteText(header) + " occurs twice, and may limit a host's VMs."
                         + " Rename the one that is no limit, or pass " + IgnoredHostColumns.OPTION + " "
-                        + quoteText(header) + ".");
+                        + quoteArgument(header) + ".");
             } else if (isVmLimitHeader(header)
                     && holdsNumbers(cells)
                     && !cells.stream().allMatch(cell -> cell.text().matches("\\d{0,9}"))) {
@@ -219,7 +220,7 @@ final class VmLimits {
     private static String describeColumn(String header) {
         return "the column " + quoteText(header)
                 + " is not used, but may limit a host's VMs. Give each VM 1 in a column slots and pass"
-                + " --hosts-column " + quoteText("slots=" + header) + ", or else " + IgnoredHostColumns.OPTION + " "
-                + quoteText(header) + ".";
+                + " --hosts-column " + quoteArgument("slots=" + header) + ", or else " + IgnoredHostColumns.OPTION + " "
+                + quoteArgument(header) + ".";
     }
 }

@@ -1,6 +1,7 @@
 package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
+import static io.roundpack.model.ShellArguments.quoteArgument;
 import static io.roundpack.model.input.OptionValues.normalizeName;
 
 import com.google.common.base.Suppliers;
@@ -84,7 +85,7 @@ final class VmNames {
                 Cell latest = times.get(times.size() - 1);
                 return "The rows look like samples of each VM over " + quoteText(latest.column())
                         + ". Export one row for each VM with its peak or a percentile, or select one sample with --include "
-                        + quoteText(latest.column() + "=" + latest.text()) + ".";
+                        + quoteArgument(latest.column() + "=" + latest.text()) + ".";
             }
         }
         String header = table.listUnusedColumns(text -> normalizeName(text).endsWith("id")).stream()
@@ -92,8 +93,8 @@ final class VmNames {
                 .map(cells -> cells.get(0).column())
                 .findFirst()
                 .orElse("HEADER");
-        return "If the rows are different VMs, pass --column " + quoteText("name=" + header)
-                + " to name all VMs by a unique column, or --column " + quoteText("namespace=" + header)
+        return "If the rows are different VMs, pass --column " + quoteArgument("name=" + header)
+                + " to name all VMs by a unique column, or --column " + quoteArgument("namespace=" + header)
                 + " to qualify only the repeated names. If they are samples, disks or containers of one VM, combine"
                 + " them into one row.";
     }
@@ -133,7 +134,7 @@ final class VmNames {
                                 .anyMatch(cell -> !cell.text().isEmpty() && !QuantityText.isQuantity(cell.text())))
                 .max(Comparator.comparingLong(VmNames::countTexts))
                 .ifPresent(cells -> errors.addColumnError("the header has no column \"name\". Pass --column "
-                        + quoteText("name=" + cells.get(0).column()) + " or another column with the VMs' names, or"
+                        + quoteArgument("name=" + cells.get(0).column()) + " or another column with the VMs' names, or"
                         + " --ignore-column name to name them by their row numbers."));
     }
 }
