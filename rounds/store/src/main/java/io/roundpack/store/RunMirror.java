@@ -2,6 +2,7 @@ package io.roundpack.store;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 
@@ -11,6 +12,8 @@ public final class RunMirror {
     private final long epoch;
     /** The blobs of the last copied commit. The next one often names them again, and they are not fetched twice. */
     private volatile Set<BlobId> previousBlobIds = Set.of();
+
+    private volatile Set<BlobId> stagedBlobIds = Set.of();
 
     /** Becomes the only writer of {@code target}. */
     public RunMirror(RunStore target) throws IOException {
@@ -27,6 +30,12 @@ public final class RunMirror {
         return commits;
     }
 
+    /** Stores {@code blobs} in one write, so that the next commits need none of their own for them. */
+    public void stageBlobs(Collection<Blob> blobs) throws IOException {
+        target.putBlobs(epoch, blobs);
+        stagedBlobIds = Set.copyOf(blobs.stream().map(Blob::id).toList());
+    }
+
     /** Copies round 0, {@code commit}, also if the target holds only another round 0. */
     public void replaceInitialRound(Commit commit, BlobReader source) throws IOException {
         target.putBlobs(epoch, source.readBlobs(commit.blobIds()));
@@ -38,6 +47,7 @@ public final class RunMirror {
     public void copyCommit(Commit commit, BlobReader source) throws IOException {
         List<BlobId> newBlobIds = new ArrayList<>(commit.blobIds());
         newBlobIds.removeAll(previousBlobIds);
+        newBlobIds.removeAll(stagedBlobIds);
         target.commitRound(epoch, commit, source.readBlobs(newBlobIds));
         previousBlobIds = Set.copyOf(commit.blobIds());
     }

@@ -125,6 +125,7 @@ public final class RunFollower {
     private void copyCommits(RunUpdate update) throws IOException {
         Map<BlobId, Blob> blobs = new HashMap<>();
         update.getBlobContentsList().stream().map(Blob::of).forEach(blob -> blobs.put(blob.id(), blob));
+        boolean hasStagedBlobs = false;
         for (CommitRecord record : update.getCommitsList()) {
             Commit commit = Commit.fromRecord(record);
             if (commit.round() > 0
@@ -147,6 +148,11 @@ public final class RunFollower {
                 }
                 hasOtherInitialRound = false;
             } else {
+                // A slow disk would otherwise fall ever further behind short rounds.
+                if (!hasStagedBlobs && update.getCommitsCount() > 1) {
+                    mirror.stageBlobs(blobs.values());
+                    hasStagedBlobs = true;
+                }
                 mirror.copyCommit(commit, source);
             }
             missingIds.forEach(blobs::remove);
