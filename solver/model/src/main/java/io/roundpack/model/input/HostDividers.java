@@ -40,7 +40,7 @@ final class HostDividers {
 
     /** VMs move freely between hosts that differ in these. */
     private static final Pattern HOST_DETAIL_HEADER = Pattern.compile(
-            ".*(rack|chassis|enclosure|model|vendor|version|build|serial|uptime|state|status|ip|address|fqdn).*"
+            ".*(rack|chassis|enclosure|model|vendor|manufacturer|version|build|serial|uptime|state|status|ip|address|fqdn).*"
                     + "|.*(host|node|hypervisor|esxi?)(name|id|uuid|ref)?");
 
     /** These describe the VM, and follow the hosts wherever a deployment's VMs were placed together. */

@@ -26,6 +26,7 @@ final class HostLocations {
     private static final Pattern DATACENTER_ABBREVIATION = Pattern.compile("dc");
     private static final Pattern ROOM =
             Pattern.compile("(?i)\\b(?:(?:server|data) )?(room|hall|floor|cage|suite)(?:[- ]0*(\\d+|\\p{L}\\d*))?\\b");
+    private static final Pattern ANY_SITE = Pattern.compile("(?i)any(where| site| location)?");
     private static final Pattern ON_PREMISES = Pattern.compile("(?i)\\bon[- ]?prem(ises?)?\\b");
     private static final Pattern WORD = Pattern.compile("\\p{L}+|\\d+");
 
@@ -92,7 +93,9 @@ final class HostLocations {
 
     /** Returns nothing for a rack or a room alone, or for a path, which is the location of a VM's files. */
     private static Optional<Site> parseSite(String text) {
-        if (LabelChecker.isPlaceholder(text) || FILE_PATH.matcher(text).find()) {
+        if (LabelChecker.isPlaceholder(text)
+                || ANY_SITE.matcher(text).matches()
+                || FILE_PATH.matcher(text).find()) {
             return Optional.empty();
         }
         String name = ON_PREMISES

@@ -53,6 +53,7 @@ final class LabelChecker {
                     "|",
                     "[^\\p{L}\\p{N}]+",
                     "<.*>",
+                    "\\$(?i:null)",
                     SPREADSHEET_ERROR.pattern(),
                     "0([.,]0+)?|-1",
                     "(?i)[(\\[]?(#?n[/.]?a\\.?|nan|nat|none|null|nil|\\\\n|blank|empty|leer|unknown|undefined|unset|not set"

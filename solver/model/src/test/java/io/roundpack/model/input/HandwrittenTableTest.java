@@ -110,4 +110,23 @@ class HandwrittenTableTest {
                 .isNotEmpty()
                 .noneMatch(Vm::pinned);
     }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"$null", "$Null"})
+    void constantOfPowerShellIsNoGroup(String text) {
+        assertThatThrownBy(() -> new SiteFixture(directory)
+                        .readRows("name,cpu,anti_affinity_group/a,1,%s/b,2,%<s".formatted(text)))
+                .hasMessageContaining("--empty-value='" + text + "'");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Location,Tokyo,Tokyo,'',any", "Manufacturer,Dell,HPE,h1,Dell"})
+    void columnOfBothFilesRestrictsNoVm(
+            String header, String firstValue, String secondValue, String host, String vmValue) {
+        assertThat(new SiteFixture(directory)
+                        .withHosts("name,%s/h1,%s/h2,%s".formatted(header, firstValue, secondValue))
+                        .readRows("name,cpu,current_host,%s/a,1,%s,%s".formatted(header, host, vmValue))
+                        .getInventory())
+                .hasSize(2);
+    }
 }
