@@ -144,7 +144,7 @@ final class LogStorage {
     /** Ratis takes the members from the last configuration in the log or in their file, and otherwise takes all masters. */
     private void rebuildMetadataFiles(long lastEntryTerm) throws IOException {
         // A single master has acted only in the terms of its log.
-        Optional<Long> lostTerm = isSingleMaster && Files.exists(logDirectory) && voteFile.lacksTerm(lastEntryTerm)
+        Optional<Long> lostTerm = isSingleMaster && Files.exists(logDirectory) && voteFile.readTerm() < lastEntryTerm
                 ? Optional.of(lastEntryTerm)
                 : voteFile.findTermToRestore();
         if (lostTerm.isPresent()) {

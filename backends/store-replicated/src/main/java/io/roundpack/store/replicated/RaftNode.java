@@ -118,8 +118,10 @@ final class RaftNode implements Closeable {
         mayCreateCluster = options.startMode() == StartMode.CREATE && !directory.holdsPacks();
         storage = new LogStorage(directory, syncer, masterCount);
         TermIndex lastStoredEntry;
+        long storedTerm;
         try {
             lastStoredEntry = storage.beginLoad();
+            storedTerm = storage.getVoteFile().readTerm();
         } catch (IOException e) {
             throw createLoadFailure(directory, e);
         }
@@ -145,10 +147,7 @@ final class RaftNode implements Closeable {
             division = server.getDivision(RaftSettings.GROUP_ID);
             internals = new RatisInternals(division);
             RaftLog log = division.getRaftLog();
-            if (!holdsEntry(log, lastStoredEntry)) {
-                // This type shows no damage, so the load is repeated.
-                throw new FileSystemException("Cannot access the file with entry " + lastStoredEntry);
-            }
+            checkFilesAreLoaded(division, lastStoredEntry, storedTerm);
             checkLogIsComplete(log, appliedEntry);
             storage.recordTerm(division.getInfo().getCurrentTerm());
             if (!peers.isEmpty()) {
@@ -588,6 +587,17 @@ final class RaftNode implements Closeable {
         return new IOException(
                 "Cannot load the log in " + directory.getRaftDirectory() + ": " + Throwables.getRootCause(cause),
                 cause);
+    }
+
+    /** Ratis skips a file whose stat fails. The type of the exception shows no damage, so the load is repeated. */
+    private static void checkFilesAreLoaded(RaftServer.Division division, TermIndex lastStoredEntry, long storedTerm)
+            throws FileSystemException {
+        if (division.getInfo().getCurrentTerm() < storedTerm) {
+            throw new FileSystemException("Cannot access the file with the vote of term " + storedTerm);
+        }
+        if (!holdsEntry(division.getRaftLog(), lastStoredEntry)) {
+            throw new FileSystemException("Cannot access the file with entry " + lastStoredEntry);
+        }
     }
 
     private static boolean holdsEntry(RaftLog log, TermIndex entry) {

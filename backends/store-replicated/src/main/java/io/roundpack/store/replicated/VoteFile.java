@@ -79,13 +79,11 @@ final class VoteFile {
         AtomicFiles.writeFile(file, ("term=" + term + "\nvotedFor=unknown\n").getBytes(ISO_8859_1));
     }
 
-    /** Returns whether the file is missing, is damaged, or has a term below {@code minTerm}. */
-    boolean lacksTerm(long minTerm) throws IOException {
+    /** Returns -1 if the file is missing or damaged. */
+    long readTerm() throws IOException {
         String content = Files.notExists(file) ? "" : Files.readString(file, ISO_8859_1);
         Matcher storedTerm = TERM_PATTERN.matcher(content);
-        return !storedTerm.find()
-                || Long.parseLong(storedTerm.group(1)) < minTerm
-                || !VOTE_PATTERN.matcher(content).find();
+        return storedTerm.find() && VOTE_PATTERN.matcher(content).find() ? Long.parseLong(storedTerm.group(1)) : -1;
     }
 
     private boolean isEmpty() throws IOException {

@@ -226,6 +226,18 @@ class LogFaultTest extends ReplicaFixture {
         assertThat(listFiles(0, DAMAGED_LOGS)).isEmpty();
     }
 
+    /** Ratis takes the second term in this file, and so starts in term 0, as it does after a failed stat. */
+    @Test
+    void loadThatMissesTheStoredTermFails() throws IOException {
+        startCluster(3);
+        cluster.stopAll();
+        Files.writeString(Iterables.getOnlyElement(listFiles(0, "raft-meta")), "term=1000\nvotedFor=\nterm=0\n");
+
+        cluster.startMaster(0, StartMode.TRUST_DISK);
+
+        assertThat(cluster.getStatus(0).problem()).contains("the vote of term 1000");
+    }
+
     /** No hard link to a directory can be created. */
     @Test
     void failedCheckpointDiscardsNoLog() throws IOException {
