@@ -4,5 +4,6 @@
 - **Symptom.** Without current hosts, `fetch` into a new directory gives a valid placement on as many hosts, but not the one that the earlier client wrote.
 - **Cause.** The client balances the free capacity of the stored incumbent, and that step changed in 0.3.0. The cluster never receives its outcome.
 - **Why no fix is possible.** Released clients of 0.2.0 and 0.3.0 have delivered different placements for the same round, and the cluster records neither who fetched it nor what.
+  The budget of that step in 0.1.0 also depended on the time left before the deadline, which nothing records.
   Restoring the earlier step would change the placement for those who fetched with 0.3.0. An existing directory keeps its placement under every command.
 - **Test.** `ResultRetentionTest.theRoundOfAnEarlierReleaseGivesTheSamePlacementInANewDirectory`, which is expected to fail.

@@ -98,10 +98,10 @@ final class FleetDirectory implements Closeable {
         }
     }
 
-    boolean hasUsableTotals() {
+    boolean keepsTotalsAfterFailure() {
         try {
             return Json.readObject(path.resolve(FleetFiles.RESULT_FILE_NAME)).get("outcome") instanceof String name
-                    && Outcome.parseName(name).hasUsablePlan();
+                    && Outcome.parseName(name).isKeptAfterFailure();
         } catch (IOException | IllegalArgumentException e) {
             // The totals are missing or damaged.
             return false;

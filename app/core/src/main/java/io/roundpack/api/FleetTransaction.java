@@ -19,6 +19,8 @@ import io.roundpack.output.ResultFiles;
 import io.roundpack.output.ResultLedger;
 import io.roundpack.output.RunResult;
 import io.roundpack.output.Stop;
+import io.roundpack.verifier.VerificationException;
+import io.roundpack.verifier.output.FleetAudit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,19 +45,15 @@ final class FleetTransaction {
     FleetTransaction(FleetDirectory directory) {
         this.directory = directory;
         runPaths = directory.listRunDirectories();
-        hasTotals = holdsResult(directory.getPath());
+        hasTotals = Files.exists(directory.getPath().resolve(ResultFiles.RESULT_FILE_NAME));
     }
 
     /** Call it before {@code runDirectory} gets its result. The caller closes it after {@link #collectResults}. */
     void addDirectory(OutputDirectory runDirectory) {
         runDirectories.put(runDirectory.getPath(), runDirectory);
-        if (hasTotals && holdsResult(runDirectory.getPath())) {
+        if (hasTotals && ResultFiles.hasWrittenResult(runDirectory.getPath())) {
             runDirectory.getPendingFiles().deferResult();
         }
-    }
-
-    private static boolean holdsResult(Path path) {
-        return Files.exists(path.resolve(ResultFiles.RESULT_FILE_NAME));
     }
 
     /** Runs {@code task} for all clusters, and publishes their results and the totals. After a failure, new totals state it. */
@@ -69,7 +67,9 @@ final class FleetTransaction {
             return publishResults(results);
         }
         // The files of a failed run may have kept an earlier result.
-        if (hasFailedResult(failedClusters) && (hasRefutedBound || !directory.hasUsableTotals())) {
+        if (hasFailedResult(failedClusters)
+                && (hasRefutedBound || !directory.keepsTotalsAfterFailure())
+                && !hasDamagedResult(failedClusters, results)) {
             return restoreFailures(publishResults(readResults()), results, cause -> cause);
         }
         discardFiles();
@@ -118,8 +118,8 @@ final class FleetTransaction {
 
     private String explainRollback(String cause) {
         return CharMatcher.is('.').trimTrailingFrom(cause)
-                + ". All clusters and the totals keep their results. To update one cluster alone, name its directory in "
-                + directory.getPath().resolve(FleetIndex.RUNS_DIRECTORY_NAME) + ".";
+                + ". All clusters and the totals keep their results. The status of " + directory.getPath()
+                + " names the next command.";
     }
 
     /** A cluster has published its refuted bound, which the totals must not repeat. The failed cluster may not be locked. */
@@ -145,9 +145,22 @@ final class FleetTransaction {
         return false;
     }
 
+    /** Returns whether one of the failed {@code clusters} has kept files that new totals must not repeat. */
+    private boolean hasDamagedResult(List<Integer> clusters, List<RunResult> results) throws IOException {
+        for (int cluster : clusters) {
+            OutputDirectory runDirectory = getRunDirectory(runPaths.get(cluster));
+            if (!runDirectory.getPendingFiles().hasFailedResult()
+                    && !new ResultFiles(runDirectory, runDirectory.getRunFile().getDefinition())
+                            .holdsIntactFiles(results.get(cluster).plan().getWorkload())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Returns {@code delivered} with the stops of the failed ones among {@code results}. */
     private FleetResult restoreFailures(
-            FleetResult delivered, List<RunResult> results, UnaryOperator<String> causeFormatter) {
+            FleetResult delivered, List<RunResult> results, UnaryOperator<String> causeFormatter) throws IOException {
         return createResult(Streams.zip(
                         delivered.clusterResults().stream(),
                         results.stream(),
@@ -205,7 +218,17 @@ final class FleetTransaction {
         }
     }
 
-    private FleetResult createResult(List<RunResult> results) {
+    private FleetResult createResult(List<RunResult> results) throws IOException {
+        try {
+            FleetAudit.checkSources(
+                    directory.getIndex(), results.stream().map(RunResult::plan).toList());
+        } catch (VerificationException e) {
+            throw new IOException(
+                    directory.getPath().resolve(FleetIndex.RUNS_DIRECTORY_NAME)
+                            + " holds a run of another cluster or input (" + e.getMessage()
+                            + "), so no totals were written.",
+                    e);
+        }
         return new FleetResult(results, directory.getIndex().limits());
     }
 

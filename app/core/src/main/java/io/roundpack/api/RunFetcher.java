@@ -107,16 +107,21 @@ final class RunFetcher {
             // The stored result counts only if it is that of the last round, which may have just been copied.
             var unused = directory.getRoundLog().appendNewRounds();
             ResultFiles files = new ResultFiles(directory, definition);
-            Optional<RunResult> storedResult = files.readResult(setup.workload())
-                    .filter(result -> result.maxGap().equals(directory.getMaxGap()));
+            Optional<RunResult> storedResult = files.readResult(setup.workload());
+            // Only the stored stop records that the command which wrote it cancelled the run.
+            Stop resultStop = storedResult
+                    .map(RunResult::stop)
+                    .filter(storedStop -> stop.isRemoteCancellation() && storedStop.reason() == StopReason.CANCELLED)
+                    .orElse(stop);
             return storedResult.isPresent()
+                            && storedResult.get().maxGap().equals(directory.getMaxGap())
                             && directory.getRoundLog().getRejection().isEmpty()
                             && status.hasStop()
                             && files.matchesStop(storedResult.get(), stop)
                             && (deadlines.cutoff().isExpired() || !StoredProof.isOwed(outputDirectory))
                             && files.holdsCurrentResult(workload)
                     ? storedResult.get()
-                    : writer.writeResult(definition, stop);
+                    : writer.writeResult(definition, resultStop);
         }
     }
 

@@ -36,6 +36,10 @@ public record CheckedBound(int hostCount, Status status, String defect, Duration
         return isMoveProofOwed ? Status.OWED : Status.PASSED;
     }
 
+    public CheckedBound withMoveProofOwed(boolean isOwed) {
+        return new CheckedBound(hostCount, status, defect, checkTime, isOwed);
+    }
+
     /** Returns this bound, or a failure if {@code plan} or another plan of {@code moves} refutes its bound on moves. */
     public CheckedBound confirmMoves(Plan plan, MoveSummary moves) {
         return moves.tradeOffs().stream()

@@ -72,7 +72,8 @@ public final class ResultAudit {
                         .equals(spec),
                 "run.pb has other options than the ledger");
         ResultRecord record = StoredResult.readRecord(directory)
-                .orElseThrow(() -> new VerificationException("%s lacks a required field", RESULT_FILE_NAME));
+                .orElseThrow(() -> new VerificationException(
+                        "%s is missing, or %s lacks a required field", StoredResult.FILE_NAME, RESULT_FILE_NAME));
         checkValue(
                 "the round in " + StoredResult.FILE_NAME,
                 record.getRound(),

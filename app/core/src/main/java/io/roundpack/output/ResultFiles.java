@@ -38,6 +38,7 @@ import io.roundpack.verifier.certificate.RootPrices;
 import io.roundpack.verifier.output.ArithmeticBound;
 import io.roundpack.verifier.output.AuditedOutput;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -152,7 +153,7 @@ public final class ResultFiles {
     }
 
     /** Returns whether the files of the stored result are complete, and the verifier accepts them. */
-    private boolean holdsIntactFiles(Workload workload) throws IOException {
+    public boolean holdsIntactFiles(Workload workload) throws IOException {
         Plan plan;
         try {
             plan = ResultLedger.selectLedger(
@@ -223,13 +224,14 @@ public final class ResultFiles {
                 ReportHtml::formatReport,
                 result.lastRound().round());
         Workload workload = result.plan().getWorkload();
-        boolean hasRoundedClaims = ResultDecoder.hasRoundedClaims(stored, workload);
+        CheckedBound bound = ResultDecoder.hasRoundedClaims(stored, workload)
+                ? CheckedBound.createUnchecked(ArithmeticBound.limitBound(workload, result.getLowerBound()))
+                : result.bound();
         return files.writeResult(
                 files.checkPlan(workload, stored.getPlans(), OptionalInt.of(hostCount)),
                 result.stop(),
-                hasRoundedClaims
-                        ? CheckedBound.createUnchecked(ArithmeticBound.limitBound(workload, result.getLowerBound()))
-                        : result.bound(),
+                // The new result states the certificates of a later leader, which no release before 0.3.0 checked.
+                stored.hasBound() ? bound : bound.withMoveProofOwed(workload.hasCurrentHosts()),
                 result.wallTime(),
                 // A command that wrote no result may have removed the limit of 0 rounds.
                 // Releases before 0.3.0 recorded neither a bound nor a missing search.
@@ -238,7 +240,7 @@ public final class ResultFiles {
 
     /**
      * Writes the result of the last round, and returns it. A failure that does not refute the bound is only returned if the
-     * files hold a result of the same round, or one that may be executed. No file has changed if this method throws for lack of space.
+     * files hold a result of the same round, or one of a successful search. No file has changed if this method throws for lack of space.
      */
     public RunResult writeResult(CheckedPlan plan, Stop stop, CheckedBound checkedBound, Duration wallTime)
             throws IOException {
@@ -253,9 +255,10 @@ public final class ResultFiles {
         List<RoundReport> rounds = listRounds();
         RoundReport round = rounds.get(rounds.size() - 1);
         ResultDecoder decoder = createDecoder(workload, rounds);
-        CheckedBound bound = decoder.applyCertificates(delivered, checkedBound)
-                .map(moves -> checkedBound.confirmMoves(delivered.plan(), moves))
-                .orElse(checkedBound)
+        CheckedBound provedBound = StoredResult.retainMoveProof(directory.getPath(), round.round(), checkedBound);
+        CheckedBound bound = decoder.applyCertificates(delivered, provedBound)
+                .map(moves -> provedBound.confirmMoves(delivered.plan(), moves))
+                .orElse(provedBound)
                 .confirmPlacement(workload, round.lowerBound(), countFewestHosts(delivered));
         // The search for few moves may have saved the hosts above the bound.
         boolean isSearchWaived = wasSearchWaived
@@ -320,12 +323,12 @@ public final class ResultFiles {
                 .map(record -> rounds.get(record.getRound()));
         Optional<ResultRecord> stored = findRecord(storedRound, workload)
                 .filter(record -> record.getStop().getReason() != StopReason.FAILED);
-        if (stored.isEmpty() || !holdsCurrentResult(workload)) {
+        if (stored.isEmpty()) {
             return OptionalInt.empty();
         }
         int round = stored.get().getRound();
         return round == rounds.size() - 1
-                        || readDeliveredResult(directory.getPath()).getOutcome().hasUsablePlan()
+                        || readDeliveredResult(directory.getPath()).getOutcome().isKeptAfterFailure()
                 ? OptionalInt.of(round)
                 : OptionalInt.empty();
     }
@@ -481,7 +484,17 @@ public final class ResultFiles {
                         .filter(record -> !ResultDecoder.hasRoundedClaims(record, workload))
                         .isPresent()
                 && !hasPlannedSizeClaims(workload)
-                && holdsIntactFiles(workload);
+                && holdsIntactFiles(workload)
+                && hasCurrentOutcome();
+    }
+
+    /** The exit status follows from result.pb, so result.json must state the same. Releases before 0.3.0 state nothing. */
+    private boolean hasCurrentOutcome() throws IOException {
+        Object outcome =
+                Json.readObject(directory.getPath().resolve(RESULT_FILE_NAME)).get("outcome");
+        return outcome == null
+                || outcome.equals(
+                        readDeliveredResult(directory.getPath()).getOutcome().formatName());
     }
 
     /** A release up to 0.3.0 answered --max-hosts for the smallest of unequal hosts, so its result is written again. */
@@ -494,6 +507,12 @@ public final class ResultFiles {
             // A damaged result.json is written again too.
             return true;
         }
+    }
+
+    /** Returns whether {@code directory} has had a result, even if its files are now incomplete. */
+    public static boolean hasWrittenResult(Path directory) {
+        return Files.exists(directory.resolve(RESULT_FILE_NAME))
+                || Files.exists(directory.resolve(StoredResult.FILE_NAME));
     }
 
     /** Returns the result that the files in {@code directory} hold, whatever its round. It neither locks nor changes them. */
@@ -512,8 +531,8 @@ public final class ResultFiles {
 
     private static RunResult decodeResult(Path directory, RunDefinition definition, Optional<ResultRecord> stored)
             throws IOException {
-        ResultRecord record =
-                stored.orElseThrow(() -> new IOException(directory + " holds no " + RESULT_FILE_NAME + "."));
+        ResultRecord record = stored.orElseThrow(() -> new IOException(
+                directory + " holds no " + RESULT_FILE_NAME + " or no " + StoredResult.FILE_NAME + "."));
         CommittedRun run =
                 new CommittedRun(DirectoryRunStore.openReadOnly(directory.resolve(OutputDirectory.STORE_NAME)));
         return new ResultDecoder(

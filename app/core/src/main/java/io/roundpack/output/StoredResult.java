@@ -92,6 +92,16 @@ final class StoredResult {
                 .orElse(bound);
     }
 
+    /** Returns {@code bound}, with no owed proof of the moves if the last result in {@code directory} has that of {@code round}. */
+    static CheckedBound retainMoveProof(Path directory, int round, CheckedBound bound) throws IOException {
+        boolean isProved = readLastRecord(directory)
+                .filter(earlier -> earlier.getRound() == round)
+                .flatMap(StoredResult::findBound)
+                .filter(earlier -> earlier.getMoveStatus() == CheckedBound.Status.PASSED)
+                .isPresent();
+        return isProved ? bound.withMoveProofOwed(false) : bound;
+    }
+
     /** Returns the round whose claims prove the bound of {@code record}. */
     static int getBoundRound(ResultRecord record) {
         return record.getBound().hasRound() ? record.getBound().getRound() : record.getRound();
@@ -101,9 +111,10 @@ final class StoredResult {
         return new Stop(record.getStop().getReason(), record.getCause());
     }
 
-    /** Version 0.1.0 wrote no result.pb. */
+    /** Version 0.1.0 wrote no result.pb, and no outcome. A result that has an outcome has lost that file. */
     private static Optional<ResultRecord> convertJson(Map<String, Object> fields) {
-        if (fields.get("rounds") instanceof Integer round
+        if (!fields.containsKey("outcome")
+                && fields.get("rounds") instanceof Integer round
                 && fields.get("hosts") instanceof Integer hostCount
                 && fields.get("stop_reason") instanceof String reason
                 && fields.get("cause") instanceof String cause

@@ -48,9 +48,9 @@ public enum Outcome {
         return Ascii.toLowerCase(name());
     }
 
-    /** Returns whether the plan may be executed, if only after relocations or for some clusters. */
-    public boolean hasUsablePlan() {
-        return this == EXECUTABLE || this == RELOCATION_REQUIRED || this == CLUSTERS_REFUSED;
+    /** Returns whether a later command that fails keeps this result. Otherwise it writes its last accepted round. */
+    public boolean isKeptAfterFailure() {
+        return this != FAILED && this != NOT_SEARCHED;
     }
 
     public int getExitStatus() {

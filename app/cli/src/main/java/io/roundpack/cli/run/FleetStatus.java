@@ -1,5 +1,6 @@
 package io.roundpack.cli.run;
 
+import com.google.common.collect.Iterables;
 import io.roundpack.model.files.FleetFiles;
 import io.roundpack.model.files.FleetIndex;
 import io.roundpack.output.ClaimLimits;
@@ -30,9 +31,10 @@ final class FleetStatus {
         List<RunState> limited = new ArrayList<>();
         for (Path runDirectory : index.listRunDirectories(directory)) {
             RunState run = runs.get(limited.size());
-            boolean sharesLimits = ClaimLimits.completeDefinition(
-                            OutputDirectory.readRunFile(runDirectory).getDefinition())
-                    .getSharesLimits();
+            boolean sharesLimits = !run.summary().isUnreadable()
+                    && ClaimLimits.completeDefinition(
+                                    OutputDirectory.readRunFile(runDirectory).getDefinition())
+                            .getSharesLimits();
             limited.add(new RunState(
                     sharesLimits ? run.summary().withoutPlan() : run.summary(),
                     // The command that solved the clusters may have ended before it wrote the totals.
@@ -42,7 +44,7 @@ final class FleetStatus {
     }
 
     /** Returns the fields of a single run's status, without those that identify a run or a round. */
-    static Map<String, Object> combineStates(Path directory, List<RunState> runs) {
+    static Map<String, Object> combineStates(Path directory, FleetIndex index, List<RunState> runs) {
         List<Map<String, Object>> runFields =
                 runs.stream().map(run -> run.summary().toFields()).toList();
         Map<String, Object> fields = new LinkedHashMap<>(runFields.stream()
@@ -66,12 +68,21 @@ final class FleetStatus {
         fields.put(
                 "log_path",
                 OutputDirectory.getLogFile(directory).toAbsolutePath().toString());
+        fields.put("next_command", formatNextCommand(directory, index, runs));
+        return fields;
+    }
+
+    private static String formatNextCommand(Path directory, FleetIndex index, List<RunState> runs) {
         List<String> command = runs.stream()
                 .map(RunState::nextCommand)
                 .min(Comparator.comparingInt(words -> COMMANDS.indexOf(words.get(0))))
                 .orElseThrow();
-        fields.put("next_command", StopText.formatCommand(command, directory));
-        return fields;
+        // A fetch of the fleet fails until each run that its cluster has deleted has another backend.
+        int deletedIndex = Iterables.indexOf(runs, RunState::needsLocalBackend);
+        return command.get(0).equals("fetch") && deletedIndex >= 0
+                ? StopText.formatCommand(
+                        runs.get(deletedIndex).nextCommand(), directory.resolve(index.getRunPath(deletedIndex)))
+                : StopText.formatCommand(command, directory);
     }
 
     private static int sumField(List<Map<String, Object>> runFields, String name) {

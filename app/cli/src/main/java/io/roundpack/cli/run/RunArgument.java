@@ -6,6 +6,7 @@ import io.roundpack.cli.ClusterOptions;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.files.FleetIndex;
 import io.roundpack.output.OutputDirectory;
+import io.roundpack.output.proto.RunFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -82,10 +83,11 @@ final class RunArgument {
     }
 
     Backend.Cluster getCluster() throws IOException {
-        if (findDirectory().isEmpty()) {
-            return clusterOptions.getCluster();
-        }
-        if (Backend.readSettings(OutputDirectory.readRunFile(name)) instanceof Backend.Cluster cluster) {
+        return findDirectory().isEmpty() ? clusterOptions.getCluster() : getCluster(OutputDirectory.readRunFile(name));
+    }
+
+    Backend.Cluster getCluster(RunFile runFile) {
+        if (Backend.readSettings(runFile) instanceof Backend.Cluster cluster) {
             return clusterOptions.applyTo(cluster);
         }
         throw createOwnerException();

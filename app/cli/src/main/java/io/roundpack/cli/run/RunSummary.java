@@ -52,6 +52,24 @@ record RunSummary(
                 status.runFile().getDeadlineUnixMillis() - System.currentTimeMillis());
     }
 
+    /** Describes a directory that cannot be read. Its run id is empty. */
+    static RunSummary fromReadFailure(String cause) {
+        return new RunSummary(
+                "",
+                false,
+                Optional.of(new Stop(StopReason.FAILED, cause)),
+                cause,
+                Optional.empty(),
+                Optional.empty(),
+                Optional.empty(),
+                false,
+                0);
+    }
+
+    boolean isUnreadable() {
+        return runId.isEmpty();
+    }
+
     /** A result of release 0.2.0 can have the stop reason of the rounded demands. */
     private static Stop limitClaim(Stop stop, DirectoryStatus status) {
         CheckedBound bound = status.bound().orElseThrow();

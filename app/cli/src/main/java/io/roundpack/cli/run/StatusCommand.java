@@ -3,6 +3,7 @@ package io.roundpack.cli.run;
 import com.google.common.base.Strings;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.roundpack.api.Backend;
 import io.roundpack.api.RunDeletedException;
 import io.roundpack.cli.Console;
 import io.roundpack.cli.Timeouts;
@@ -58,19 +59,25 @@ public final class StatusCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         if (run.findFleetDirectory().isPresent()) {
-            printFleet(run.findFleetDirectory().orElseThrow());
-        } else {
-            printFields(
-                    run.findDirectory().isPresent()
-                            ? describeDirectory(run.findDirectory().orElseThrow())
-                            : describeClusterRun());
+            return printFleet(run.findFleetDirectory().orElseThrow());
         }
+        printFields(
+                run.findDirectory().isPresent()
+                        ? describeDirectory(run.findDirectory().orElseThrow())
+                        : describeClusterRun());
         return ExitCode.OK;
     }
 
-    private void printFleet(Path directory) throws IOException {
+    /** Returns the exit status. */
+    private int printFleet(Path directory) throws IOException {
         FleetIndex index = FleetIndex.readIndex(directory);
-        List<RunState> states = FleetStatus.limitClaims(directory, index, readStates(run.listRuns()));
+        List<RunState> states = readStates(run.listRuns(), /* checksFinalRuns= */ false);
+        if (states.stream().anyMatch(RunState::needsFetch)
+                && states.stream().anyMatch(state -> state.nextCommand().contains("verify"))) {
+            // A fetch also needs the runs whose results are final.
+            states = readStates(run.listRuns(), /* checksFinalRuns= */ true);
+        }
+        states = FleetStatus.limitClaims(directory, index, states);
         List<Map<String, Object>> clusters = new ArrayList<>();
         for (RunState state : states) {
             Map<String, Object> cluster = new LinkedHashMap<>();
@@ -79,7 +86,7 @@ public final class StatusCommand implements Callable<Integer> {
             cluster.putAll(state.summary().toFields());
             clusters.add(cluster);
         }
-        Map<String, Object> fields = FleetStatus.combineStates(directory, states);
+        Map<String, Object> fields = FleetStatus.combineStates(directory, index, states);
         if (!index.listRefusedClusters().isEmpty()) {
             fields.replace("status", "feasible");
             fields.put(
@@ -95,14 +102,28 @@ public final class StatusCommand implements Callable<Integer> {
         if (!json) {
             Console.printTable(List.of("name", "state", "hosts", "lower_bound", "gap", "rounds", "run_id"), clusters);
         }
+        List<String> errors = states.stream()
+                .map(RunState::summary)
+                .filter(RunSummary::isUnreadable)
+                .map(RunSummary::cause)
+                .toList();
+        errors.forEach(Console::printError);
+        return errors.isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
     }
 
     /** Each run may wait for an unreachable cluster, so they all do at once. */
-    private static List<RunState> readStates(List<RunArgument> runs) throws IOException {
+    private static List<RunState> readStates(List<RunArgument> runs, boolean checksFinalRuns) throws IOException {
         ExecutorService executor = Executors.newCachedThreadPool();
         try {
             List<Future<RunState>> futures = runs.stream()
-                    .map(run -> executor.submit(() -> readState(run)))
+                    .map(run -> executor.submit(() -> {
+                        try {
+                            return readState(run, checksFinalRuns);
+                        } catch (IOException | BadInputException e) {
+                            return new RunState(
+                                    RunSummary.fromReadFailure(String.valueOf(e.getMessage())), List.of("verify"));
+                        }
+                    }))
                     .toList();
             List<RunState> states = new ArrayList<>();
             for (Future<RunState> future : futures) {
@@ -129,9 +150,10 @@ public final class StatusCommand implements Callable<Integer> {
     }
 
     private Map<String, Object> describeClusterRun() throws IOException {
-        Map<String, Object> fields = readClusterSummary(run, ClusterClient.DEFAULT_TIMEOUT, Optional.empty())
-                .toFields();
         String runId = run.getRunId();
+        Map<String, Object> fields = readClusterSummary(
+                        run.getCluster(), runId, ClusterClient.DEFAULT_TIMEOUT, Optional.empty())
+                .toFields();
         fields.put(
                 "next_command",
                 Console.formatCommand(
@@ -145,7 +167,7 @@ public final class StatusCommand implements Callable<Integer> {
     }
 
     private Map<String, Object> describeDirectory(Path directory) throws IOException {
-        RunState state = readState(run);
+        RunState state = readState(run, /* checksFinalRun= */ false);
         Map<String, Object> fields = state.summary().toFields();
         fields.put(
                 "log_path",
@@ -154,7 +176,8 @@ public final class StatusCommand implements Callable<Integer> {
         return fields;
     }
 
-    private static RunState readState(RunArgument run) throws IOException {
+    /** If {@code checksFinalRun}, the deletion of a run from its cluster is also detected if the result is final. */
+    private static RunState readState(RunArgument run, boolean checksFinalRun) throws IOException {
         Path directory = run.findDirectory().orElseThrow();
         DirectoryStatus status = DirectoryStatus.readStatus(directory);
         RunSummary local = RunSummary.fromDirectory(status, directory);
@@ -163,16 +186,22 @@ public final class StatusCommand implements Callable<Integer> {
         boolean isRejected = local.lastRound().isEmpty() && status.lastRound().isPresent();
         boolean isFinal =
                 local.stop().filter(stop -> StopText.isFinal(stop.reason())).isPresent();
-        if (status.runFile().hasCluster() && !isFinal && !isRejected) {
+        if (status.runFile().hasCluster() && (!isFinal || checksFinalRun) && !isRejected) {
             try {
-                summary = readClusterSummary(run, Timeouts.addStartUpTime(CLUSTER_TIMEOUT), Optional.of(local));
+                // A resume may have replaced run.pb since it was read.
+                RunSummary remote = readClusterSummary(
+                        run.getCluster(status.runFile()),
+                        status.runFile().getDefinition().getRunId(),
+                        Timeouts.addStartUpTime(CLUSTER_TIMEOUT),
+                        Optional.of(local));
+                summary = isFinal ? local : remote;
             } catch (IOException e) {
                 if (RunDeletedException.isRunMissing(e)
                         && !status.locked()
                         && OutputDirectory.wasSubmitted(directory)) {
-                    List<String> command =
-                            new ArrayList<>(StopText.selectCommand(StopReason.DETACHED, local.remainingMillis() <= 0));
-                    command.addAll(List.of("--backend", "local"));
+                    List<String> command = new ArrayList<>(
+                            StopText.selectCommand(StopReason.DETACHED, !isFinal && local.remainingMillis() <= 0));
+                    command.addAll(RunState.LOCAL_BACKEND_OPTION);
                     return new RunState(local.withCause("The run has been deleted from its cluster."), command);
                 }
                 Console.printWarning(
@@ -198,10 +227,10 @@ public final class StatusCommand implements Callable<Integer> {
     }
 
     /** The cluster decides the state. {@code local} adds what only a client knows of the same round. */
-    private static RunSummary readClusterSummary(RunArgument run, Duration timeout, Optional<RunSummary> local)
-            throws IOException {
-        try (ClusterClient client = run.getCluster().openClient(timeout)) {
-            RunStatus status = client.getRunStatus(run.getRunId());
+    private static RunSummary readClusterSummary(
+            Backend.Cluster cluster, String runId, Duration timeout, Optional<RunSummary> local) throws IOException {
+        try (ClusterClient client = cluster.openClient(timeout)) {
+            RunStatus status = client.getRunStatus(runId);
             RunSummary remote = new ClusterSummaries(client).summarizeRun(status);
             return local.map(status.getCommitCount() == 0 ? remote::withInitialRound : remote::withResult)
                     .orElse(remote);

@@ -23,12 +23,11 @@ public final class FleetAudit {
     private FleetAudit() {}
 
     /**
-     * Audits the files in {@code directory}.
+     * Checks that {@code plans} are those of the clusters of {@code index}, and of one input.
      *
-     * @param plans the audited plan of each cluster of {@code index}
-     * @throws VerificationException if a run is missing or foreign, or a file does not follow from the runs
+     * @throws VerificationException if a run is missing or foreign
      */
-    public static void auditFleet(Path directory, FleetIndex index, List<Plan> plans) throws IOException {
+    public static void checkSources(FleetIndex index, List<Plan> plans) {
         checkCondition(
                 Set.copyOf(index.clusterNames()).size() == plans.size(), "%s repeats a cluster", FleetIndex.FILE_NAME);
         InputSource firstSource = plans.get(0).getWorkload().getSource();
@@ -37,7 +36,6 @@ public final class FleetAudit {
                 "%s has other skipped_clusters than the runs",
                 FleetIndex.FILE_NAME);
         int clusterCount = plans.size() + index.listRefusedClusters().size();
-        Set<String> hostNames = new HashSet<>();
         for (int cluster = 0; cluster < plans.size(); cluster++) {
             String name = index.clusterNames().get(cluster);
             InputSource source = plans.get(cluster).getWorkload().getSource();
@@ -47,7 +45,20 @@ public final class FleetAudit {
                     "the run of cluster %s is not one of %d clusters of one input",
                     quoteText(name),
                     clusterCount);
-            for (HostAction action : plans.get(cluster).listHostActions()) {
+        }
+    }
+
+    /**
+     * Audits the files in {@code directory}.
+     *
+     * @param plans the audited plan of each cluster of {@code index}
+     * @throws VerificationException if a run is missing or foreign, or a file does not follow from the runs
+     */
+    public static void auditFleet(Path directory, FleetIndex index, List<Plan> plans) throws IOException {
+        checkSources(index, plans);
+        Set<String> hostNames = new HashSet<>();
+        for (Plan plan : plans) {
+            for (HostAction action : plan.listHostActions()) {
                 checkCondition(
                         hostNames.add(action.hostName()), "host %s is in two clusters", quoteText(action.hostName()));
             }

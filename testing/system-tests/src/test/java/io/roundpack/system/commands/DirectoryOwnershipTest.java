@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.roundpack.api.Backend;
 import io.roundpack.api.FleetRun;
 import io.roundpack.api.Run;
 import io.roundpack.api.SolveOptions;
@@ -13,13 +14,19 @@ import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.output.DirectoryLock;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.proto.RunFile;
+import io.roundpack.service.master.MasterNode;
 import io.roundpack.store.Blob;
 import io.roundpack.store.RunStore;
 import io.roundpack.store.WriteRejectedException;
+import io.roundpack.system.harness.InProcessMaster;
+import io.roundpack.system.harness.RoundpackProcess;
+import io.roundpack.system.harness.TestCluster;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -154,6 +161,30 @@ class DirectoryOwnershipTest extends ApiTestBase {
         }
 
         assertThat(readStatus(output).get("next_command").textValue()).contains(" resume ");
+    }
+
+    /** A FIFO shows when the command has opened run.pb, which a resume with another backend then replaces. */
+    @Test
+    void statusWorksWhileARunLeavesItsCluster() throws Exception {
+        try (TestCluster cluster = new TestCluster(harness, 1);
+                MasterNode unused = InProcessMaster.startMaster(cluster)) {
+            solveRun(new SolveOptions().setBackend(cluster.getBackend()).setMaxRounds(0));
+            Path file = output.directory().resolve("run.pb");
+            byte[] clusterSettings = Files.readAllBytes(file);
+            Run.open(output.directory(), new SolveOptions().setBackend(Backend.createDefault()))
+                    .close();
+            Path localSettings = Files.move(file, harness.resolvePath("local.pb"));
+            assertThat(new ProcessBuilder("mkfifo", file.toString()).start().waitFor())
+                    .isZero();
+
+            RoundpackProcess status = harness.startCommand("status", output);
+            try (OutputStream fifo = Files.newOutputStream(file)) {
+                Files.move(localSettings, file, StandardCopyOption.ATOMIC_MOVE);
+                fifo.write(clusterSettings);
+            }
+
+            status.expectExit(0);
+        }
     }
 
     /** Leaves the results of round 0. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.roundpack.api.Backend;
 import io.roundpack.api.FleetResult;
 import io.roundpack.api.FleetRun;
 import io.roundpack.api.Run;
@@ -14,13 +15,17 @@ import io.roundpack.model.Outcome;
 import io.roundpack.model.files.FleetIndex;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.output.OutputDirectory;
+import io.roundpack.output.proto.RunFile;
+import io.roundpack.rpc.Credentials;
 import io.roundpack.service.master.MasterNode;
 import io.roundpack.system.harness.InProcessMaster;
+import io.roundpack.system.harness.RoundpackProcess;
 import io.roundpack.system.harness.RunServiceProxy;
 import io.roundpack.system.harness.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +61,9 @@ class FleetFailureTest extends ApiTestBase {
         int roundCount = countRounds(1);
         SolveOptions options = new SolveOptions().setMaxRounds(roundCount);
 
-        assertThatThrownBy(() -> resumeFleet(options, "")).isInstanceOf(RunDeletedException.class);
+        assertThatThrownBy(() -> resumeFleet(options, ""))
+                .isInstanceOf(RunDeletedException.class)
+                .hasMessageNotContaining("one cluster alone");
 
         assertThat(hashResultFiles()).isEqualTo(files);
         assertThat(countRounds(1)).isGreaterThan(roundCount);
@@ -67,10 +74,11 @@ class FleetFailureTest extends ApiTestBase {
         }
     }
 
-    @Test
-    void aFailedSearchOfOneClusterKeepsExecutableTotals() throws Exception {
-        solveFleet(new SolveOptions().setMaxRounds(0));
-        assertThat(output.readResult().get("outcome").textValue()).isEqualTo("executable");
+    @ParameterizedTest
+    @CsvSource({"100, executable", "0, max_gap_exceeded"})
+    void aFailedSearchOfOneClusterKeepsTheTotals(int maxGap, String outcome) throws Exception {
+        solveFleet(new SolveOptions().setMaxRounds(0).setMaxGap(maxGap));
+        assertThat(output.readResult().get("outcome").textValue()).isEqualTo(outcome);
         Map<Path, String> files = hashResultFiles();
 
         assertThat(resumeFleet(new SolveOptions().setMaxRounds(countRounds(0)), "c0")
@@ -81,13 +89,37 @@ class FleetFailureTest extends ApiTestBase {
     }
 
     @Test
-    void aFailedSearchOfOneClusterIsTheOutcomeOfTotalsThatWereNotExecutable() throws Exception {
-        solveFleet(new SolveOptions().setMaxRounds(0).setMaxGap(0));
+    void aFailedSearchOfOneClusterIsTheOutcomeOfTotalsWithoutASearch() throws Exception {
+        solveFleet(new SolveOptions().setDeadline(Duration.ofMillis(1)));
 
-        resumeFleet(new SolveOptions().setMaxRounds(countRounds(0)), "c0");
+        resumeFleet(new SolveOptions().setDeadline(Duration.ofHours(1)).setMaxRounds(1), "c0");
 
         assertThat(output.readResult().get("outcome").textValue()).isEqualTo("failed");
         harness.runCommand("verify", output);
+    }
+
+    @Test
+    void failedTotalsJoinNoDamagedTableThatAFailedClusterHasKept() throws Exception {
+        solveFleet(new SolveOptions().setDeadline(Duration.ofMillis(1)));
+        // This cluster fails without a new round, because its master does not accept the credentials.
+        Path credentials = harness.resolvePath("other-credentials");
+        Credentials.generateFiles(credentials);
+        Path runDirectory = getRunDirectory(1);
+        RunFile.Builder runFile = OutputDirectory.readRunFile(runDirectory).toBuilder();
+        OutputDirectory.openRun(
+                        runDirectory,
+                        new Backend.Cluster(cluster.getBackend().masters(), credentials)
+                                .writeSettings(runFile)
+                                .build())
+                .close();
+        Files.writeString(runDirectory.resolve("placement.csv"), "name,host\n");
+        Map<Path, String> files = hashResultFiles();
+
+        FleetResult result =
+                resumeFleet(new SolveOptions().setDeadline(Duration.ofHours(1)).setMaxRounds(1), "c0");
+
+        assertThat(result.clusterResults()).allMatch(run -> run.getOutcome() == Outcome.FAILED);
+        assertThat(hashResultFiles()).isEqualTo(files);
     }
 
     @Test
@@ -182,6 +214,82 @@ class FleetFailureTest extends ApiTestBase {
         harness.startCommand("cancel", output).expectExit(1);
 
         assertThat(cluster.getClient().getRunStatus(readRunId(1)).hasStop()).isTrue();
+    }
+
+    @Test
+    void theRunOfAnotherClusterJoinsNoTotals() throws Exception {
+        solveFleet(new SolveOptions().setDeadline(Duration.ofMillis(1)));
+        Path temporary = Files.move(getRunDirectory(0), harness.resolvePath("temporary"));
+        Files.move(getRunDirectory(1), getRunDirectory(0));
+        Files.move(temporary, getRunDirectory(1));
+        Map<Path, String> files = hashResultFiles();
+
+        assertThatThrownBy(() -> resumeFleet(new SolveOptions(), ""))
+                .isInstanceOf(IOException.class)
+                .hasMessageContaining("another cluster or input");
+
+        assertThat(hashResultFiles()).isEqualTo(files);
+    }
+
+    @Test
+    void aMissingResultRecordIsWrittenAgain() throws Exception {
+        solveFleet(new SolveOptions().setDeadline(Duration.ofMillis(1)).setMaxMoves(10));
+        Path file = getRunDirectory(0).resolve("result.pb");
+        Files.delete(file);
+
+        assertThat(resumeFleet(new SolveOptions(), "").getOutcome()).isEqualTo(Outcome.NOT_SEARCHED);
+
+        assertThat(file).exists();
+        auditDirectory(getRunDirectory(0));
+    }
+
+    @Test
+    void aClusterWhoseReplacementWasInterruptedIsPartOfTheRollback() throws Exception {
+        solveFleet(new SolveOptions().setDeadline(Duration.ofMillis(1)));
+        Files.delete(getRunDirectory(0).resolve("run.pb"));
+        Files.delete(getRunDirectory(1).resolve("result.json"));
+        Map<Path, String> files = hashResultFiles();
+
+        assertThatThrownBy(() -> resumeFleet(new SolveOptions(), "")).hasMessageContaining("keep their results");
+
+        assertThat(hashResultFiles()).isEqualTo(files);
+    }
+
+    @Test
+    void aMissingRunFileHidesNoOtherClusterFromTheStatus() throws Exception {
+        solveFleet(new SolveOptions().setDeadline(Duration.ofMillis(1)));
+        Path file = getRunDirectory(0).resolve("run.pb");
+        Files.delete(file);
+
+        RoundpackProcess status = harness.startCommand("status", output).expectExit(1);
+
+        assertThat(status.readStdout()).contains(readRunId(1));
+        assertThat(status.readStderr()).contains(file.toString());
+    }
+
+    @Test
+    void theNextCommandsBesideADeletedRunLeadToTotalsWithinTheLimit() throws Exception {
+        cluster.startWorker(1);
+        try (FleetRun fleet = createFleet(2, 3, createOptions().setMaxMoves(1))) {
+            fleet.submit();
+        }
+        try (Run run = Run.open(getRunDirectory(0), new SolveOptions())) {
+            run.solve(round -> {});
+        }
+        harness.runCommand("delete", getRunDirectory(0));
+        String runId = readRunId(1);
+        waitUntil(
+                "the end of the other run",
+                () -> cluster.getClient().getRunStatus(runId).hasStop());
+
+        assertThat(readStatus(output).get("next_command").textValue())
+                .endsWith("resume " + getRunDirectory(0) + " --backend local");
+        try (Run run = Run.open(getRunDirectory(0), new SolveOptions().setBackend(Backend.createDefault()))) {
+            run.solve(round -> {});
+        }
+
+        assertThat(FleetRun.fetch(output.directory(), new SolveOptions()).countMoves())
+                .isLessThanOrEqualTo(1);
     }
 
     private SolveOptions createOptions() {

@@ -24,6 +24,7 @@ import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.ResultFiles;
 import io.roundpack.output.RunResult;
+import io.roundpack.output.Stop;
 import io.roundpack.output.proto.ResultRecord;
 import io.roundpack.rpc.Credentials;
 import io.roundpack.runtime.TaskCode;
@@ -115,10 +116,37 @@ class ResultRetentionTest extends ApiTestBase {
     }
 
     @Test
-    void aFailureWithoutANewRoundKeepsTheResult() throws IOException, InterruptedException {
+    void aRewriteByAFetchKeepsTheOutcomeOfAnOwnCancellation() throws IOException, InterruptedException {
+        try (TestCluster cluster = new TestCluster(harness, 1);
+                MasterNode unused = InProcessMaster.startMaster(cluster)) {
+            String runId;
+            try (Run run = createRun(
+                    new SolveOptions().setBackend(cluster.getBackend()).setClusterRequired(true))) {
+                run.submit();
+                runId = run.getId();
+            }
+            assertThat(cluster.getClient().cancelRun(runId).hasStop()).isTrue();
+            Path path = output.directory();
+            // The command that cancels a run writes this stop.
+            RunResult first =
+                    writeResultAgain(Run.fetch(cluster.getBackend(), runId, path), new Stop(StopReason.CANCELLED));
+
+            assertThat(Run.fetch(cluster.getBackend(), runId, path, new SolveOptions().setMaxGap(100))
+                            .getOutcome())
+                    .isEqualTo(first.getOutcome())
+                    .isNotEqualTo(Outcome.CANCELLED);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFailureWithoutANewRoundKeepsTheResult(boolean isFileMissing) throws IOException, InterruptedException {
         try (TestCluster cluster = new TestCluster(harness, 1);
                 MasterNode unused = InProcessMaster.startMaster(cluster)) {
             solveRun(new SolveOptions().setBackend(cluster.getBackend()).setMaxRounds(0));
+            if (isFileMissing) {
+                Files.delete(output.directory().resolve("root-prices.json"));
+            }
             Map<Path, String> files = hashResultFiles();
             Path otherCredentials = harness.resolvePath("other-credentials");
             Credentials.generateFiles(otherCredentials);
@@ -128,6 +156,19 @@ class ResultRetentionTest extends ApiTestBase {
 
             assertThat(result.stop().reason()).isEqualTo(StopReason.FAILED);
             assertThat(hashResultFiles()).isEqualTo(files);
+        }
+    }
+
+    private RunResult writeResultAgain(RunResult result, Stop stop) throws IOException {
+        Path path = output.directory();
+        try (OutputDirectory directory = OutputDirectory.openRun(path, OutputDirectory.readRunFile(path))) {
+            ResultFiles files =
+                    new ResultFiles(directory, directory.getRunFile().getDefinition());
+            return files.writeResult(
+                    files.preparePlan(result.plan().getWorkload(), Duration.ZERO),
+                    stop,
+                    result.bound(),
+                    result.wallTime());
         }
     }
 
@@ -346,6 +387,23 @@ class ResultRetentionTest extends ApiTestBase {
         auditDirectory(output.directory());
     }
 
+    @Test
+    void aResumeRewritesAFinalResultThatStatesAnotherOutcome() throws IOException, InterruptedException {
+        Path input = Files.writeString(harness.resolvePath("vms.csv"), "name,cpu\na,4\n");
+        try (Run run = Run.create(
+                WorkloadReader.readWorkload(input, InputOptions.forHost(Map.of("cpu", "10"))),
+                output.directory(),
+                new SolveOptions().setWorkerCount(1))) {
+            run.solve(round -> {});
+        }
+        Path file = output.directory().resolve("result.json");
+        Files.writeString(file, Files.readString(file).replace("executable", "storage_missing"));
+
+        assertThat(resumeRun(new SolveOptions()).getOutcome()).isEqualTo(Outcome.EXECUTABLE);
+
+        assertThat(output.readResult().get("outcome").textValue()).isEqualTo("executable");
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void aResumeWithTheSamePlanKeepsAnEditOfTheNextHosts(int clusterCount) throws IOException {
@@ -379,6 +437,21 @@ class ResultRetentionTest extends ApiTestBase {
         assertThat(hashOutput("placement\\.csv"))
                 .as("the placement of release 0.2.0")
                 .isEqualTo(placement);
+    }
+
+    @Test
+    void aResultThatIsDeliveredAgainOwesTheProofOfMovesThatNoClientHasChecked() throws IOException {
+        copyDirectory(RESOURCES.resolve("release-0.2.0/later-leader"));
+        Path path = output.directory();
+        RunResult earlier = ResultFiles.readDeliveredResult(path);
+
+        try (OutputDirectory directory = OutputDirectory.openRun(path, OutputDirectory.readRunFile(path))) {
+            var unused = ResultFiles.deliverPlan(directory, earlier, earlier.getHostCount());
+        }
+
+        assertThat(output.readResult().get("migrations_proof_check").textValue())
+                .isEqualTo("owed");
+        auditDirectory(path);
     }
 
     @Test

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
+import io.roundpack.api.FleetRun;
 import io.roundpack.api.SolveOptions;
 import io.roundpack.batch.cluster.local.LocalCluster;
 import io.roundpack.batch.cluster.local.LocalClusterOptions;
@@ -15,13 +17,19 @@ import io.roundpack.check.CheckedBound;
 import io.roundpack.check.CheckedBound.Status;
 import io.roundpack.check.JobRunner;
 import io.roundpack.check.ProofBudget;
+import io.roundpack.engine.RunLimits;
+import io.roundpack.engine.RunOptions;
 import io.roundpack.engine.SearchTaskFunction;
 import io.roundpack.engine.StopReason;
 import io.roundpack.engine.testing.ForwardingProblem;
+import io.roundpack.engine.testing.InProcessBackend;
 import io.roundpack.migration.MigrationProblem;
 import io.roundpack.migration.proto.MigrationState;
+import io.roundpack.model.InputOptions;
+import io.roundpack.model.Outcome;
 import io.roundpack.model.PackingRecords;
 import io.roundpack.model.Workload;
+import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.ResultFiles;
 import io.roundpack.output.RunResult;
@@ -52,6 +60,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -221,6 +230,58 @@ class ResultCheckTest {
 
         assertThatThrownBy(() -> LedgerAudit.auditRun(forgery.writeRun(new InMemoryRunStore())))
                 .hasMessageContaining("claims 3 hosts for the whole instance, but the incumbent is feasible on 2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRejectedRoundFailsTheResumeAndKeepsAnExecutableResult(boolean resumesFleet) throws Exception {
+        Random random = new Random(1);
+        StringBuilder table = new StringBuilder("name,a,b,c,cluster\n");
+        for (int index = 0; index <= 100; index++) {
+            table.append("vm%d,%s,c%d\n"
+                    .formatted(index, Ints.join(",", random.ints(3, 50, 400).toArray()), index / 100));
+        }
+        List<Workload> workloads = WorkloadReader.readFleet(
+                Files.writeString(parent.resolve("vms.csv"), table),
+                InputOptions.forHost(Map.of("a", "1000", "b", "1000", "c", "1000")));
+        Path directory = parent.resolve("run");
+        try (FleetRun fleet = FleetRun.create(
+                workloads,
+                directory,
+                new SolveOptions()
+                        .setWorkerCount(1)
+                        .setMaxRounds(0)
+                        .setPlanningOverride(planning -> planning.withBudgetRange(1, 1000)))) {
+            assertThat(fleet.solve(name -> round -> {}).getOutcome()).isEqualTo(Outcome.EXECUTABLE);
+        }
+        LocalRun run = new LocalRun(workloads.get(0), directory.resolve("clusters/1-c0"));
+        InMemoryRunStore rounds = new InMemoryRunStore();
+        new InProcessBackend(TaskCode.createTaskFunction(), 1, InProcessBackend.Faults.NONE)
+                .createDriver(rounds)
+                .startRun(
+                        RunOptions.fromSpec(OutputDirectory.readRunFile(run.directory())
+                                .getDefinition()
+                                .getSpec()),
+                        RunLimits.NONE.withMaxRound(2),
+                        report -> {});
+        RunForgery forgery = new RunForgery(rounds, 3);
+        forgery.getLastRound().manifest().setLowerBound(99);
+        MoreFiles.deleteRecursively(run.directory().resolve("store"));
+        var unused = forgery.writeRun(DirectoryRunStore.open(run.directory().resolve("store")));
+        SolveOptions options = new SolveOptions().setMaxRounds(2);
+        JsonNode expectedResult = run.readResult();
+
+        if (resumesFleet) {
+            try (FleetRun fleet = FleetRun.open(directory, options)) {
+                assertThat(fleet.solve(name -> round -> {}).getOutcome()).isEqualTo(Outcome.FAILED);
+            }
+        } else {
+            RunResult result = run.resumeRun(options);
+            assertThat(result.getOutcome()).isEqualTo(Outcome.FAILED);
+            assertThat(result.lastRound().round()).isOne();
+        }
+
+        assertThat(run.readResult()).isEqualTo(expectedResult);
     }
 
     private RunForgery readInitialRound(SearchTaskFunction function) throws IOException, InterruptedException {

@@ -64,6 +64,12 @@ class ResultWithoutTimeTest {
         assertThat(second.getLowerBound()).isEqualTo(3);
         try (ProcessHarness harness = new ProcessHarness(parent)) {
             harness.runCommand("verify", run.directory(), "--full");
+            try (OutputDirectory output = run.openDirectory()) {
+                assertThat(ResultFiles.deliverPlan(output, second, second.getHostCount())
+                                .getLowerBound())
+                        .isEqualTo(3);
+            }
+            harness.runCommand("verify", run.directory(), "--full");
         }
         assertThat(run.resumeRun().getLowerBound()).isEqualTo(4);
         run.auditFiles();
@@ -91,6 +97,17 @@ class ResultWithoutTimeTest {
         assertThat(second.bound().status()).isEqualTo(CheckedBound.Status.PASSED);
         assertThat(second.lastRound().round()).isEqualTo(first.lastRound().round());
         assertThat(placement).hasBinaryContent(expectedPlacement);
+        run.auditFiles();
+    }
+
+    @Test
+    void anInterruptedCheckKeepsTheVerdictOnTheMovesOfTheSameRound(@TempDir Path parent) throws Exception {
+        LocalRun run = LocalRun.readInput(parent, "name,cpu,current_host\na,2,h1\nb,3,h2\n", Map.of("cpu", "10"));
+        assertThat(run.solveRun(new SolveOptions()).bound().getMoveStatus()).isEqualTo(CheckedBound.Status.PASSED);
+
+        RunResult second = run.writeResult(new CheckedBound(1, CheckedBound.Status.PASSED, "", Duration.ZERO, true));
+
+        assertThat(second.bound().getMoveStatus()).isEqualTo(CheckedBound.Status.PASSED);
         run.auditFiles();
     }
 
