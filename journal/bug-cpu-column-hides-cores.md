@@ -5,4 +5,4 @@
 - **Cause.** The first matching header was read, and not compared with the others.
 - **Fix.** `CoreCounts` refuses a higher `cpu` unless it is a small multiple of the cores, or at most twice them and equal on equal hosts, or the demands are too large to be cores.
 - **Test.** `SharedResourcesTest.cpuThatDoesNotFollowFromTheCoresIsRefused`, `threadsAndOtherUnitsBesideTheCoresAreAccepted`.
-- **Cost.** A budget such as 100 vCPUs on 32 cores needs `--hosts-ignore-column Cores`.
+- **Cost.** A budget such as `cpu` = 90 on 32 cores needs the same `--host`, or `--hosts-ignore-column Cores`.

@@ -60,6 +60,10 @@ final class CapacityNotes {
     private static final Pattern FUTURE = Pattern.compile(
             "(?i)\\b(plan(ned)?|pending|next|will|to be|to.?do|scheduled|soon|tomorrow|ordered|requested|geplant)\\b");
 
+    /** The text before a change that has been made. */
+    private static final Pattern COMPLETED_CHANGE =
+            Pattern.compile("(?i)(^|[,;.] |\\b(ram|memory|was|been) )(upgraded|expanded|extended|increased):? $");
+
     /** Equal parts of a capacity, as in "2 x 64 GB" and "64 GB x2". */
     private static final Pattern PRODUCT = Pattern.compile(
             "(?i)(?<![\\w.,])(?:(\\d{1,2}) ?[x*\u00D7] ?)?(\\d{1,4}) ?(gi?b|cores)(?: ?[x*\u00D7] ?(?!64|86)(\\d{1,2}))?\\b");
@@ -161,7 +165,9 @@ final class CapacityNotes {
     private static boolean isExplained(String text, int startIndex, ResourceFamily family) {
         String prefix = text.substring(Math.max(0, startIndex - MAX_PREFIX_LENGTH), startIndex);
         return matchesAt(EXPLAINING_SUFFIX, text, startIndex)
-                || (matchesAt(CHANGE, text, startIndex) && !FUTURE.matcher(text).find())
+                || (matchesAt(CHANGE, text, startIndex)
+                        && (!FUTURE.matcher(text).find()
+                                || COMPLETED_CHANGE.matcher(prefix).find()))
                 || matchesAt(STORAGE_SIZE, text, startIndex)
                 || EXPLAINING_PREFIX.matcher(prefix).find()
                 || DEVICE_PREFIX.matcher(prefix).find()

@@ -7,6 +7,10 @@ import com.google.common.math.DoubleMath;
 import com.google.common.primitives.Doubles;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.function.IntToDoubleFunction;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Compares the column that was read as a host's cpu with its number of cores. Under CPU, a file may have a model, a clock or a usage. */
@@ -16,10 +20,45 @@ final class CoreCounts {
     /** The product of sockets, threads and an allocation ratio. */
     private static final int MAX_FACTOR = 32;
 
+    /** The vCPUs per core of an allocation ratio that is no integer, or from which a reservation is subtracted. */
+    private static final int MAX_BUDGET_FACTOR = 10;
+
+    /** The factor by which reservations make the capacities of equal hosts differ. */
+    private static final double MAX_SPREAD = 1.1;
+
+    private static final int MAX_PERCENTAGE = 100;
+
+    private static final Pattern SOCKETS_HEADER = Pattern.compile("(#|num)?(cpu|processor)s?(count)?");
+    private static final Pattern SOCKET_COUNT = Pattern.compile("[124](\\.0)?");
+    private static final int MIN_CORES_PER_SOCKET = 8;
+
+    /** A higher number may be millicores or megahertz. */
+    private static final int MAX_CORE_COUNT = 999;
+
     private CoreCounts() {}
 
-    /** Returns whether a capacity exceeds its host's cores and does not follow from them, although most {@code demands} may be cores. */
-    static boolean contradictsCores(List<Cell> capacities, List<Cell> coreCounts, List<String> demands) {
+    /** Returns whether each of {@code capacities} may count sockets, beside the cores that {@code coreCounts} gives for its index. */
+    static boolean mayCountSockets(List<Cell> capacities, IntToDoubleFunction coreCounts) {
+        return SOCKETS_HEADER
+                        .matcher(OptionValues.normalizeName(capacities.get(0).column()))
+                        .matches()
+                && capacities.stream().map(Cell::text).allMatch(SOCKET_COUNT.asMatchPredicate())
+                && IntStream.range(0, capacities.size())
+                        .anyMatch(index -> coreCounts.applyAsDouble(index) <= MAX_CORE_COUNT
+                                && coreCounts.applyAsDouble(index)
+                                        >= MIN_CORES_PER_SOCKET
+                                                * Double.parseDouble(
+                                                        capacities.get(index).text()));
+    }
+
+    /**
+     * Returns whether a capacity exceeds its host's cores and does not follow from them, although most {@code demands} may be cores.
+     *
+     * @param limit the cpu of --host, or 0 if it has none
+     */
+    static boolean contradictsCores(List<Cell> capacities, double limit, List<Cell> coreCounts, List<String> demands) {
+        boolean namesVcpus =
+                OptionValues.normalizeName(capacities.get(0).column()).contains("vcpu");
         SetMultimap<Double, Double> capacitiesByCoreCount = HashMultimap.create();
         Streams.forEachPair(capacities.stream(), coreCounts.stream(), (capacityCell, coreCell) -> {
             Double capacity = Doubles.tryParse(capacityCell.text());
@@ -30,11 +69,13 @@ final class CoreCounts {
         });
         boolean hasContradiction = capacitiesByCoreCount.entries().stream().anyMatch(host -> {
             double factor = host.getValue() / host.getKey();
-            // Threads less a reservation are no multiple, but are equal on equal hosts.
+            boolean mayBeUsage = !namesVcpus && host.getValue() <= MAX_PERCENTAGE && host.getValue() != limit;
+            Set<Double> peerCapacities = capacitiesByCoreCount.get(host.getKey());
+            // Threads or vCPUs less a reservation are no multiple, but are similar on equal hosts.
             return factor > 1
                     && !(factor <= MAX_FACTOR && DoubleMath.isMathematicalInteger(factor))
-                    && !(factor <= MAX_THREADS_PER_CORE
-                            && capacitiesByCoreCount.get(host.getKey()).size() == 1);
+                    && !(factor <= (mayBeUsage ? MAX_THREADS_PER_CORE : MAX_BUDGET_FACTOR)
+                            && Collections.max(peerCapacities) <= MAX_SPREAD * Collections.min(peerCapacities));
         });
         if (!hasContradiction) {
             return false;

@@ -244,7 +244,7 @@ final class HostCapacities {
         } else if (mappedHeaders.findValue(name) == null) {
             pendingChecks.add(unused -> unused.checkUsableColumns(name));
             String readHeader = header;
-            pendingChecks.add(unused -> unused.checkCoreColumns(name, readHeader));
+            pendingChecks.add(unused -> unused.checkCoreColumns(name, readHeader, limit));
             if (isDemandHeader(header, name)) {
                 pendingChecks.add(unused -> unused.checkDemandHeader(name, readHeader));
             }

@@ -78,6 +78,8 @@ final class HostHints {
     private static final Pattern STATE_AFFIX =
             Pattern.compile("^((host|node|server)(?!maint))?(is)?(currently|being)?|[=:](true|yes)$");
 
+    private static final Pattern CAPITALIZED_WORD = Pattern.compile("\\p{Lu}\\p{Ll}");
+
     private static final Pattern CLOSED_STATE =
             Pattern.compile("down|offline|unreachable|disconnected|notresponding|broken|defective|faulty");
 
@@ -145,9 +147,12 @@ final class HostHints {
         if (!holdsTags && !CapacityNotes.isNotesHeader(headerKey)) {
             return false;
         }
+        // Spaces separate tags such as "prod maintenance", and not the words of a title such as "Offline Backup".
+        boolean splitsAtSpaces = holdsTags
+                && LabelReader.LIST_SEPARATORS.matchesNoneOf(text)
+                && !CAPITALIZED_WORD.matcher(text).lookingAt();
         return LabelReader.LIST_SPLITTER
-                .splitToStream(
-                        holdsTags && LabelReader.LIST_SEPARATORS.matchesNoneOf(text) ? text.replace(' ', ',') : text)
+                .splitToStream(splitsAtSpaces ? text.replace(' ', ',') : text)
                 .map(entry -> STATE_AFFIX
                         .matcher(normalizeName(EXPLANATION.matcher(entry).replaceFirst("")))
                         .replaceAll(""))

@@ -9,6 +9,7 @@ import static java.util.stream.Collectors.partitioningBy;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.net.InetAddresses;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.input.CapacityPolicy.Capacity;
 import java.math.BigDecimal;
@@ -23,6 +24,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses the unused columns of numbers in a hosts file that may be a capacity. A header that is not recognized counts as
@@ -80,8 +82,9 @@ final class UnusedCapacities {
 
     private static final Pattern INCIDENT_HEADER = Pattern.compile("(?i)incident|ticket");
 
-    /** The normalized headers under which a single digit is the number of a VM's network adapters. */
-    private static final Pattern ADAPTER_HEADER = Pattern.compile("nic|net(work)?(adapter|interface|card)s?");
+    /** The normalized headers under which mostly single digits are the numbers of the VMs' devices. */
+    private static final Pattern DEVICE_HEADER =
+            Pattern.compile("nic|net(work)?(adapter|interface|card)s?|interfaces|disks");
 
     private static final Pattern SIZE_WITH_MEDIUM =
             Pattern.compile("(?i)((ssd|hdd|nvme|sata|sas) )?\\d[\\d.,]*+ ?[mgt]i?[bo]");
@@ -177,6 +180,10 @@ final class UnusedCapacities {
 
     /** Reads every mark before three digits as a separator of thousands, which suffices for the order of magnitude. */
     private static Optional<Capacity> parseWholeText(String text) {
+        // Only IPv4 addresses resemble numbers.
+        if (!text.contains(":") && InetAddresses.isInetAddress(text)) {
+            return Optional.empty();
+        }
         QuantityText parts = QuantityText.splitQuantity(text);
         BigDecimal amount = NumberParser.parseOptionNumber(
                 parts.number().replaceAll("[., ](?=\\d{3}(?!\\d))", "").replace(',', '.'));
@@ -385,18 +392,41 @@ final class UnusedCapacities {
     }
 
     /** Checks the numbers of cores beside the column {@code header}, which was read for the resource {@code name}. */
-    void checkCoreColumns(String name, String header) {
+    void checkCoreColumns(String name, String header, @Nullable Capacity limit) {
         if (!ResourceFamily.findByName(name).equals(Optional.of(ResourceFamily.CPU))) {
             return;
         }
-        for (List<Cell> cells : columns) {
-            if (CORES_HEADER.matcher(normalizeName(cells.get(0).column())).matches()
-                    && CoreCounts.contradictsCores(
-                            table.readColumn(header, header),
-                            cells,
-                            vmColumns.readTexts(new ColumnHeaders(options).getHeader(name)))) {
+        List<Cell> capacities = table.readColumn(header, header);
+        double limitAmount = limit == null ? 0 : limit.amount().doubleValue();
+        List<List<Cell>> coreColumns = columns.stream()
+                .filter(cells -> CORES_HEADER
+                        .matcher(normalizeName(cells.get(0).column()))
+                        .matches())
+                .toList();
+        for (List<Cell> cells : coreColumns) {
+            if (CoreCounts.contradictsCores(
+                    capacities, limitAmount, cells, vmColumns.readTexts(new ColumnHeaders(options).getHeader(name)))) {
                 refuseColumn(cells.get(0).column(), name);
+            } else if (CoreCounts.mayCountSockets(
+                    capacities,
+                    index -> HostVmCounts.parseCount(cells.get(index).text()))) {
+                refuseSockets(header, name);
             }
+        }
+        // The capacities of next-hosts.csv have passed on the night before, perhaps under another header.
+        if (coreColumns.isEmpty()
+                && !capacities.isEmpty()
+                && !table.hasColumn(NextHostsCsv.ACTION_HEADER)
+                && CoreCounts.mayCountSockets(capacities, index -> limitAmount)) {
+            refuseSockets(header, name);
+        }
+    }
+
+    private void refuseSockets(String header, String name) {
+        if (refusedHeaders.add(header)) {
+            errors.addColumnError("the column " + quoteText(header) + " may count sockets instead of cores. Pass "
+                    + IgnoredHostColumns.OPTION + " " + quoteArgument(header) + " if it does, or else --hosts-column "
+                    + quoteArgument(name + "=" + header) + ".");
         }
     }
 
@@ -491,12 +521,13 @@ final class UnusedCapacities {
 
     /** Demands of 0 count too: next-hosts.csv has only the planned resources, and a later VM may need this one. */
     private boolean hasDemands(String vmHeader) {
-        boolean mayCountAdapters =
-                ADAPTER_HEADER.matcher(normalizeName(vmHeader)).matches();
-        return vmColumns.readTexts(vmHeader).stream()
-                .filter(text -> !(mayCountAdapters && text.matches("\\d")))
-                .anyMatch(text -> mayBeQuantity(vmHeader, text)
-                        || SIZE_WITH_MEDIUM.matcher(text).matches());
+        List<String> quantities = vmColumns.readTexts(vmHeader).stream()
+                .filter(text -> mayBeQuantity(vmHeader, text)
+                        || SIZE_WITH_MEDIUM.matcher(text).matches())
+                .toList();
+        boolean countsDevices = DEVICE_HEADER.matcher(normalizeName(vmHeader)).matches()
+                && 2 * quantities.stream().filter(text -> text.matches("[1-9]")).count() > quantities.size();
+        return !quantities.isEmpty() && !countsDevices;
     }
 
     /** PowerShell prints a type name for every list, so that may be a quantity only under the header of a resource. */
@@ -518,7 +549,10 @@ final class UnusedCapacities {
         String key = normalizeName(header);
         Unit unit = findUnit(cells);
         Unit.Kind kind = resourceUnit.isNone() ? family.getUnitKind() : resourceUnit.kind();
-        if (unit.isNone() ? kind == Unit.Kind.FREQUENCY && !key.contains("hz") : unit.kind() != kind) {
+        if (unit.isNone()
+                ? (kind == Unit.Kind.FREQUENCY && !key.contains("hz"))
+                        || HardwareNumbers.describesHardware(cells, family)
+                : unit.kind() != kind) {
             return false;
         }
         Optional<ResourceFamily> mentioned = ResourceFamily.findByMention(header);

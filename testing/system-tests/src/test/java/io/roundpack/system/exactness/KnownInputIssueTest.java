@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The inputs that are still misread, each with a clean file that no test of its data can tell from it. */
 class KnownInputIssueTest {
@@ -121,6 +122,25 @@ class KnownInputIssueTest {
                 new ReadOptions.Builder().setHostsFile(hosts.toString()).build());
 
         assertThat(catchThrowable(() -> readRows("name,cpu/web,12", options)))
+                .as("the file is refused")
+                .isNull();
+    }
+
+    /** The same files are unsafe if 100 is a bandwidth and no VLAN, the note is a report and no instruction, or the racks are sites. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "name,cpu,NIC\nh1,16,2x10GbE\nh2,16,2x10GbE",
+                "name,cpu,Notes\nh1,16,Put into maintenance mode before patching\nh2,16,",
+                "name,cpu,Location\nh1,16,A01\nh2,16,A02"
+            })
+    @ExpectedFailure("the file is refused")
+    void harmlessColumnWithAnUnsafeReadingIsAccepted(String rows) throws IOException {
+        Path hosts = Files.writeString(directory.resolve("hosts.csv"), rows);
+        InputOptions options = InputOptions.NONE.withReading(
+                new ReadOptions.Builder().setHostsFile(hosts.toString()).build());
+
+        assertThat(catchThrowable(() -> readRows("name,cpu,current_host,Network/web,4,h1,100/db,2,h2,200", options)))
                 .as("the file is refused")
                 .isNull();
     }
