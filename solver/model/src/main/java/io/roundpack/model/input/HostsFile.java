@@ -185,6 +185,11 @@ record HostsFile(
         List<Clusters.Location> locations = StandaloneHosts.separateHosts(table, names, listedLocations, reading);
         ReadOptions strictReading = removeVmEmptyValues(reading, vmColumns);
         List<Host.State> states = HostStates.readStates(table, names.size(), mappedHeaders, strictReading, errors);
+        if (match.source() instanceof SheetRows sheet) {
+            match.header()
+                    .findColumns(nameHeader)
+                    .forEach(index -> StruckCells.checkHosts(sheet, index, nameCells, states, errors));
+        }
         HostCapacities capacities =
                 new HostCapacities(table, options.withReading(strictReading), states, vmFile, vmOptions, errors);
         List<HostVmCounts.Count> vmCounts = HostVmCounts.readCounts(

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.Deflater;
@@ -36,6 +37,7 @@ final class WorkbookParts {
     private static final String STRICT_RELATIONSHIPS = "http://purl.oclc.org/ooxml/officeDocument/relationships";
     private static final String TRANSITIONAL_RELATIONSHIPS =
             "http://schemas.openxmlformats.org/officeDocument/2006/relationships";
+    private static final String STYLES_PART = "xl/styles.xml";
     private static final Pattern ISO_DATE_TYPE = Pattern.compile("\\st=[\"']d[\"'](?=[^<>]*>)");
 
     private static final Pattern PHONETIC_RUN = Pattern.compile("(?s)<((?:\\w+:)?rPh)\\b[^<>]*(?<!/)>.{0,2000}?</\\1>");
@@ -44,8 +46,13 @@ final class WorkbookParts {
      * What the XML of a sheet says beside its cells.
      *
      * @param hasPhoneticRuns whether an inline string has a reading aid, which the library appends to the text
+     * @param struckCells the addresses of the cells whose font is struck through
      */
-    record SheetSettings(List<CellRangeAddress> mergedRanges, SavedValues savedValues, boolean hasPhoneticRuns) {}
+    record SheetSettings(
+            List<CellRangeAddress> mergedRanges,
+            SavedValues savedValues,
+            boolean hasPhoneticRuns,
+            Set<String> struckCells) {}
 
     /** Bounds the memory of a conversion. A sheet's XML is several times as long as its text. */
     private static final int MAX_PART_BYTES = 4 * SizeLimits.MAX_FILE_BYTES;
@@ -82,7 +89,7 @@ final class WorkbookParts {
             }
         }
         ReadingOptions options = new ReadingOptions(
-                /* withCellFormat= */ archive.getEntry("xl/styles.xml") != null, /* cellInErrorIfParseError= */ true);
+                /* withCellFormat= */ archive.getEntry(STYLES_PART) != null, /* cellInErrorIfParseError= */ true);
         return new ReadableWorkbook(new ByteArrayInputStream(content), options)
                 .getSheets()
                 .toList();
@@ -133,36 +140,58 @@ final class WorkbookParts {
                 .map(element -> element.getOrDefault("Target", ""))
                 .findFirst()
                 .orElseThrow();
-        ListMultimap<String, Map<String, String>> elements = listElements(
-                URI.create("/xl/").resolve(target).getPath().substring(1), Set.of("mergeCell", "sheetCalcPr", "rPh"));
+        String part = URI.create("/xl/").resolve(target).getPath().substring(1);
+        ListMultimap<String, Map<String, String>> elements =
+                listElements(part, Set.of("mergeCell", "sheetCalcPr", "rPh"));
         return new SheetSettings(
                 elements.get("mergeCell").stream()
                         .map(element -> CellRangeAddress.valueOf(element.get("ref")))
                         .toList(),
                 classifySavedValues(elements.get("sheetCalcPr")),
-                elements.containsKey("rPh"));
+                elements.containsKey("rPh"),
+                listStruckCells(part));
+    }
+
+    private Set<String> listStruckCells(String sheetPart) throws IOException, XMLStreamException {
+        StruckCells struckCells = new StruckCells();
+        if (archive.getEntry(STYLES_PART) != null) {
+            visitElements(STYLES_PART, struckCells::visitStyleElement);
+        }
+        if (struckCells.hasStyles()) {
+            visitElements(sheetPart, struckCells::visitSheetElement);
+        }
+        return struckCells.listAddresses();
     }
 
     /** Returns by name the attributes of each element with one of {@code names} in the archive entry {@code part}. */
     private ListMultimap<String, Map<String, String>> listElements(String part, Set<String> names)
             throws IOException, XMLStreamException {
+        ListMultimap<String, Map<String, String>> elements = ArrayListMultimap.create();
+        visitElements(part, reader -> {
+            if (names.contains(reader.getLocalName())) {
+                Map<String, String> attributes = new HashMap<>();
+                for (int index = 0; index < reader.getAttributeCount(); index++) {
+                    attributes.put(reader.getAttributeLocalName(index), reader.getAttributeValue(index));
+                }
+                elements.put(reader.getLocalName(), attributes);
+            }
+        });
+        return elements;
+    }
+
+    /** Calls {@code visitor} at the start of each element in the archive entry {@code part}. */
+    private void visitElements(String part, Consumer<XMLStreamReader> visitor) throws IOException, XMLStreamException {
         XMLInputFactory factory = XMLInputFactory.newFactory();
         factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
-        ListMultimap<String, Map<String, String>> elements = ArrayListMultimap.create();
         if (archive.getEntry(part) == null) {
             throw new IOException("the part " + part + " is missing");
         }
         try (InputStream stream = archive.getInputStream(archive.getEntry(part))) {
             for (XMLStreamReader reader = factory.createXMLStreamReader(stream); reader.hasNext(); ) {
-                if (reader.next() == XMLStreamReader.START_ELEMENT && names.contains(reader.getLocalName())) {
-                    Map<String, String> attributes = new HashMap<>();
-                    for (int index = 0; index < reader.getAttributeCount(); index++) {
-                        attributes.put(reader.getAttributeLocalName(index), reader.getAttributeValue(index));
-                    }
-                    elements.put(reader.getLocalName(), attributes);
+                if (reader.next() == XMLStreamReader.START_ELEMENT) {
+                    visitor.accept(reader);
                 }
             }
         }
-        return elements;
     }
 }

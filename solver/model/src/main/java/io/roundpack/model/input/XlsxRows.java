@@ -110,7 +110,10 @@ record XlsxRows(Sheet sheet, XlsxCells cells) implements RowSource {
         HeaderMatch match = HeaderMatch.findHeader(new SheetRows(bestSheet.getName(), rows), requiredColumns)
                 .orElseThrow();
         return new HeaderMatch(
-                new SheetRows(bestSheet.getName(), mergedCells.markCoveredCells(rows, match.header())),
+                new SheetRows(
+                        bestSheet.getName(),
+                        mergedCells.markCoveredCells(rows, match.header()),
+                        settings.struckCells()),
                 match.header(),
                 match.missingColumns());
     }
