@@ -241,7 +241,7 @@ def check_storage(instance, actions, host_by_name, peak_loads, stopped_rows):
     spare_actions = ("spare", "power_on", "add") if instance["source"].get("relocates_to_spares") else ()
     spares = {host for host, action in actions.items() if action in spare_actions} - used_hosts
     spare_residuals = {host: list(map(compute_usable_quantity, real_resources[host])) for host in spares}
-    targets, eviction_targets = used_hosts | spares, set()
+    targets, eviction_targets, storage_errors = used_hosts | spares, set(), []
     initial_residuals = {host: list(map(compute_limit_quantity, real_resources[host])) for host in targets}
 
     def subtract_demands(table, host, demands):
@@ -268,9 +268,9 @@ def check_storage(instance, actions, host_by_name, peak_loads, stopped_rows):
 
     def add_vm(entry, host):
         message = f"unplanned.csv: host {host!r} has no storage left for {entry[0][0]!r}"
-        # A plan with an eviction without a target is not executed, and up to 0.5.0 its other rows followed the moves.
-        may_arrive_late = entry[2] and "" in eviction_targets
-        check_condition((host == entry[0][2] or host in targets) and has_storage(entry, host, may_arrive_late), message)
+        check_condition((host == entry[0][2] or host in targets) and has_storage(entry, host, True), message)
+        if not has_storage(entry, host):
+            storage_errors.append(message)
         for table in list_tables(entry, host):
             subtract_demands(table, host, entry[1]["demands"])
         message = f"unplanned.csv: host {host!r} violates the pin or a group of {entry[0][0]!r}"
@@ -315,6 +315,14 @@ def check_storage(instance, actions, host_by_name, peak_loads, stopped_rows):
             others = targets - {entry[0][2]}
             is_full = not any(has_storage(entry, host) and allows_host(entry[1], host) for host in others)
             check_condition(is_full, f"unplanned.csv: {name!r} has no to_host, but a host has storage for it")
+    # Releases up to 0.5.0 chose targets that the moves free, which does no harm in a plan that is not executed.
+    is_blocked = any(
+        not entry[2] or (entry[0][2] not in targets and not any(has_storage(entry, host, True) for host in targets))
+        for entry in relocations
+        if not entry[0][4]
+    )
+    for message in storage_errors:
+        check_condition(is_blocked, message)
 
 
 def check_unplanned_vms(directory, instance, result, actions, host_by_name, peak_loads):

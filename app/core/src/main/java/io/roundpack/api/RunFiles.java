@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.roundpack.engine.RunOptions;
 import io.roundpack.engine.plan.PlanningOptions;
 import io.roundpack.migration.MigrationRecords;
+import io.roundpack.model.Host;
 import io.roundpack.model.Workload;
 import io.roundpack.model.files.InstanceJson;
 import io.roundpack.output.ClaimLimits;
@@ -55,6 +56,13 @@ final class RunFiles {
         if (options.maxHosts.isPresent() && !options.sharesLimits) {
             planning = planning.withObjectiveTarget(
                     OptionalInt.of(options.maxHosts.getAsInt() - workload.getSpareHostCount()));
+            int usableHostCount = (int)
+                    workload.getInventory().stream().filter(Host::acceptsVms).count();
+            if (!workload.getInventory().isEmpty() && usableHostCount < options.maxHosts.getAsInt()) {
+                // A placement on more hosts answers the question, but cannot be executed.
+                planning = planning.withSecondObjectiveTarget(
+                        OptionalInt.of(usableHostCount - workload.getSpareHostCount()));
+            }
         }
         RunDefinition.Builder definition = RunDefinition.newBuilder();
         options.maxGap.ifPresent(definition::setMaxGap);

@@ -31,6 +31,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -195,9 +196,11 @@ public final class RoundLoop implements Closeable {
 
     /** Returns why the search ends in this round however fast the run is. */
     private Optional<StopReason> findSearchEnd() {
+        OptionalInt secondTarget = options.planning().secondObjectiveTarget();
         if (state.isOptimal()) {
             return Optional.of(StopReason.OPTIMAL);
-        } else if (state.decidesTarget(options.planning().objectiveTarget())) {
+        } else if (state.decidesTarget(options.planning().objectiveTarget())
+                && (secondTarget.isEmpty() || state.decidesTarget(secondTarget))) {
             return Optional.of(StopReason.TARGET_DECIDED);
         } else if (state.round() >= maxRound && !cancellation.isCancelled()) {
             return Optional.of(StopReason.MAX_ROUNDS);

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param reservedHostNames the names, in lower case, of the input's hosts that an added host could otherwise get
  * @param unmatchedFilters the filter values that match no row, each with its option
  * @param relocatesToSpares whether there are spare hosts that may be targets of stopped VMs. Up to 0.3.0, none was.
+ * @param searchesRelocations whether there are stopped VMs, and a search may choose their targets. Up to 0.5.0, none did.
  * @param hostRecords the hosts of this cluster and of the skipped ones, as they were read. Up to 0.3.0, there were none.
  */
 public record InputSource(
@@ -35,6 +36,7 @@ public record InputSource(
         List<String> reservedHostNames,
         List<String> unmatchedFilters,
         boolean relocatesToSpares,
+        boolean searchesRelocations,
         List<HostRecord> hostRecords) {
     public InputSource {
         unusedColumns = List.copyOf(unusedColumns);
@@ -61,6 +63,7 @@ public record InputSource(
                 List.of(),
                 List.of(),
                 options.spareHosts() > 0,
+                /* searchesRelocations= */ false,
                 List.of());
     }
 
@@ -92,6 +95,7 @@ public record InputSource(
                 newReservedHostNames,
                 unmatchedFilters,
                 relocatesToSpares,
+                searchesRelocations,
                 newHostRecords);
     }
 

@@ -16,6 +16,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,9 +33,12 @@ final class RelocationPlanner {
     /** Whether a VM must leave before the first move. The rows do not say which, so then all relocations must fit at that time. */
     private boolean movesFirst;
 
-    /** In the order in which they are tried. */
     private enum Strategy {
+        /** That of releases up to 0.5.0: only a VM that must leave before the first move needs storage at that time. */
+        LATE_ROUND_ROBIN,
         ROUND_ROBIN,
+        /** Includes the VMs that block no move without a target. */
+        SEARCH_FOR_ALL_VMS,
         SEARCH,
         /** On a host that lacks storage, the large VMs stay and the small ones leave. */
         SEARCH_FOR_SMALL_VMS
@@ -50,20 +54,41 @@ final class RelocationPlanner {
     }
 
     static List<UnplannedAction> listActions(Plan plan) {
-        List<UnplannedAction> firstActions = List.of();
-        for (Strategy strategy : Strategy.values()) {
-            List<UnplannedAction> actions = new RelocationPlanner(plan).listActions(strategy, firstActions);
-            if (actions.stream().noneMatch(UnplannedAction::lacksTarget)) {
+        List<UnplannedAction> firstActions = new RelocationPlanner(plan).listActions(Strategy.ROUND_ROBIN, List.of());
+        if (!plan.getWorkload().getSource().searchesRelocations()) {
+            // A stored result keeps its actions, unless they may be executed and overfill a host.
+            List<UnplannedAction> actions =
+                    new RelocationPlanner(plan).listActions(Strategy.LATE_ROUND_ROBIN, List.of());
+            if (actions.stream().anyMatch(UnplannedAction::lacksTarget)
+                    || IntStream.range(0, actions.size())
+                            .allMatch(index -> Objects.equals(
+                                    actions.get(index).targetHost(),
+                                    firstActions.get(index).targetHost()))) {
                 return actions;
             }
-            if (firstActions.isEmpty()) {
-                firstActions = actions;
+        }
+        List<UnplannedAction> bestActions = firstActions;
+        for (Strategy strategy : List.of(Strategy.SEARCH_FOR_ALL_VMS, Strategy.SEARCH, Strategy.SEARCH_FOR_SMALL_VMS)) {
+            if (countMissingTargets(bestActions) > 0) {
+                List<UnplannedAction> actions = new RelocationPlanner(plan).listActions(strategy, firstActions);
+                if (countMissingTargets(actions) < countMissingTargets(bestActions)) {
+                    bestActions = actions;
+                }
             }
         }
-        return firstActions;
+        return bestActions;
     }
 
-    /** A search omits the VMs that block no move although they have no target in {@code firstActions}. */
+    /** Returns {@link Long#MAX_VALUE} if one of them blocks the plan. */
+    private static long countMissingTargets(List<UnplannedAction> actions) {
+        return actions.stream().anyMatch(UnplannedAction::lacksTarget)
+                ? Long.MAX_VALUE
+                : actions.stream()
+                        .filter(action -> needsTarget(action) && action.targetHost() == null)
+                        .count();
+    }
+
+    /** The later searches omit the VMs that block no move although they have no target in {@code firstActions}. */
     private List<UnplannedAction> listActions(Strategy strategy, List<UnplannedAction> firstActions) {
         Map<Integer, UnplannedAction> actionByIndex = new HashMap<>();
         // A pinned VM has the first claim on its host's storage, and one that its groups displace the last.
@@ -92,9 +117,12 @@ final class RelocationPlanner {
             }
         }
         spareHosts.forEach(host -> storage.addSpare(host, storedVms.get(host)));
-        movesFirst = actions.stream().anyMatch(UnplannedAction::precedesMoves);
-        Map<UnplannedVm, String> targets =
-                strategy == Strategy.ROUND_ROBIN ? Map.of() : searchTargets(actions, firstActions);
+        movesFirst = strategy != Strategy.LATE_ROUND_ROBIN && actions.stream().anyMatch(UnplannedAction::precedesMoves);
+        Map<UnplannedVm, String> targets = switch (strategy) {
+            case LATE_ROUND_ROBIN, ROUND_ROBIN -> Map.of();
+            case SEARCH_FOR_ALL_VMS -> searchAllTargets(actions);
+            case SEARCH, SEARCH_FOR_SMALL_VMS -> searchTargets(actions, firstActions);
+        };
         relocationsByGroup.values().removeIf(action -> targets.containsKey(action.vm()));
         actions.replaceAll(action -> needsTarget(action)
                 ? completeAction(
@@ -116,9 +144,21 @@ final class RelocationPlanner {
                 requiredVms.add(action.vm());
             }
         });
+        return createSearch().reserveTargets(requiredVms);
+    }
+
+    private Map<UnplannedVm, String> searchAllTargets(List<UnplannedAction> actions) {
+        RelocationSearch search = createSearch();
+        return search.reserveTargets(actions.stream()
+                .filter(RelocationPlanner::needsTarget)
+                .map(UnplannedAction::vm)
+                .filter(vm -> !search.listTargets(vm).isEmpty())
+                .toList());
+    }
+
+    private RelocationSearch createSearch() {
         return new RelocationSearch(
-                        Stream.concat(usedHosts.stream(), spareHosts.stream()).toList(), storage, groups, movesFirst)
-                .reserveTargets(requiredVms);
+                Stream.concat(usedHosts.stream(), spareHosts.stream()).toList(), storage, groups, movesFirst);
     }
 
     private static boolean needsTarget(UnplannedAction action) {
@@ -173,7 +213,7 @@ final class RelocationPlanner {
             host = findTarget(List.of(action));
         }
         if (host != null) {
-            storage.reserveStorage(action.vm(), host, movesFirst);
+            storage.reserveStorage(action.vm(), host, movesFirst || action.precedesMoves());
             groups.addVm(action.vm(), host);
         }
         return host;
@@ -186,13 +226,18 @@ final class RelocationPlanner {
 
     /** Tries {@code targets} round-robin, so that the VMs do not all have to start on one host. */
     private @Nullable String findTarget(List<UnplannedAction> actions, Deque<String> targets) {
+        List<UnplannedVm> earlyVms = actions.stream()
+                .filter(action -> movesFirst || action.precedesMoves())
+                .map(UnplannedAction::vm)
+                .toList();
         for (int attempt = 0; attempt < targets.size(); attempt++) {
             String host = targets.remove();
             targets.add(host);
             if (actions.stream()
                             .allMatch(
                                     action -> !host.equals(action.vm().host()) && groups.allowsHost(action.vm(), host))
-                    && storage.hasStorage(Lists.transform(actions, UnplannedAction::vm), host, movesFirst)) {
+                    && storage.hasStorage(Lists.transform(actions, UnplannedAction::vm), host, false)
+                    && storage.hasStorage(earlyVms, host, true)) {
                 return host;
             }
         }

@@ -59,7 +59,7 @@ final class RelocationSearch {
         return targets;
     }
 
-    private List<String> listTargets(UnplannedVm vm) {
+    List<String> listTargets(UnplannedVm vm) {
         return hosts.stream()
                 .filter(host -> !host.equals(vm.host())
                         && groups.allowsHost(vm, host)

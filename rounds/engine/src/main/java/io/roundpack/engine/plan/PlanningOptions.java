@@ -22,6 +22,7 @@ import java.util.stream.Collectors;
  * @param frontierByteLimit the encoded frontier size near which widening stops; no subtree is ever dropped
  * @param disabledPolicies empty by default; see {@link Policy}
  * @param objectiveTarget if present, the run stops once the incumbent is at most this or the bound is above it
+ * @param secondObjectiveTarget if present, {@code objectiveTarget} stops the run only once this one is decided too
  */
 public record PlanningOptions(
         Duration launchCost,
@@ -30,7 +31,8 @@ public record PlanningOptions(
         long budgetLimit,
         long frontierByteLimit,
         Set<Policy> disabledPolicies,
-        OptionalInt objectiveTarget) {
+        OptionalInt objectiveTarget,
+        OptionalInt secondObjectiveTarget) {
     private static final long DEFAULT_MIN_BUDGET = WorkBudget.UNITS_PER_SECOND / 4;
     private static final long DEFAULT_MAX_BUDGET = 16 * WorkBudget.UNITS_PER_SECOND;
     public static final long DEFAULT_FRONTIER_BYTE_LIMIT = 32L << 20;
@@ -74,6 +76,7 @@ public record PlanningOptions(
                 Long.MAX_VALUE,
                 DEFAULT_FRONTIER_BYTE_LIMIT,
                 Set.of(),
+                OptionalInt.empty(),
                 OptionalInt.empty());
     }
 
@@ -86,22 +89,56 @@ public record PlanningOptions(
                 newMaxBudget,
                 frontierByteLimit,
                 disabledPolicies,
-                objectiveTarget);
+                objectiveTarget,
+                secondObjectiveTarget);
     }
 
     public PlanningOptions withFrontierByteLimit(long byteLimit) {
         return new PlanningOptions(
-                launchCost, minBudget, maxBudget, budgetLimit, byteLimit, disabledPolicies, objectiveTarget);
+                launchCost,
+                minBudget,
+                maxBudget,
+                budgetLimit,
+                byteLimit,
+                disabledPolicies,
+                objectiveTarget,
+                secondObjectiveTarget);
     }
 
     public PlanningOptions withDisabledPolicies(Set<Policy> policies) {
         return new PlanningOptions(
-                launchCost, minBudget, maxBudget, budgetLimit, frontierByteLimit, policies, objectiveTarget);
+                launchCost,
+                minBudget,
+                maxBudget,
+                budgetLimit,
+                frontierByteLimit,
+                policies,
+                objectiveTarget,
+                secondObjectiveTarget);
     }
 
     public PlanningOptions withObjectiveTarget(OptionalInt target) {
         return new PlanningOptions(
-                launchCost, minBudget, maxBudget, budgetLimit, frontierByteLimit, disabledPolicies, target);
+                launchCost,
+                minBudget,
+                maxBudget,
+                budgetLimit,
+                frontierByteLimit,
+                disabledPolicies,
+                target,
+                secondObjectiveTarget);
+    }
+
+    public PlanningOptions withSecondObjectiveTarget(OptionalInt target) {
+        return new PlanningOptions(
+                launchCost,
+                minBudget,
+                maxBudget,
+                budgetLimit,
+                frontierByteLimit,
+                disabledPolicies,
+                objectiveTarget,
+                target);
     }
 
     boolean isEnabled(Policy policy) {
@@ -111,6 +148,7 @@ public record PlanningOptions(
     public ByteString toByteString() {
         PlanningRecord.Builder record = PlanningRecord.newBuilder();
         objectiveTarget.ifPresent(record::setObjectiveTarget);
+        secondObjectiveTarget.ifPresent(record::setSecondObjectiveTarget);
         return record.setLaunchCostNanos(launchCost.toNanos())
                 .setMinBudget(minBudget)
                 .setMaxBudget(maxBudget)
@@ -131,6 +169,9 @@ public record PlanningOptions(
                 record.getBudgetLimit(),
                 record.getFrontierByteLimit(),
                 record.getDisabledPoliciesList().stream().map(Policy::valueOf).collect(Collectors.toSet()),
-                record.hasObjectiveTarget() ? OptionalInt.of(record.getObjectiveTarget()) : OptionalInt.empty());
+                record.hasObjectiveTarget() ? OptionalInt.of(record.getObjectiveTarget()) : OptionalInt.empty(),
+                record.hasSecondObjectiveTarget()
+                        ? OptionalInt.of(record.getSecondObjectiveTarget())
+                        : OptionalInt.empty());
     }
 }

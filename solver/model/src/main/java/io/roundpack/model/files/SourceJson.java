@@ -34,6 +34,7 @@ final class SourceJson {
         putUnlessDefault(fields, "reserved_host_names", source.reservedHostNames());
         putUnlessDefault(fields, "unmatched_filters", source.unmatchedFilters());
         putUnlessDefault(fields, "relocates_to_spares", source.relocatesToSpares());
+        putUnlessDefault(fields, "searches_relocations", source.searchesRelocations());
         putUnlessDefault(
                 fields,
                 "host_records",
@@ -151,6 +152,7 @@ final class SourceJson {
                 fields.findTexts("reserved_host_names"),
                 fields.findTexts("unmatched_filters"),
                 fields.isTrue("relocates_to_spares"),
+                fields.isTrue("searches_relocations"),
                 fields.findObjects("host_records").stream()
                         .map(SourceJson::parseRecord)
                         .toList());

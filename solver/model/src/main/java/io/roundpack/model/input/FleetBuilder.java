@@ -128,6 +128,7 @@ record FleetBuilder(List<ResourceColumn> columns, Clusters clusters, RowRoles ro
                 source.reservedHostNames(),
                 source.unmatchedFilters(),
                 source.relocatesToSpares(),
+                source.searchesRelocations(),
                 List.of());
     }
 

@@ -206,6 +206,7 @@ final class TableWorkloadParser {
                 List.of(),
                 roles.listUnmatchedFilters(),
                 options.spareHosts() > 0,
+                unplannedVms.stream().anyMatch(vm -> vm.kind() == UnplannedVm.Kind.STOPPED),
                 List.of());
         return new FleetBuilder(columns, fleet, roles, unplannedVms)
                 .buildWorkloads(

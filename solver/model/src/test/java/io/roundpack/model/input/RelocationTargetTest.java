@@ -106,6 +106,25 @@ class RelocationTargetTest {
     }
 
     @Test
+    void vmGetsTheOnlyHostThatItsGroupAllows() {
+        Workload workload =
+                readRows("/a,6,40,h1,running,/b,7,20,h2,running,g/small,1,10,h3,stopped,/large,1,55,h3,stopped,g");
+
+        assertThat(listActions(workload, "h1", "h2"))
+                .endsWith("small,stopped,h3,relocate,h2", "large,stopped,h3,relocate,h1");
+    }
+
+    @Test
+    void vmThatNoHostAllowsDoesNotPreventTheSearchForOthers() {
+        Workload workload = readRows("/a,6,40,h1,running,f/b,7,20,h2,running,g/c,1,0,h2,running,f"
+                + "/denied,1,1,h3,stopped,f/small,1,10,h3,stopped,/large,1,55,h3,stopped,g");
+
+        assertThat(listActions(workload, "h1", "h2", "h2"))
+                .endsWith(
+                        "denied,stopped,h3,relocate,", "small,stopped,h3,relocate,h2", "large,stopped,h3,relocate,h1");
+    }
+
+    @Test
     void smallVmLeavesAFullHostIfTheLargeOneHasNoTarget() {
         Workload workload =
                 readRows("/a,1,35,h3,running,/b,1,80,h2,running,/small,1,10,h1,stopped,/large,1,60,h1,stopped,");

@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Streams;
 import io.roundpack.model.HostAction;
@@ -21,6 +22,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -56,6 +58,9 @@ public final class UnplannedAudit {
 
     /** The VMs that leave for lack of storage. If there is one, all relocations precede the first move. */
     private List<Row> evictions = List.of();
+
+    /** The targets that have storage only after some moves. */
+    private final List<String> storageErrors = new ArrayList<>();
 
     private record Row(UnplannedVm vm, String action, String target) {}
 
@@ -135,6 +140,11 @@ public final class UnplannedAudit {
                     relocations.stream().filter(row -> audit.isEvicted(row.vm)).toList();
             relocations.stream().filter(row -> !row.target.isEmpty()).forEach(row -> audit.addVm(row.vm, row.target));
             relocations.stream().filter(row -> row.target.isEmpty()).forEach(row -> audit.checkNoTarget(row.vm));
+            // Releases up to 0.5.0 chose such targets, which do no harm in a plan that is not executed.
+            checkCondition(
+                    audit.storageErrors.isEmpty() || relocations.stream().anyMatch(audit::blocksPlan),
+                    "%s",
+                    Iterables.getFirst(audit.storageErrors, ""));
             return relocations.size();
         } catch (IOException | UncheckedIOException | VerificationException e) {
             throw new VerificationException(e, UNPLANNED_FILE_NAME);
@@ -236,14 +246,10 @@ public final class UnplannedAudit {
             addMember(vm.affinityGroup(), vm.antiAffinityGroups(), new Member(host, host));
         }
         if (vm.kind() == UnplannedVm.Kind.STOPPED) {
-            // A plan with an eviction without a target is not executed, and up to 0.5.0 its other rows followed the
-            // moves.
-            boolean mayArriveLate = !isEvicted(vm) && evictions.stream().anyMatch(row -> row.target.isEmpty());
-            checkCondition(
-                    hasStorage(vm, host, arrivesFirst(vm, host) && !mayArriveLate),
-                    "host %s has no storage left for %s",
-                    quoteText(host),
-                    quoteText(vm.name()));
+            if (!hasStorage(vm, host)) {
+                storageErrors.add("host " + quoteText(host) + " has no storage left for " + quoteText(vm.name()));
+                checkCondition(hasStorage(vm, host, false), "%s", Iterables.getLast(storageErrors));
+            }
             subtractDemands(vm.demands(), residuals.get(host));
             subtractDemands(vm.demands(), spareResiduals.get(host));
             if (arrivesFirst(vm, host)) {
@@ -284,6 +290,15 @@ public final class UnplannedAudit {
 
     private boolean isEvicted(UnplannedVm relocatedVm) {
         return !emptiedHosts.contains(relocatedVm.host()) && !lateVms.contains(relocatedVm);
+    }
+
+    private boolean blocksPlan(Row row) {
+        return row.target.isEmpty()
+                && row.vm.kind() == UnplannedVm.Kind.STOPPED
+                && (isEvicted(row.vm)
+                        || (emptiedHosts.contains(row.vm.host())
+                                && initialResiduals.keySet().stream()
+                                        .noneMatch(host -> hasStorage(row.vm, host, false))));
     }
 
     private boolean arrivesFirst(UnplannedVm vm, String host) {

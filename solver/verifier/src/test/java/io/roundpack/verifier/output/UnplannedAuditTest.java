@@ -20,7 +20,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The choice of the actions and their audit share no code, and must agree, since a rejected plan is not delivered. */
 class UnplannedAuditTest {
@@ -33,14 +34,15 @@ class UnplannedAuditTest {
     private static final Resource DISK =
             new Resource("disk", "", BigInteger.ONE, BigDecimal.TEN, BigDecimal.ONE, new BigDecimal("0.1"));
 
-    @Test
-    void auditAcceptsTheActionsOfRandomPlans() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void auditAcceptsTheActionsOfRandomPlans(boolean searchesRelocations) {
         Random random = new Random(1);
         int planCount = 0;
         for (int trial = 0; trial < 10_000; trial++) {
             Plan plan;
             try {
-                plan = createPlan(random);
+                plan = createPlan(random, searchesRelocations);
                 var unused = MigrationReplay.computePeakLoads(plan);
             } catch (BadInputException | VerificationException e) {
                 continue;
@@ -58,7 +60,7 @@ class UnplannedAuditTest {
         assertThat(planCount).isGreaterThan(1000);
     }
 
-    private static Plan createPlan(Random random) {
+    private static Plan createPlan(Random random, boolean searchesRelocations) {
         List<Vm> vms = new ArrayList<>();
         List<String> hostByVm = new ArrayList<>();
         List<Plan.Migration> moves = new ArrayList<>();
@@ -85,7 +87,23 @@ class UnplannedAuditTest {
                     drawGroups(random),
                     HOSTS.get(host).state() != Host.State.ON && random.nextInt(4) == 0));
         }
-        InputSource source = new InputSource("", InputOptions.NONE.withSpareHosts(random.nextInt(3)), List.of());
+        int spareCount = random.nextInt(3);
+        InputSource source = new InputSource(
+                "",
+                InputOptions.NONE.withSpareHosts(spareCount),
+                List.of(),
+                List.of(),
+                0,
+                0,
+                List.of(),
+                null,
+                1,
+                List.of(),
+                List.of(),
+                List.of(),
+                spareCount > 0,
+                searchesRelocations,
+                List.of());
         return new Plan(new Workload(source, List.of(DISK), vms, HOSTS, stoppedVms), hostByVm).withMigrations(moves);
     }
 

@@ -1,5 +1,7 @@
 package io.roundpack.system.commands;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
@@ -11,5 +13,17 @@ class StoredRelease050Test extends StoredReleaseTestBase {
     @Test
     void aRunWithoutTheLocationOfItsHostsVerifiesAndResumes() throws IOException {
         aFinishedRunVerifiesInFullAndResumeKeepsItsPlan("location", 1);
+    }
+
+    /** A new run finds targets for both stopped VMs. */
+    @Test
+    void aRunThatLacksStorageVerifiesAndKeepsItsOutcome() throws IOException {
+        copyDirectory(releaseDirectory.resolve("storage"));
+
+        harness.runCommand("verify", output, "--full");
+        harness.startCommand("resume", output).expectExit(9);
+
+        assertThat(output.readResult().get("outcome").textValue()).isEqualTo("storage_missing");
+        harness.runCommand("verify", output);
     }
 }

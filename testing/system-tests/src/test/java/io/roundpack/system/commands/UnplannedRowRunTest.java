@@ -195,6 +195,26 @@ class UnplannedRowRunTest extends CommandTestBase {
         assertEditIsRejected("unplanned.csv", "h4,relocate,h3", "h4,relocate,h1", "no storage left", true);
     }
 
+    /** Round 0 needs three hosts. */
+    @Test
+    void maxHostsAboveTheUsableHostsAddsNoHost() throws IOException {
+        Files.writeString(harness.resolvePath("hosts.csv"), "name,state\nh1,on\nh2,on\nh3,maintenance\n");
+
+        solveRows("""
+                name,cpu,current_host
+                web,14,h1
+                mail,9,h1
+                dns,9,h2
+                db,12,h2
+                cache,10,h2
+                build,10,h3
+                """, "--host=cpu=32", "--hosts=hosts.csv", "--max-hosts=3");
+
+        assertThat(output.readResult().get("hosts").intValue()).isEqualTo(2);
+        assertThat(output.readResult().get("max_hosts").intValue()).isEqualTo(3);
+        harness.runCommand("verify", output, "--full");
+    }
+
     /** Emptying the nearly full host would save a move. */
     @Test
     void noHostIsAddedInPlaceOfOneWithStoppedVms() throws IOException {
