@@ -7,6 +7,7 @@ import com.google.common.collect.Comparators;
 import com.google.common.primitives.Longs;
 import io.grpc.Deadline;
 import io.roundpack.model.Instance;
+import io.roundpack.model.UnplannedVm;
 import io.roundpack.model.Workload;
 import java.time.Duration;
 import java.util.stream.IntStream;
@@ -41,6 +42,9 @@ record RunDeadlines(Deadline search, Deadline cutoff, Deadline result, Duration 
     private static final int OUTPUT_SLACK_FACTOR = 2;
 
     private static final int MAX_OUTPUT_SLACK_DIVISOR = 20;
+    /** A stopped VM without a target is tested against every host. */
+    private static final int TARGET_TESTS_PER_MILLISECOND = 2000;
+
     // A caller of the Java API has no start-up to measure, and its output code is still cold.
     private static final long ASSUMED_START_UP_MILLIS = 2500;
     private static final int ASSUMED_START_UP_DIVISOR = 6;
@@ -97,11 +101,16 @@ record RunDeadlines(Deadline search, Deadline cutoff, Deadline result, Duration 
         long entryCount = IntStream.range(0, instance.getItemCount())
                 .mapToLong(item -> instance.getDimensionCount() + instance.copyConflictGroups(item).length)
                 .sum();
+        long targetTestCount = workload.getUnplannedVms().stream()
+                        .filter(vm -> vm.kind() == UnplannedVm.Kind.STOPPED)
+                        .count()
+                * workload.getHosts().size();
         return Longs.max(
                         vmMillis,
                         Math.min(MAX_RESERVE_MILLIS, entryCount / ENTRIES_PER_RESERVE_MILLISECOND),
                         entryCount / ENTRIES_PER_OPTIMIZED_MILLISECOND)
-                + workload.getVms().size() / VMS_PER_REPLAY_MILLISECOND;
+                + workload.getVms().size() / VMS_PER_REPLAY_MILLISECOND
+                + targetTestCount / TARGET_TESTS_PER_MILLISECOND;
     }
 
     /** Returns whether a command can compute and write round 0 within {@code commandMillis} of its start. */

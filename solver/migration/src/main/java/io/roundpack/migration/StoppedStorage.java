@@ -60,8 +60,20 @@ final class StoppedStorage {
         if (fleet.getRecord().getHostsWithStoppedVmsCount() == 0) {
             return MoveOrder.createPlan(fleet, placement, random, budget);
         }
+        PlanRecord plan = createPlan(fleet, placement, WORK_PER_ITEM * placement.length, random, budget);
+        int maxMoves = new PlanGoal(fleet.getRecord()).getMaxMoves();
+        if (plan.getMovesCount() > maxMoves && new StoppedStorage(fleet, placement).hasExcess()) {
+            // The limit on moves takes precedence over the cost of an overfilled host.
+            PlanRecord unchangedPlan = createPlan(fleet, placement, 0, random, budget);
+            return unchangedPlan.getMovesCount() <= maxMoves ? unchangedPlan : plan;
+        }
+        return plan;
+    }
+
+    private static PlanRecord createPlan(
+            Fleet fleet, int[] placement, long repairWork, SeededRandom random, WorkBudget budget) {
         StoppedStorage storage = new StoppedStorage(fleet, placement);
-        WorkBudget repairBudget = new WorkBudget(WORK_PER_ITEM * placement.length);
+        WorkBudget repairBudget = new WorkBudget(repairWork);
         int overfilledCount = 0;
         for (int host : storage.usedHosts) {
             overfilledCount += storage.removeExcess(host, repairBudget) ? 0 : 1;
@@ -71,6 +83,10 @@ final class StoppedStorage {
                 .toBuilder()
                 .setOverfilledHostCount(overfilledCount)
                 .build();
+    }
+
+    private boolean hasExcess() {
+        return Arrays.stream(usedHosts).anyMatch(host -> computeExcess(host, NO_ITEM, NO_ITEM) > 0);
     }
 
     /** Returns whether the load of {@code host} is within its capacities afterwards. No exchange adds to the excess of another host. */

@@ -147,13 +147,16 @@ final class FreeStorage {
 
     /** A demand of 0 also fits a resource that is overloaded. */
     private static boolean fitsResidual(List<UnplannedVm> vms, BigDecimal @Nullable [] residual) {
-        return residual == null
-                || IntStream.range(0, residual.length)
-                        .allMatch(dimension -> vms.stream()
-                                        .map(vm -> vm.demands().get(dimension))
-                                        .reduce(BigDecimal.ZERO, BigDecimal::add)
-                                        .compareTo(residual[dimension].max(BigDecimal.ZERO))
-                                <= 0);
+        for (int dimension = 0; residual != null && dimension < residual.length; dimension++) {
+            BigDecimal demand = BigDecimal.ZERO;
+            for (UnplannedVm vm : vms) {
+                demand = demand.add(vm.demands().get(dimension));
+            }
+            if (demand.signum() > 0 && demand.compareTo(residual[dimension]) > 0) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private static void subtractDemands(UnplannedVm vm, BigDecimal @Nullable [] residual) {

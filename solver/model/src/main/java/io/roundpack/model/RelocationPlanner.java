@@ -148,12 +148,11 @@ final class RelocationPlanner {
     }
 
     private Map<UnplannedVm, String> searchAllTargets(List<UnplannedAction> actions) {
-        RelocationSearch search = createSearch();
-        return search.reserveTargets(actions.stream()
-                .filter(RelocationPlanner::needsTarget)
-                .map(UnplannedAction::vm)
-                .filter(vm -> !search.listTargets(vm).isEmpty())
-                .toList());
+        return createSearch()
+                .reservePossibleTargets(actions.stream()
+                        .filter(RelocationPlanner::needsTarget)
+                        .map(UnplannedAction::vm)
+                        .toList());
     }
 
     private RelocationSearch createSearch() {

@@ -15,6 +15,9 @@ final class RelocationSearch {
     /** The tests of a VM against a host, beyond those that a search without backtracking needs. */
     private static final long MAX_BACKTRACKING_TEST_COUNT = 100_000;
 
+    /** A larger search would delay the result by seconds. */
+    private static final long MAX_TEST_COUNT = 500_000;
+
     private final List<String> hosts;
     private final FreeStorage storage;
     private final GroupMembers groups;
@@ -30,6 +33,9 @@ final class RelocationSearch {
 
     /** Reserves and returns a target for all of {@code vms}, or for none. */
     Map<UnplannedVm, String> reserveTargets(List<UnplannedVm> vms) {
+        if (isTooLarge(vms)) {
+            return Map.of();
+        }
         List<UnplannedVm> sortedVms = new ArrayList<>(vms);
         sortedVms.sort(storage.createDecreasingOrder());
         Map<UnplannedVm, String> targets = new HashMap<>();
@@ -59,7 +65,19 @@ final class RelocationSearch {
         return targets;
     }
 
-    List<String> listTargets(UnplannedVm vm) {
+    /** As {@link #reserveTargets}, for those of {@code vms} that have a target if the others have none. */
+    Map<UnplannedVm, String> reservePossibleTargets(List<UnplannedVm> vms) {
+        return isTooLarge(vms)
+                ? Map.of()
+                : reserveTargets(
+                        vms.stream().filter(vm -> !listTargets(vm).isEmpty()).toList());
+    }
+
+    private boolean isTooLarge(List<UnplannedVm> vms) {
+        return (long) vms.size() * hosts.size() > MAX_TEST_COUNT;
+    }
+
+    private List<String> listTargets(UnplannedVm vm) {
         return hosts.stream()
                 .filter(host -> !host.equals(vm.host())
                         && groups.allowsHost(vm, host)

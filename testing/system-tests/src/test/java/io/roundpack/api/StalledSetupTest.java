@@ -57,6 +57,7 @@ class StalledSetupTest {
         SolveOptions options =
                 new SolveOptions().setWorkerCount(1).setMaxHosts(4).setDeadline(Duration.ofSeconds(60));
         List<CpuPermit> permits = acquireAllPermits();
+        Stopwatch setupTime = Stopwatch.createStarted();
         FleetRun fleet;
         try {
             // The setup waits for a permit during a quarter of the deadline.
@@ -66,6 +67,7 @@ class StalledSetupTest {
         }
 
         try (fleet) {
+            assertThat(setupTime.elapsed()).as("the stall").isGreaterThan(Duration.ofSeconds(10));
             RunResult result =
                     fleet.solve(cluster -> round -> {}).clusterResults().get(0);
 

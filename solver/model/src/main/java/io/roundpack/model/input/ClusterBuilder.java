@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -207,6 +208,10 @@ final class ClusterBuilder {
 
     /** Returns for each resource the smallest capacity of a usable host, and the largest demand of one host's agents. */
     private List<Resource> selectResources() {
+        Set<String> unavailableHosts = inventory.stream()
+                .filter(host -> host.state() == Host.State.UNAVAILABLE)
+                .map(Host::name)
+                .collect(Collectors.toSet());
         List<Resource> resources = new ArrayList<>();
         for (ResourceColumn column : columns) {
             int dimension = resources.size();
@@ -225,6 +230,7 @@ final class ClusterBuilder {
                     && Workload.sumDemands(vms, dimension).signum() == 0
                     && unplannedVms.stream()
                             .noneMatch(vm -> vm.kind() == UnplannedVm.Kind.STOPPED
+                                    && !unavailableHosts.contains(vm.host())
                                     && vm.demands().get(dimension).signum() > 0);
             resources.add(isAbsent ? largest : smallest);
         }

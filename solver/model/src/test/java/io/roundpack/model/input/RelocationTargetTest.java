@@ -143,6 +143,15 @@ class RelocationTargetTest {
     }
 
     @Test
+    void stoppedVmOnADisconnectedHostNeedsNoStorageOnOthers() {
+        Workload workload = new SiteFixture(directory, createOptions("cpu=10,disk=100"))
+                .withHosts("name,cpu,disk,state/h1,10,0,on/h2,10,100,disconnected")
+                .readRows(HEADER + "/a,1,0,h1,running,/s,1,40,h2,stopped,");
+
+        assertThat(listActions(workload, "h1")).endsWith("s,stopped,h2,stay,");
+    }
+
+    @Test
     void hostWithoutStorageIsNotPlannedAsALargerOneIfAStoppedVmNeedsSome() {
         SiteFixture site = new SiteFixture(directory, createOptions("cpu=10,disk=100"))
                 .withHosts("name,cpu,disk/h1,10,0/h2,10,100");

@@ -195,6 +195,31 @@ class UnplannedRowRunTest extends CommandTestBase {
         assertEditIsRejected("unplanned.csv", "h4,relocate,h3", "h4,relocate,h1", "no storage left", true);
     }
 
+    @Test
+    void noExchangeForStorageExceedsMaxMoves() throws IOException {
+        Files.writeString(harness.resolvePath("vms.csv"), """
+                name,cpu,disk,current_host,state
+                web,20,100,h1,running
+                db,20,100,h2,running
+                mail,10,300,h1,running
+                archive,2,550,h1,stopped
+                """);
+
+        harness.startCommand(
+                        "solve",
+                        "vms.csv",
+                        "--host=cpu=32,disk=1000",
+                        "--headroom=disk=10%",
+                        "--max-moves=0",
+                        "--workers=1",
+                        "--output",
+                        output)
+                .expectExit(10);
+
+        assertThat(output.readResult().get("migrations").intValue()).isZero();
+        harness.runCommand("verify", output, "--full");
+    }
+
     /** Round 0 needs three hosts. */
     @Test
     void maxHostsAboveTheUsableHostsAddsNoHost() throws IOException {

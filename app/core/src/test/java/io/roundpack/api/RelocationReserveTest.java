@@ -1,0 +1,30 @@
+package io.roundpack.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roundpack.model.InputOptions;
+import io.roundpack.model.input.WorkloadReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RelocationReserveTest {
+    @Test
+    void theOutputReserveCoversATestOfEachStoppedVmOnEachHost(@TempDir Path directory) throws IOException {
+        StringBuilder rows = new StringBuilder("name,cpu,disk,current_host,state\n");
+        for (int index = 0; index < 5000; index++) {
+            rows.append("vm%d,%d,%d,h%d,%s\n"
+                    .formatted(
+                            index, 1 + index % 7, 1 + index % 11, index / 5, index % 5 == 0 ? "running" : "stopped"));
+        }
+        Path file = Files.writeString(directory.resolve("vms.csv"), rows);
+
+        assertThat(RunDeadlines.estimateOutputMillis(
+                        WorkloadReader.readFleet(file, InputOptions.forHost(Map.of("cpu", "10", "disk", "100")))
+                                .get(0)))
+                .isGreaterThan(2000);
+    }
+}
