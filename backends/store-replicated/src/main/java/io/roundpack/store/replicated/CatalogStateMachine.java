@@ -114,7 +114,7 @@ final class CatalogStateMachine extends BaseStateMachine {
         directory = storage.getStorageDir();
         reinitialize();
         // Ratis has locked the storage, and loads the log next.
-        logStorage.prepareLog(getSnapshotIndex());
+        logStorage.prepareLog(getLastAppliedTermIndex());
     }
 
     /** Ratis calls this method for each fsync of the log, and acknowledges no entry before it completes. */
@@ -157,6 +157,7 @@ final class CatalogStateMachine extends BaseStateMachine {
     @Override
     public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
         LogEntryProto entry = transaction.getLogEntry();
+        checkIsNextEntry(entry.getIndex());
         try {
             Command command = Command.parseFrom(
                     entry.getStateMachineLogEntry().getLogData().toByteArray());
@@ -183,6 +184,7 @@ final class CatalogStateMachine extends BaseStateMachine {
     /** Ratis calls this method instead of {@link #applyTransaction} for a configuration. */
     @Override
     public void notifyTermIndexUpdated(long term, long index) {
+        checkIsNextEntry(index);
         super.notifyTermIndexUpdated(term, index);
         appliedConfiguration = announcedConfiguration.filter(entry -> entry.getIndex() == index);
         termRecorder.recordAppliedEntry(TermIndex.valueOf(term, index));
@@ -235,6 +237,17 @@ final class CatalogStateMachine extends BaseStateMachine {
         logFailureHandler.accept(cause);
     }
 
+    /** The state must result from every entry up to the last applied one. Ratis counts the applied entries separately. */
+    private void checkIsNextEntry(long index) {
+        long appliedIndex = getLastAppliedTermIndex().getIndex();
+        if (index != appliedIndex + 1) {
+            IllegalStateException error = new IllegalStateException(
+                    "Log entry " + index + " does not follow the last applied entry " + appliedIndex);
+            logFailureHandler.accept(error);
+            throw error;
+        }
+    }
+
     private NewSnapshot writeSnapshot(CatalogSnapshot content, TermIndex lastEntry) {
         Path file = Objects.requireNonNull(directory).getRoot().toPath().resolve("new-snapshot");
         try {
@@ -278,15 +291,19 @@ final class CatalogStateMachine extends BaseStateMachine {
         return snapshot == null ? RaftLog.INVALID_LOG_INDEX : snapshot.getIndex();
     }
 
+    /** After an I/O error Ratis reports no snapshot or an older one. See journal/bug-failed-read-skips-the-snapshot.md. */
     private void loadSnapshot() throws IOException {
-        SingleFileSnapshotInfo snapshot = snapshots.loadLatestSnapshot();
-        if (snapshot != null) {
-            CatalogSnapshot content =
-                    ChecksummedFiles.readMessage(snapshot.getFile().getPath(), CatalogSnapshot.parser());
+        Path file = logStorage.findLatestSnapshot().orElse(null);
+        if (file != null) {
+            SingleFileSnapshotInfo snapshot = new SingleFileSnapshotInfo(
+                    new FileInfo(file, MD5FileUtil.computeMd5ForFile(file.toFile())),
+                    SimpleStateMachineStorage.getTermIndexFromSnapshotFile(file.toFile()));
+            CatalogSnapshot content = ChecksummedFiles.readMessage(file, CatalogSnapshot.parser());
             state.restoreSnapshot(content);
             termRecorder.restoreSnapshot(content.getTermsList(), snapshot.getTermIndex());
             appliedConfiguration = parseConfiguration(content);
             setLastAppliedTermIndex(snapshot.getTermIndex());
+            snapshots.updateLatestSnapshot(snapshot);
         }
     }
 

@@ -14,6 +14,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
 
 /**
@@ -73,6 +74,12 @@ record LogSegmentFile(Path file, long startIndex, boolean isOpen) {
             entries.add(LogEntryProto.parseDelimitedFrom(new ByteArrayInputStream(bytes, offset, length)));
         }
         return entries;
+    }
+
+    /** Returns whether the intact entries include neither {@code entry} nor one with a higher index. */
+    boolean endsBefore(TermIndex entry) throws IOException {
+        return readContent().lastIndex() <= entry.getIndex()
+                && readEntries().stream().map(TermIndex::valueOf).noneMatch(entry::equals);
     }
 
     private static Tail classifyTail(byte[] bytes, int start) {

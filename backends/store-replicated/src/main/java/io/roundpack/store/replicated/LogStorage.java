@@ -51,6 +51,7 @@ final class LogStorage {
     private final boolean isSingleMaster;
     private final Path groupDirectory;
     private final Path logDirectory;
+    private final Path snapshotDirectory;
     private final Path receiveDirectory;
     private final EntryFile committedEntryFile;
     private final MembersFile membersFile;
@@ -73,6 +74,7 @@ final class LogStorage {
                 .getRaftDirectory()
                 .resolve(RaftSettings.GROUP_ID.getUuid().toString());
         logDirectory = groupDirectory.resolve("current");
+        snapshotDirectory = groupDirectory.resolve("sm");
         receiveDirectory = groupDirectory.resolve("tmp");
         committedEntryFile = new EntryFile(groupDirectory.resolve("committed"));
         membersFile = new MembersFile(logDirectory.resolve("raft-meta.conf"), masterCount);
@@ -196,11 +198,16 @@ final class LogStorage {
         }
     }
 
-    /** Removes a torn last write before Ratis loads the log. Changes no file of a log that it rejects. */
-    void prepareLog(long snapshotIndex) throws IOException {
+    /** Returns the index of the configuration in the members' file, or -1 if the log alone holds the members. */
+    long readMembersIndex() throws IOException {
+        return membersFile.readEntryIndex();
+    }
+
+    /** Removes a torn last write and obsolete segments before Ratis loads the log. Changes no file of a log that it rejects. */
+    void prepareLog(TermIndex snapshotEntry) throws IOException {
         LogSegmentFile segment = Iterables.getLast(LogSegmentFile.listSegments(logDirectory), null);
         try {
-            checkEntries(snapshotIndex, appliedEntry.getIndex());
+            checkEntries(snapshotEntry.getIndex(), appliedEntry.getIndex());
         } catch (IOException e) {
             throw segment != null && showsDamage(e) && segment.readContent().tail() != Tail.DAMAGED
                     ? directory.addAppliedFileRemedy(e)
@@ -221,8 +228,28 @@ final class LogStorage {
                 channel.force(/* metaData= */ true);
             }
         }
+        deleteObsoleteSegments(snapshotEntry);
         syncDirectories();
         syncer.syncPath(directory.getRaftDirectory());
+    }
+
+    /** Ratis tolerates no gap behind a segment, but leaves one if a purge fails or a crash precedes it. */
+    private void deleteObsoleteSegments(TermIndex snapshotEntry) throws IOException {
+        List<LogSegmentFile> segments = LogSegmentFile.listSegments(logDirectory);
+        for (int index = 0; index < segments.size(); index++) {
+            LogSegmentFile segment = segments.get(index);
+            // Ratis itself purges a last segment that is closed, after it has checked the content against the name.
+            boolean isObsolete = index + 1 < segments.size()
+                    ? segments.get(index + 1).startIndex() <= snapshotEntry.getIndex() + 1
+                    : segment.isOpen() && segment.endsBefore(snapshotEntry);
+            if (!isObsolete) {
+                return;
+            }
+            // A killed process can leave the snapshot's name in the page cache.
+            syncer.syncPath(snapshotDirectory);
+            syncer.syncPath(groupDirectory);
+            Files.delete(segment.file());
+        }
     }
 
     /** Fails unless the files hold every entry after {@code snapshotIndex} up to {@code lastIndex}. Returns their bytes. */
@@ -320,13 +347,12 @@ final class LogStorage {
         return snapshotEntry;
     }
 
-    private Optional<Path> findLatestSnapshot() throws IOException {
+    Optional<Path> findLatestSnapshot() throws IOException {
         return listSnapshotFiles(SimpleStateMachineStorage.SNAPSHOT_REGEX).stream()
                 .max(Comparator.comparingLong(LogStorage::parseSnapshotIndex));
     }
 
     private List<Path> listSnapshotFiles(Pattern namePattern) throws IOException {
-        Path snapshotDirectory = groupDirectory.resolve("sm");
         return Files.notExists(snapshotDirectory)
                 ? List.of()
                 : MoreFiles.listFiles(snapshotDirectory).stream()

@@ -34,6 +34,13 @@ record MembersFile(Path file, int masterCount) {
         }
     }
 
+    /** Returns -1 if the file is missing. */
+    long readEntryIndex() throws IOException {
+        return Files.notExists(file)
+                ? -1
+                : LogEntryProto.parseFrom(Files.readAllBytes(file)).getIndex();
+    }
+
     private boolean isMajority(List<RaftPeerProto> members) {
         long knownCount = RaftSettings.createGroup(masterCount).getPeers().stream()
                 .map(RaftPeer::getId)

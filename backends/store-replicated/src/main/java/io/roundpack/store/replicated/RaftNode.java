@@ -119,9 +119,11 @@ final class RaftNode implements Closeable {
         storage = new LogStorage(directory, syncer, masterCount);
         TermIndex lastStoredEntry;
         long storedTerm;
+        long storedMembersIndex;
         try {
             lastStoredEntry = storage.beginLoad();
             storedTerm = storage.getVoteFile().readTerm();
+            storedMembersIndex = storage.readMembersIndex();
         } catch (IOException e) {
             throw createLoadFailure(directory, e);
         }
@@ -147,7 +149,7 @@ final class RaftNode implements Closeable {
             division = server.getDivision(RaftSettings.GROUP_ID);
             internals = new RatisInternals(division);
             RaftLog log = division.getRaftLog();
-            checkFilesAreLoaded(division, lastStoredEntry, storedTerm);
+            checkFilesAreLoaded(division, lastStoredEntry, storedTerm, storedMembersIndex);
             checkLogIsComplete(log, appliedEntry);
             storage.recordTerm(division.getInfo().getCurrentTerm());
             if (!peers.isEmpty()) {
@@ -590,10 +592,14 @@ final class RaftNode implements Closeable {
     }
 
     /** Ratis skips a file whose stat fails. The type of the exception shows no damage, so the load is repeated. */
-    private static void checkFilesAreLoaded(RaftServer.Division division, TermIndex lastStoredEntry, long storedTerm)
+    private static void checkFilesAreLoaded(
+            RaftServer.Division division, TermIndex lastStoredEntry, long storedTerm, long storedMembersIndex)
             throws FileSystemException {
         if (division.getInfo().getCurrentTerm() < storedTerm) {
             throw new FileSystemException("Cannot access the file with the vote of term " + storedTerm);
+        }
+        if (division.getRaftConf().getLogEntryIndex() < storedMembersIndex) {
+            throw new FileSystemException("Cannot access the file with the members of entry " + storedMembersIndex);
         }
         if (!holdsEntry(division.getRaftLog(), lastStoredEntry)) {
             throw new FileSystemException("Cannot access the file with entry " + lastStoredEntry);

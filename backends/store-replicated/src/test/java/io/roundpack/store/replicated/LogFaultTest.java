@@ -238,6 +238,22 @@ class LogFaultTest extends ReplicaFixture {
         assertThat(cluster.getStatus(0).problem()).contains("the vote of term 1000");
     }
 
+    /** Ratis rejects a negative priority, and then takes all masters for members, as it does after a failed read. */
+    @Test
+    void loadThatMissesTheStoredMembersFails() throws IOException {
+        startCluster(3);
+        stopWithoutConfigurationEntry(0);
+        removeMembersFromSnapshots(0);
+        Path file = Iterables.getOnlyElement(listFiles(0, "raft-meta.conf"));
+        LogEntryProto.Builder entry = LogEntryProto.parseFrom(Files.readAllBytes(file)).toBuilder();
+        entry.getConfigurationEntryBuilder().getPeersBuilder(0).setPriority(-1);
+        Files.write(file, entry.build().toByteArray());
+
+        cluster.startMaster(0, StartMode.TRUST_DISK);
+
+        assertThat(cluster.getStatus(0).problem()).contains("the members of entry " + entry.getIndex());
+    }
+
     /** No hard link to a directory can be created. */
     @Test
     void failedCheckpointDiscardsNoLog() throws IOException {

@@ -1,0 +1,188 @@
+package io.roundpack.store.replicated;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.net.HostAndPort;
+import com.google.common.reflect.Reflection;
+import io.roundpack.store.replicated.ReplicaOptions.StartMode;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.util.SizeInBytes;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Crashes and I/O errors while a snapshot is loaded, or replaces a part of the log. */
+class SnapshotFaultTest extends ReplicaFixture {
+    private final List<Throwable> logFailures = new ArrayList<>();
+
+    /** The hash files become unreadable once Ratis has found the snapshot, and so will skip the entries in it. */
+    @Test
+    void snapshotIsLoadedAfterAFailedReadOfItsHashFile() throws IOException {
+        startCluster(1);
+        commitUntilPurged(0, 0);
+        cluster.stopAll();
+        try (DataDirectory directory = openDataDirectory();
+                CatalogStateMachine stateMachine = createStateMachine(directory);
+                RaftStorage storage = RaftStorage.newBuilder()
+                        .setDirectory(getGroupDirectory(0).toFile())
+                        .setOption(RaftStorage.StartupOption.RECOVER)
+                        .setStorageFreeSpaceMin(SizeInBytes.ZERO)
+                        .build()) {
+            RaftServer server =
+                    Reflection.newProxy(RaftServer.class, (proxy, method, arguments) -> RaftSettings.getPeerId(0));
+            RaftStorage failingStorage = Reflection.newProxy(RaftStorage.class, (proxy, method, arguments) -> {
+                if (stateMachine.findSnapshot().isPresent()) {
+                    for (Path file : listFiles(0, SNAPSHOTS + "\\.md5")) {
+                        Files.writeString(file, "unreadable");
+                    }
+                }
+                return method.invoke(storage, arguments);
+            });
+
+            stateMachine.initialize(server, RaftSettings.GROUP_ID, failingStorage);
+
+            assertThat(stateMachine.getState().listKnownRunIds()).containsExactly(RUN_ID);
+            assertThat(stateMachine.getLastAppliedTermIndex())
+                    .isEqualTo(stateMachine.getLatestSnapshot().getTermIndex());
+        }
+    }
+
+    @Test
+    void entryIsNotAppliedWithoutItsPredecessor() throws IOException {
+        startCluster(1);
+        cluster.stopAll();
+        try (DataDirectory directory = openDataDirectory();
+                CatalogStateMachine stateMachine = createStateMachine(directory)) {
+            TransactionContext transaction = TransactionContext.newBuilder()
+                    .setStateMachine(stateMachine)
+                    .setServerRole(RaftPeerRole.FOLLOWER)
+                    .setLogEntry(LogEntryProto.newBuilder()
+                            .setTerm(1)
+                            .setIndex(1)
+                            .setStateMachineLogEntry(StateMachineLogEntryProto.getDefaultInstance())
+                            .build())
+                    .build();
+
+            assertThatThrownBy(() -> stateMachine.notifyTermIndexUpdated(1, 1)).hasMessageContaining("does not follow");
+            assertThatThrownBy(() -> stateMachine.applyTransaction(transaction).join())
+                    .hasMessageContaining("does not follow");
+
+            assertThat(stateMachine.getLastAppliedTermIndex().getIndex()).isNegative();
+            assertThat(logFailures).hasSize(2);
+        }
+    }
+
+    @Test
+    void receivedSnapshotIsLoadedAfterAFailedReadOfItsHashFile() throws IOException {
+        int follower = stopFollowerBeforeSnapshot();
+        cluster.setSyncListener(path -> {
+            if (path.startsWith(getGroupDirectory(follower).resolve("tmp"))
+                    && path.toString().endsWith(".md5")) {
+                Files.writeString(path, "unreadable");
+            }
+        });
+
+        cluster.startMaster(follower, StartMode.JOIN);
+
+        assertFollowerCatchesUp(follower);
+    }
+
+    /** Ratis publishes the leader's snapshot before it closes the open segment. */
+    @Test
+    void followerCatchesUpAfterACrashDuringASnapshotInstallation() throws IOException {
+        int follower = stopFollowerBeforeSnapshot();
+        int leader = cluster.waitForLeader();
+        cluster.stopAll();
+        Path snapshotDirectory = getGroupDirectory(follower).resolve("sm");
+        deleteDirectory(snapshotDirectory);
+        copyDirectory(getGroupDirectory(leader).resolve("sm"), snapshotDirectory);
+
+        cluster.startAll(StartMode.JOIN);
+
+        assertFollowerCatchesUp(follower);
+    }
+
+    /** Ratis ignores an error in closing or deleting a segment that a snapshot covers. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void singleMasterRestartsAfterAFailedPurge(boolean isOpen) throws IOException {
+        startCluster(1);
+        cluster.stopAll();
+        LogSegmentFile segment = listSegments(0).get(0);
+        byte[] content = Files.readAllBytes(segment.file());
+        long lastIndex = segment.readContent().lastIndex();
+        cluster.startAll(StartMode.JOIN);
+        commitUntilPurged(0, lastIndex + 1);
+        cluster.stopAll();
+        String name =
+                isOpen ? "log_inprogress_" + segment.startIndex() : "log_" + segment.startIndex() + "-" + lastIndex;
+        Path obsoleteFile = Files.write(segment.file().resolveSibling(name), content);
+
+        cluster.startAll(StartMode.JOIN);
+
+        commitRounds(1);
+        assertNoCommitIsLost();
+        assertThat(obsoleteFile).doesNotExist();
+    }
+
+    /** Returns the index of a stopped follower with a snapshot, whose log ends before the snapshots of the other masters. */
+    private int stopFollowerBeforeSnapshot() throws IOException {
+        int follower = (startCluster(3) + 1) % 3;
+        waitForOneId();
+        commitUntilPurged(follower, 0);
+        waitForAppliedEntries(follower);
+        cluster.stopMaster(follower);
+        commitRounds(1);
+        long nextIndex = cluster.getStatus(cluster.waitForLeader()).appliedIndex();
+        commitUntilPurged((follower + 1) % 3, nextIndex);
+        commitUntilPurged((follower + 2) % 3, nextIndex);
+        return follower;
+    }
+
+    private void assertFollowerCatchesUp(int follower) throws IOException {
+        cluster.waitForRecovery();
+        commitRounds(1);
+        waitForAppliedEntries(follower);
+        waitForPacks(follower);
+        assertNoCommitIsLost();
+        assertThat(listFiles(follower, DAMAGED_LOGS)).isEmpty();
+    }
+
+    private void commitUntilPurged(int masterIndex, long entryIndex) {
+        ReplicaCluster.waitUntilFilesMatch(() -> {
+            var unused = openLeaderStore().acquireEpoch();
+            return listSegments(masterIndex).stream().limit(1).anyMatch(segment -> segment.startIndex() > entryIndex);
+        });
+    }
+
+    private List<LogSegmentFile> listSegments(int masterIndex) throws IOException {
+        return LogSegmentFile.listSegments(getGroupDirectory(masterIndex).resolve("current"));
+    }
+
+    private Path getGroupDirectory(int masterIndex) {
+        return cluster.getDirectory(masterIndex).resolve("raft/" + RaftSettings.GROUP_ID.getUuid());
+    }
+
+    private DataDirectory openDataDirectory() throws IOException {
+        List<HostAndPort> addresses = List.of(HostAndPort.fromParts("127.0.0.1", 1));
+        return new DataDirectory(
+                new ReplicaOptions(cluster.getDirectory(0), addresses, 0, StartMode.JOIN), File::getUsableSpace);
+    }
+
+    private CatalogStateMachine createStateMachine(DataDirectory directory) throws IOException {
+        LogStorage storage = new LogStorage(directory, path -> {}, /* masterCount= */ 1);
+        return new CatalogStateMachine(storage, new TermRecorder(storage), SNAPSHOT_INTERVAL, logFailures::add);
+    }
+}
