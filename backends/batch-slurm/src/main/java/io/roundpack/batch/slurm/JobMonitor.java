@@ -3,6 +3,7 @@ package io.roundpack.batch.slurm;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.roundpack.batch.AttemptPolicy;
 import io.roundpack.batch.Job;
 import io.roundpack.batch.JobResult;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +44,11 @@ final class JobMonitor {
     private final Set<String> timedOutArrays = new HashSet<>();
     private Map<ElementId, ElementStatus> elements = Map.of();
     private final UnusedArrays unusedArrays = new UnusedArrays();
+    /** The arrays that exclude the nodes of stragglers. No other node may ever be free for them. */
+    private final Set<String> restrictedArrayIds = new HashSet<>();
+    /** Whether the last submission was of such an array. A query, which shows its id, precedes the next one. */
+    private boolean isLastArrayRestricted;
+
     private int unspecificQueryCount;
     private int peakRunningCount;
     private Duration peakTime = Duration.ZERO;
@@ -171,11 +178,15 @@ final class JobMonitor {
 
     /** Returns whether the query succeeded. Running elements do not need the controller, so a failure is not fatal. */
     private boolean queryElements() throws InterruptedException {
+        Set<String> knownArrayIds = listArrayIds();
         try {
             elements = client.listElements(directory, getRemainingTime());
         } catch (IOException e) {
             LOGGER.warn("Cannot query Slurm job {}: {}", directory.getJobName(), e.getMessage());
             return false;
+        }
+        if (isLastArrayRestricted) {
+            restrictedArrayIds.addAll(Sets.difference(listArrayIds(), knownArrayIds));
         }
         tracker.recordElements(elements, stopwatch.elapsed());
         unusedArrays.recordElements(elements);
@@ -253,6 +264,9 @@ final class JobMonitor {
                 return;
             }
             Duration elementTime = capacity.computeElementTime(job.tasks(), client.getMaxArraySize());
+            // A straggler's node may be healthy. If no other has been free, a second array may also start there.
+            List<String> stragglerNodes = countRestrictedElements() == 0 ? listStragglerNodes() : List.of();
+            isLastArrayRestricted = !stragglerNodes.isEmpty();
             client.submitArray(
                     directory,
                     countMissingElements(),
@@ -260,7 +274,7 @@ final class JobMonitor {
                                     capacity.listFaultyNodes(),
                                     tracker.listFaultyNodes(1),
                                     unusedArrays.listFailedNodes(),
-                                    listStragglerNodes())
+                                    stragglerNodes)
                             .flatMap(List::stream)
                             .distinct()
                             .toList(),
@@ -281,7 +295,22 @@ final class JobMonitor {
     }
 
     private int countMissingElements() {
-        return tracker.countMissingElements(countActiveElements(), client.getMaxArraySize(), stopwatch.elapsed());
+        return tracker.countMissingElements(
+                countActiveElements() - countRestrictedElements(), client.getMaxArraySize(), stopwatch.elapsed());
+    }
+
+    /** Counts the active elements that wait for a node without a straggler. */
+    private int countRestrictedElements() {
+        return (int)
+                Maps.filterKeys(elements, element -> restrictedArrayIds.contains(element.getArrayId()))
+                        .values()
+                        .stream()
+                        .filter(status -> status.isActive() && status.state().equals("PENDING"))
+                        .count();
+    }
+
+    private Set<String> listArrayIds() {
+        return elements.keySet().stream().map(ElementId::getArrayId).collect(Collectors.toSet());
     }
 
     /** Slurm keeps starting elements on a hung node until it notices. */

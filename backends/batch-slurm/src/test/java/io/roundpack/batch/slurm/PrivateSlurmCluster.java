@@ -47,7 +47,9 @@ public final class PrivateSlurmCluster implements AutoCloseable {
             KillWait=1
             MaxArraySize=%5$d
             NodeName=compute NodeAddr=127.0.0.1 CPUs=8
+            NodeName=drained NodeAddr=127.0.0.1 CPUs=8 State=DRAIN Reason=maintenance
             PartitionName=batch Nodes=compute Default=YES
+            PartitionName=degraded Nodes=compute,drained
             PartitionName=short Nodes=compute MaxTime=1
             PartitionName=physics Nodes=compute AllowAccounts=physics
             PartitionName=biology Nodes=compute AllowAccounts=biology

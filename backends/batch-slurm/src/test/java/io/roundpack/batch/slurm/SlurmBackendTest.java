@@ -412,6 +412,20 @@ class SlurmBackendTest {
     }
 
     @Test
+    void speculativeAttemptRunsOnTheNodeOfItsStragglerIfNoOtherIsFree() throws Exception {
+        try (SlurmBackend backend = createBackend(ECHO_COMMAND, "--partition=degraded")) {
+            Future<JobResult> result =
+                    startJob(backend, createJob(Duration.ofMillis(1), 0, List.of("block:" + signalDirectory)));
+
+            waitUntil(() -> MoreFiles.listFiles(signalDirectory).size() >= 2);
+            Files.createFile(signalDirectory.resolve(EchoElement.RELEASE_FILE));
+
+            assertThat(result.get().status()).isEqualTo(Status.COMPLETE);
+            assertThat(result.get().attempts()).anyMatch(Attempt::speculative);
+        }
+    }
+
+    @Test
     void batchScriptRecordsTheNodeOfAnElement() throws Exception {
         JobDirectory directory = new JobDirectory(sharedDirectory);
         directory.stageInputs(List.of());
