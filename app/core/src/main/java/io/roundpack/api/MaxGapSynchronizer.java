@@ -2,59 +2,76 @@ package io.roundpack.api;
 
 import io.grpc.Deadline;
 import io.roundpack.output.OutputDirectory;
-import io.roundpack.output.proto.MaxGapChange;
 import io.roundpack.output.proto.RunFile;
 import io.roundpack.service.client.ClusterClient;
-import io.roundpack.service.proto.GapLimit;
+import io.roundpack.service.client.GapChanges;
+import io.roundpack.service.proto.GapChange;
 import io.roundpack.service.proto.RunStatus;
 import java.io.IOException;
+import java.util.List;
+import java.util.OptionalInt;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Exchanges the limit on the gap between a directory and its cluster, so that no directory of a run accepts a gap above the last limit
- * that any was given. See journal/bug-later-max-gap-stays-in-one-directory.md.
+ * Exchanges the changes of the limit on the gap between a directory and its cluster. Only that of a resume raises the limit of another
+ * directory, and of two changes whose order is unknown the lower applies. See journal/bug-later-max-gap-stays-in-one-directory.md.
  */
 final class MaxGapSynchronizer {
     private static final Logger LOGGER = LoggerFactory.getLogger(MaxGapSynchronizer.class);
 
     private MaxGapSynchronizer() {}
 
-    /** Sets a limit that the cluster has yet to receive. */
-    static void changeLimit(RunFile.Builder runFile, int maxGap, MaxGapChange change) {
-        runFile.setMaxGap(maxGap);
-        if (runFile.hasCluster()) {
-            runFile.setMaxGapChangeId(ClusterResumption.createResumeId()).setUnsentMaxGapChange(change);
+    /** Applies the {@code maxGap} of a command that opens {@code runFile}. Without one, an unsent change is that of an earlier command. */
+    static void applyOption(RunFile.Builder runFile, OptionalInt maxGap, boolean lowersOnly) {
+        runFile.setMaxGapChangeDelayed(maxGap.isEmpty() && runFile.hasUnsentMaxGapChange());
+        maxGap.ifPresent(runFile::setMaxGap);
+        if (maxGap.isPresent() && runFile.hasCluster()) {
+            runFile.setUnsentMaxGapChange(GapChange.newBuilder()
+                    .setChangeId(ClusterResumption.createResumeId())
+                    .setMaxGap(maxGap.getAsInt())
+                    .setLowersOnly(lowersOnly));
         }
     }
 
-    /** Sends the unsent limit of {@code directory} by {@code deadline}, or else adopts that of {@code status}. */
+    /** Adopts the changes in {@code status}, and sends the unsent one of {@code directory} by {@code deadline}. */
     static void synchronizeLimit(ClusterClient client, OutputDirectory directory, RunStatus status, Deadline deadline)
             throws IOException {
         adoptLimit(directory, status);
-        if (directory.getRunFile().hasUnsentMaxGapChange()) {
-            try {
-                storeLimit(client, directory, status, deadline);
-            } catch (IOException e) {
-                logUnsentLimit(directory, e);
-            }
+        try {
+            storeLimit(client, directory, status, deadline);
+        } catch (IOException e) {
+            logUnsentLimit(directory, e);
         }
     }
 
-    /** Applies a change in {@code status} that {@code directory} has not seen, unless its own is still unsent. */
+    /** Applies the changes in {@code status} that {@code directory} has not seen, in their order. */
     static void adoptLimit(OutputDirectory directory, RunStatus status) throws IOException {
         RunFile stored = directory.getRunFile();
-        GapLimit limit = status.getGapLimit();
-        long lastChangeId =
-                status.hasGapLimit() ? limit.getChangeIds(limit.getChangeIdsCount() - 1) : stored.getMaxGapChangeId();
-        if (lastChangeId != stored.getMaxGapChangeId()
-                && (!stored.hasUnsentMaxGapChange() || hasChange(status, stored))) {
-            directory.writeRunFile(stored.toBuilder()
-                    .setMaxGap(limit.getMaxGap())
-                    .setMaxGapChangeId(lastChangeId)
-                    .clearUnsentMaxGapChange()
-                    .build());
+        List<GapChange> changes = status.getGapLimit().getChangesList();
+        int firstIndex = GapChanges.listIds(changes).indexOf(stored.getMaxGapChangeId()) + 1;
+        if (firstIndex == changes.size()) {
+            return;
         }
+        // A cluster that was restored from a backup has changes from before the lost one.
+        boolean hasLostChange =
+                firstIndex == 0 && stored.getMaxGapChangeId() != 0 && changes.size() < GapChanges.MAX_CHANGE_COUNT;
+        RunFile.Builder runFile = stored.toBuilder();
+        int maxGap = directory.getMaxGap().orElse(Integer.MAX_VALUE);
+        int upperBound = hasLostChange ? maxGap : Integer.MAX_VALUE;
+        GapChange unsent = stored.getUnsentMaxGapChange();
+        for (GapChange change : changes.subList(firstIndex, changes.size())) {
+            if (!runFile.hasUnsentMaxGapChange()) {
+                maxGap = GapChanges.applyChange(change, maxGap);
+            } else if (change.getChangeId() == unsent.getChangeId()) {
+                runFile.clearUnsentMaxGapChange().clearMaxGapChangeDelayed();
+            } else if (stored.getMaxGapChangeDelayed()) {
+                maxGap = Math.min(unsent.getMaxGap(), GapChanges.applyChange(change, maxGap));
+                runFile.getUnsentMaxGapChangeBuilder().setLowersOnly(true);
+            }
+            runFile.setMaxGapChangeId(change.getChangeId());
+        }
+        directory.writeRunFile(runFile.setMaxGap(Math.min(maxGap, upperBound)).build());
     }
 
     /** Sends the unsent limit of {@code directory}, if any, to the cluster that it records. */
@@ -62,11 +79,8 @@ final class MaxGapSynchronizer {
         RunFile stored = directory.getRunFile();
         if (stored.hasUnsentMaxGapChange() && Backend.readSettings(stored) instanceof Backend.Cluster cluster) {
             try (ClusterClient client = cluster.openClient()) {
-                storeLimit(
-                        client,
-                        directory,
-                        client.getRunStatus(stored.getDefinition().getRunId()),
-                        client.createDeadline());
+                RunStatus status = client.getRunStatus(stored.getDefinition().getRunId());
+                synchronizeLimit(client, directory, status, client.createDeadline());
             } catch (IOException e) {
                 logUnsentLimit(directory, e);
             }
@@ -75,14 +89,11 @@ final class MaxGapSynchronizer {
 
     private static void storeLimit(ClusterClient client, OutputDirectory directory, RunStatus status, Deadline deadline)
             throws IOException {
-        RunFile stored = directory.getRunFile();
         RunStatus current = status;
-        while (!hasChange(current, stored)) {
-            current = client.setMaxGap(
-                    current, selectClusterLimit(stored, current), stored.getMaxGapChangeId(), deadline);
+        while (directory.getRunFile().hasUnsentMaxGapChange()) {
+            current = client.setMaxGap(current, directory.getRunFile().getUnsentMaxGapChange(), deadline);
+            adoptLimit(directory, current);
         }
-        directory.writeRunFile(
-                directory.getRunFile().toBuilder().clearUnsentMaxGapChange().build());
     }
 
     /** A cluster of an earlier release, or with full disks, still delivers its result. */
@@ -91,19 +102,5 @@ final class MaxGapSynchronizer {
                 "The cluster may lack the new --max-gap, which the next resume or fetch of {} sends: {}",
                 directory.getPath(),
                 cause.getMessage());
-    }
-
-    private static boolean hasChange(RunStatus status, RunFile stored) {
-        return status.getGapLimit().getChangeIdsList().contains(stored.getMaxGapChangeId());
-    }
-
-    private static int selectClusterLimit(RunFile stored, RunStatus status) {
-        if (stored.getUnsentMaxGapChange() == MaxGapChange.MAX_GAP_CHANGE_REPLACE) {
-            return stored.getMaxGap();
-        }
-        int firstLimit =
-                stored.getDefinition().hasMaxGap() ? stored.getDefinition().getMaxGap() : Integer.MAX_VALUE;
-        return Math.min(
-                stored.getMaxGap(), status.hasGapLimit() ? status.getGapLimit().getMaxGap() : firstLimit);
     }
 }

@@ -10,7 +10,6 @@ import io.roundpack.output.ResultFiles;
 import io.roundpack.output.RunResult;
 import io.roundpack.output.Stop;
 import io.roundpack.output.StoredProof;
-import io.roundpack.output.proto.MaxGapChange;
 import io.roundpack.output.proto.RunFile;
 import io.roundpack.runtime.JavaCommand;
 import io.roundpack.service.client.ClusterClient;
@@ -73,8 +72,7 @@ final class RunFetcher {
             RunStatus status = client.getRunStatus(runId);
             Workload workload = RunSetup.parseWorkload(definition);
             RunFile.Builder builder = createRunFile(cluster, definition, workload, status, stored);
-            newMaxGap.ifPresent(
-                    maxGap -> MaxGapSynchronizer.changeLimit(builder, maxGap, MaxGapChange.MAX_GAP_CHANGE_LOWER));
+            MaxGapSynchronizer.applyOption(builder, newMaxGap, /* lowersOnly= */ true);
             RunFile runFile = builder.build();
             OutputDirectory directory = stored.isPresent()
                     ? OutputDirectory.openRun(outputDirectory, stored.get(), stored.get())

@@ -16,7 +16,6 @@ import io.roundpack.output.DirectoryStatus;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.Stop;
 import io.roundpack.output.StoredProof;
-import io.roundpack.output.proto.MaxGapChange;
 import io.roundpack.output.proto.RunFile;
 import io.roundpack.output.proto.SettingsChange;
 import io.roundpack.runtime.JavaCommand;
@@ -133,8 +132,7 @@ record RunSetup(
         if (!(backend instanceof Backend.Cluster)) {
             var unused = backend.writeSettings(builder);
         }
-        options.maxGap.ifPresent(
-                maxGap -> MaxGapSynchronizer.changeLimit(builder, maxGap, MaxGapChange.MAX_GAP_CHANGE_REPLACE));
+        MaxGapSynchronizer.applyOption(builder, options.maxGap, /* lowersOnly= */ false);
         if (deadlineMillis.isPresent()) {
             builder.setFleetReserveMillis(options.fleetReserve.toMillis());
         }

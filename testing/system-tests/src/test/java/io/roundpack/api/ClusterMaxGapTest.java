@@ -5,11 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.Status;
 import io.roundpack.model.Outcome;
+import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.RunResult;
+import io.roundpack.output.proto.RunFile;
+import io.roundpack.service.proto.GapChange;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** No directory of a cluster's run accepts a gap above the last limit that any of them was given. */
 class ClusterMaxGapTest extends SingleMasterTestBase {
@@ -65,10 +71,13 @@ class ClusterMaxGapTest extends SingleMasterTestBase {
     void aRepeatedRequestUndoesNoLaterLimit() throws Exception {
         finishRun(new SolveOptions().setMaxRounds(0));
         proxy.loseNextResponse("SetMaxGap", () -> {
-            var unused = client.setMaxGap(client.getRunStatus(runId), 0, 1, client.createDeadline());
+            var unused = client.setMaxGap(
+                    client.getRunStatus(runId),
+                    GapChange.newBuilder().setChangeId(1).setMaxGap(0).build(),
+                    client.createDeadline());
         });
 
-        assertThat(resumeRun(new SolveOptions().setMaxGap(9)).maxGap()).hasValue(9);
+        assertThat(resumeRun(new SolveOptions().setMaxGap(9)).maxGap()).hasValue(0);
 
         assertThat(fetchRun("run", new SolveOptions()).maxGap()).hasValue(0);
     }
@@ -81,6 +90,77 @@ class ClusterMaxGapTest extends SingleMasterTestBase {
 
         assertThat(resumeRun(new SolveOptions()).maxGap()).hasValue(0);
         assertThat(fetchRun("copy", new SolveOptions()).maxGap()).hasValue(9);
+    }
+
+    @Test
+    void aFetchRaisesNoLimitThatAnEarlierReleaseStored() throws Exception {
+        finishRun(new SolveOptions().setMaxRounds(0));
+        RunFile stored = OutputDirectory.readRunFile(directory);
+        OutputDirectory.openRun(
+                        directory, stored, stored.toBuilder().setMaxGap(0).build())
+                .close();
+
+        assertThat(fetchRun("copy", new SolveOptions().setMaxGap(9)).maxGap()).hasValue(9);
+
+        assertThat(fetchRun("run", new SolveOptions()).maxGap()).hasValue(0);
+    }
+
+    @Test
+    void aFetchLowersAnotherDirectoryOnlyToItsOwnLimit() throws Exception {
+        finishRun(new SolveOptions().setMaxRounds(0).setMaxGap(0));
+        assertThat(fetchRun("run", new SolveOptions().setMaxGap(9)).maxGap()).hasValue(9);
+
+        assertThat(fetchRun("copy", new SolveOptions().setMaxGap(7)).maxGap()).hasValue(7);
+
+        assertThat(fetchRun("run", new SolveOptions()).maxGap()).hasValue(7);
+        assertThat(fetchRun("new", new SolveOptions()).maxGap()).hasValue(0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"9, 2, true", "9, 2, false", "2, 9, true"})
+    void theLowerOfADelayedAndAnUnseenLimitApplies(int delayedLimit, int unseenLimit, boolean isFetch)
+            throws Exception {
+        finishRun(new SolveOptions().setMaxHosts(4).setMaxGap(5));
+        var unused = fetchRun("copy", new SolveOptions());
+        resumeWithUnsentLimit(delayedLimit);
+        try (Run copy = Run.open(harness.resolvePath("copy"), new SolveOptions().setMaxGap(unseenLimit))) {
+            copy.submit();
+        }
+
+        RunResult result = isFetch ? fetchRun("run", new SolveOptions()) : resumeRun(new SolveOptions());
+
+        assertThat(result.maxGap()).hasValue(2);
+        assertThat(fetchRun("copy", new SolveOptions()).maxGap()).hasValue(2);
+    }
+
+    @Test
+    void aDelayedLimitReplacesOneThatItsDirectoryHasSeen() throws Exception {
+        finishRun(new SolveOptions().setMaxHosts(4));
+        assertThat(resumeRun(new SolveOptions().setMaxGap(0)).maxGap()).hasValue(0);
+        resumeWithUnsentLimit(9);
+
+        assertThat(resumeRun(new SolveOptions()).maxGap()).hasValue(9);
+
+        assertThat(fetchRun("copy", new SolveOptions()).maxGap()).hasValue(9);
+    }
+
+    @Test
+    void anAttachedClientAdoptsANewLimit() throws Exception {
+        try (Run run = createRun(new SolveOptions().setMaxGap(9))) {
+            runId = run.getId();
+            FutureTask<RunResult> result = new FutureTask<>(() -> run.solve(round -> {}));
+            new Thread(result).start();
+            waitUntil("round 0", () -> run.getDirectory().getStore().countCommits() > 0);
+
+            var unusedResult = fetchRun("copy", new SolveOptions().setMaxGap(0));
+            var unusedStatus = client.cancelRun(runId);
+
+            assertThat(result.get().maxGap()).hasValue(0);
+        }
+    }
+
+    private void resumeWithUnsentLimit(int maxGap) throws IOException {
+        Run.open(directory, new SolveOptions().setMaxGap(maxGap)).close();
     }
 
     private RunResult resumeRun(SolveOptions options) throws IOException, InterruptedException {

@@ -17,6 +17,7 @@ import io.grpc.Deadline;
 import io.roundpack.rpc.Credentials;
 import io.roundpack.service.proto.CancelRunRequest;
 import io.roundpack.service.proto.DeleteRunRequest;
+import io.roundpack.service.proto.GapChange;
 import io.roundpack.service.proto.JobRequest;
 import io.roundpack.service.proto.JobResponse;
 import io.roundpack.service.proto.LeaderStatus;
@@ -173,14 +174,14 @@ public final class ClusterClient implements AutoCloseable {
     }
 
     /** Returns the run's new status. Has no effect if its limit on the gap has changed since {@code observed}, so it may be repeated. */
-    public RunStatus setMaxGap(RunStatus observed, int maxGap, long changeId, Deadline deadline) throws IOException {
+    public RunStatus setMaxGap(RunStatus observed, GapChange change, Deadline deadline) throws IOException {
         return callLeader(
                 deadline,
                 stub -> stub.setMaxGap(SetMaxGapRequest.newBuilder()
                         .setRunId(observed.getRunId())
-                        .setMaxGap(maxGap)
-                        .setChangeId(changeId)
-                        .addAllExpectedChangeIds(observed.getGapLimit().getChangeIdsList())
+                        .setChange(change)
+                        .addAllExpectedChangeIds(
+                                GapChanges.listIds(observed.getGapLimit().getChangesList()))
                         .build()));
     }
 

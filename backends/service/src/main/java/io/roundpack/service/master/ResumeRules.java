@@ -52,7 +52,7 @@ final class ResumeRules {
     }
 
     /** Returns those of {@code ids} that a run keeps beside a new one. */
-    static List<Long> listRetainedIds(List<Long> ids) {
+    private static List<Long> listRetainedIds(List<Long> ids) {
         return ids.subList(Math.max(0, ids.size() + 1 - MAX_RESUME_ID_COUNT), ids.size());
     }
 }

@@ -8,9 +8,11 @@ import io.grpc.Deadline;
 import io.grpc.Status;
 import io.roundpack.engine.StopReason;
 import io.roundpack.rpc.DaemonThreads;
+import io.roundpack.service.client.GapChanges;
 import io.roundpack.service.client.RunDefinitions;
 import io.roundpack.service.proto.CancelRunRequest;
 import io.roundpack.service.proto.DeleteRunRequest;
+import io.roundpack.service.proto.GapChange;
 import io.roundpack.service.proto.GapLimit;
 import io.roundpack.service.proto.ResumeRunRequest;
 import io.roundpack.service.proto.RunDefinition;
@@ -195,15 +197,13 @@ final class RunSupervisor implements LeadershipListener, Closeable {
         String runId = request.getRunId();
         try (RunLock unused = lockRun(runId)) {
             RunMetadata metadata = RunMetadata.parseFrom(getRun(runId).metadata());
-            List<Long> changeIds = metadata.getGapLimit().getChangeIdsList();
-            if (!changeIds.equals(request.getExpectedChangeIdsList())) {
+            List<GapChange> changes = metadata.getGapLimit().getChangesList();
+            if (!GapChanges.listIds(changes).equals(request.getExpectedChangeIdsList())) {
                 return;
             }
             RunMetadata changed = metadata.toBuilder()
-                    .setGapLimit(GapLimit.newBuilder()
-                            .setMaxGap(request.getMaxGap())
-                            .addAllChangeIds(ResumeRules.listRetainedIds(changeIds))
-                            .addChangeIds(request.getChangeId()))
+                    .setGapLimit(
+                            GapLimit.newBuilder().addAllChanges(GapChanges.appendChange(changes, request.getChange())))
                     .build();
             RunService.Action update = () -> catalog.replaceMetadata(runId, changed.toByteString());
             Optional<HostedDriver> driver = getDrivers().findDriver(runId);

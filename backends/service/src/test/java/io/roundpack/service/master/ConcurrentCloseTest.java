@@ -14,6 +14,7 @@ import io.roundpack.batch.cluster.scheduler.SchedulerOptions;
 import io.roundpack.engine.StopReason;
 import io.roundpack.rpc.Credentials;
 import io.roundpack.rpc.DaemonThreads;
+import io.roundpack.service.proto.GapChange;
 import io.roundpack.service.proto.ResumeRunRequest;
 import io.roundpack.service.proto.RunMetadata;
 import io.roundpack.service.proto.SetMaxGapRequest;
@@ -78,11 +79,14 @@ class ConcurrentCloseTest {
                 supervisor,
                 () -> supervisor.setMaxGap(SetMaxGapRequest.newBuilder()
                         .setRunId("run")
-                        .setMaxGap(7)
+                        .setChange(GapChange.newBuilder().setMaxGap(7))
                         .build()));
 
         assertThat(run.isOpen()).isFalse();
-        assertThat(RunMetadata.parseFrom(run.metadata()).getGapLimit().getMaxGap())
+        assertThat(RunMetadata.parseFrom(run.metadata())
+                        .getGapLimit()
+                        .getChanges(0)
+                        .getMaxGap())
                 .isEqualTo(7);
     }
 
