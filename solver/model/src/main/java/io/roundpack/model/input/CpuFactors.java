@@ -6,13 +6,18 @@ import static io.roundpack.model.ShellArguments.quoteArgument;
 import io.roundpack.model.ReadOptions;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Refuses a planned column that may be only one factor of a VM's cpu, as the cores of Proxmox are beside its sockets. */
 final class CpuFactors {
     private static final String SOCKETS = "(v?cpu|num)?sockets";
     private static final Pattern FACTOR_HEADER = Pattern.compile(SOCKETS + "|(num)?cores(per)?socket");
+
+    /** The group is a prefix, as in "cpu.topology.cores", that the header of the sockets must have too. */
+    private static final Pattern PREFIXED_CORES_HEADER = Pattern.compile("(?!.*total)(.+)cores");
 
     /** The patterns match normalized headers. */
     private record Product(Pattern plannedHeader, Pattern otherHeader) {
@@ -23,6 +28,7 @@ final class CpuFactors {
 
     private static final List<Product> PRODUCTS = List.of(
             new Product("cores(persocket)?", SOCKETS),
+            new Product(".*(cores|cpus)per(virtual)?socket", ".*sockets"),
             new Product(SOCKETS, "cores(persocket)?"),
             new Product("(num)?v?cpus?", "(num)?corespervcpu"));
 
@@ -36,11 +42,8 @@ final class CpuFactors {
                     || isProduct(table, header)) {
                 continue;
             }
-            PRODUCTS.stream()
-                    .filter(product -> product.plannedHeader
-                            .matcher(RuleColumns.normalizeText(header))
-                            .matches())
-                    .flatMap(product -> RuleColumns.listCheckedColumns(table, product.otherHeader, options).stream())
+            streamFactorHeaders(RuleColumns.normalizeText(header))
+                    .flatMap(pattern -> RuleColumns.listCheckedColumns(table, pattern, options).stream())
                     .flatMap(List::stream)
                     .filter(cell -> parseCount(cell) > 1)
                     .findFirst()
@@ -50,6 +53,18 @@ final class CpuFactors {
                             + ". Plan a column with their product or, if " + quoteText(header)
                             + " is the total, pass --ignore-column " + quoteArgument(cell.column()) + "."));
         }
+    }
+
+    /** Returns the patterns of the headers whose columns may multiply that of {@code plannedKey}. */
+    private static Stream<Pattern> streamFactorHeaders(String plannedKey) {
+        return Stream.concat(
+                PRODUCTS.stream()
+                        .filter(product ->
+                                product.plannedHeader.matcher(plannedKey).matches())
+                        .map(Product::otherHeader),
+                Stream.of(PREFIXED_CORES_HEADER.matcher(plannedKey))
+                        .filter(Matcher::matches)
+                        .map(match -> Pattern.compile(match.group(1) + "sockets", Pattern.LITERAL)));
     }
 
     /** Returns whether the column {@code header} equals the sockets times the cores per socket in each row, and so is the total. */

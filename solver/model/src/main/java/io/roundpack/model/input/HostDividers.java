@@ -38,9 +38,10 @@ final class HostDividers {
                     + "|(parent)?(pool|cell|site|location)(name|id)?");
     private static final Pattern BOUNDARY_VALUE = Pattern.compile("(?i)cluster|dmz");
 
-    /** VMs move freely between hosts that differ in these. */
-    private static final Pattern HOST_DETAIL_HEADER = Pattern.compile(
-            ".*(rack|chassis|enclosure|model|vendor|manufacturer|version|build|serial|uptime|state|status|ip|address|fqdn).*"
+    /** VMs move freely between hosts that differ in these, unlike between the vendors of a CPU or a hypervisor. */
+    private static final Pattern HOST_DETAIL_HEADER =
+            Pattern.compile("(?!.*(cpu|processor|hypervisor)(vendor|manufacturer))"
+                    + ".*(rack|chassis|enclosure|model|vendor|manufacturer|version|build|serial|uptime|state|status|ip|address|fqdn).*"
                     + "|.*(host|node|hypervisor|esxi?)(name|id|uuid|ref)?");
 
     /** These describe the VM, and follow the hosts wherever a deployment's VMs were placed together. */

@@ -40,6 +40,8 @@ final class HostHints {
             ".*disabled?reason|(reserved|dedicated|exclusive)(for|to|by|until)|(in)?maintenance(until|since|end|reason)|undermaintenance"
                     + "|(decommissioned|retired)(on|at|date|since)");
 
+    private static final Pattern DATE = Pattern.compile("\\d+([-./])\\w+\\1\\d+");
+
     private static final Pattern NO_RESERVATION =
             Pattern.compile("shared|all|any(one)?|everyone|nobody|general|public|free");
 
@@ -47,8 +49,9 @@ final class HostHints {
     private static final Pattern FAILOVER_STATE =
             Pattern.compile("fenced?|.*(isolated|partitioned|agentunreachable|hostfailed)");
 
-    /** The state in which a monitor or a failover agent sees the host. */
-    private static final Pattern OBSERVER_HEADER = Pattern.compile("(monitor(ing)?|ha)(state|status)");
+    /** The state in which a monitor or a failover agent sees the host. The last word is Japanese for monitoring. */
+    private static final Pattern OBSERVER_HEADER =
+            Pattern.compile("(monitor(ing)?|ha)(state|status)|monitoring|.*\u76E3\u8996.*");
 
     private static final Pattern RESERVATION = Pattern.compile("control-plane|master|(?<!Prefer)NoSchedule|NoExecute");
     /** The hardware, services and roles in which usable hosts differ. */
@@ -57,8 +60,8 @@ final class HostHints {
                     + "|dhcp|ipv6|firewall|monitor|backup|licen[cs]|certificate|complian|config|alarm|warranty|tiering|vsan"
                     + "|session|crypto|encrypt|iov|patch|update|firmware|bios|supply|temperature|colou?r|evc|gbe|lease"
                     + "|master|primary|coordinator|leader|spm|hostedengine"
-                    // Japanese for monitoring, backup, contract, redundancy, licence and warranty.
-                    + "|\u76E3\u8996|\u30D0\u30C3\u30AF\u30A2\u30C3\u30D7|\u5951\u7D04|\u5197\u9577|\u30E9\u30A4\u30BB\u30F3\u30B9|\u4FDD\u8A3C).*");
+                    // Japanese for monitoring, backup, contract (but not its state), redundancy, licence and warranty.
+                    + "|\u76E3\u8996|\u30D0\u30C3\u30AF\u30A2\u30C3\u30D7|\u5951\u7D04(?!\u72B6\u614B)|\u5197\u9577|\u30E9\u30A4\u30BB\u30F3\u30B9|\u4FDD\u8A3C).*");
     /** Here 0 and 1 are numbers. */
     private static final Pattern NUMBER_HEADER = Pattern.compile(
             ".*([#%]|count|number|num|vms|pods|instances|index|id|rack|row|slot|usage|used|load|cpu|core|mem|disk|nic|console"
@@ -92,6 +95,9 @@ final class HostHints {
         for (List<Cell> column : table.listUnusedColumns(header -> !RuleColumns.isIgnored(header, options))) {
             String header = column.get(0).column();
             String key = normalizeName(header);
+            if (holdsContractDates(key, column)) {
+                continue;
+            }
             List<Cell> cells = IntStream.range(0, column.size())
                     .filter(index -> states.get(index).acceptsVms())
                     .mapToObj(column::get)
@@ -116,6 +122,13 @@ final class HostHints {
         }
     }
 
+    /** A date on which the maintenance ends is that of a contract if each of several hosts has one. */
+    private static boolean holdsContractDates(String headerKey, List<Cell> cells) {
+        return headerKey.matches("maintenance(end|until)")
+                && cells.size() > 1
+                && cells.stream().allMatch(cell -> DATE.matcher(cell.text()).matches());
+    }
+
     /** Words such as "off" and "disabled" also describe features, so only those that are about a host count. */
     private static boolean restrictsHost(String headerKey, String text, State hostState) {
         String word = normalizeName(text);
@@ -135,6 +148,7 @@ final class HostHints {
                 || (StateColumns.STATE_WORD.matcher(headerKey).find()
                         && FAILOVER_STATE.matcher(word).matches())
                 || listsClosedState(headerKey, text)
+                || (headerKey.endsWith("role") && text.contains("control-plane"))
                 || RESERVATION_LABEL.matcher(text).find()
                 || (state == null && RESERVATION_NOTE.matcher(text).find())
                 || (RESERVATION_HEADER.matcher(headerKey).matches()

@@ -148,9 +148,11 @@ final class HostPlatforms {
                 }
             }
             if (dividers.dividesHosts(cells)) {
+                Predicate<String> isPart =
+                        dividers.createPartPredicate(cells.get(0).column());
                 addProperty(new Column(
                         cells,
-                        text -> Optional.of(text).filter(dividers::hasValue).map(LabelChecker::computeKey),
+                        text -> Optional.of(text).filter(isPart).map(LabelChecker::computeKey),
                         /* affectsOnlyMoves= */ false));
             }
             if (key.endsWith("labels")) {

@@ -10,15 +10,17 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Applies a filter on a site to the hosts, whose cell may also have a rack, or be empty. */
+/** Applies a filter on a site to the hosts, whose cell may also have a rack, or be empty. A text that fails {@code isPart} counts as empty. */
 record HostSiteFilter(
         RowFilter filter,
         Table table,
         String nameHeader,
-        @Nullable String clusterHeader) {
+        @Nullable String clusterHeader,
+        Predicate<String> isPart) {
 
     /** A host with an empty cell is in the site of its VMs, or else in that of its cluster. */
     void removeRows(VmColumns vmColumns, InputErrors errors) {
@@ -60,7 +62,7 @@ record HostSiteFilter(
             boolean isUndecided = ownMarks.get(index).isEmpty() && marks.size() != 1;
             if (isUndecided ? isInclusion() : !marks.contains(false)) {
                 removedRows.add(cells.get(index).row());
-            } else if (isUndecided && marksByCluster.containsValue(true)) {
+            } else if (isUndecided && cells.get(index).text().isEmpty() && marksByCluster.containsValue(true)) {
                 errors.addError(names.get(index)
                         .createError(
                                 "has no " + quoteText(filter.header()) + ", so " + filter.option() + " may apply to it",
@@ -76,7 +78,7 @@ record HostSiteFilter(
 
     /** An empty cell is a value if the filter names it. */
     private boolean isUnknown(Cell cell) {
-        return cell.text().isEmpty() && filter.marksRow("") == isInclusion();
+        return (cell.text().isEmpty() || !isPart.test(cell.text())) && filter.marksRow(cell.text()) == isInclusion();
     }
 
     private boolean isMarked(String text) {

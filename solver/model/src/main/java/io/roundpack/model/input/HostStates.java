@@ -36,12 +36,15 @@ final class HostStates {
             Pattern.compile("(powered|power)?off|halted|standby(mode)?"),
             State.MAINTENANCE,
             Pattern.compile(
-                    "(in|k?enter(ing|ed)|prepar(e|ing)for|mode|en)?maint(enance)?(mode)?|(im)?wartung(smodus)?|(en|modode)?mantenimiento|drain(ed|ing)?|cordon(ed)?|paused"
+                    "(in|under|k?enter(ing|ed)|prepar(e|ing)for|mode|en)?maint(enance)?(mode)?|(im)?wartung(smodus)?|(en|modode)?mantenimiento|drain(ed|ing)?|cordon(ed)?|paused"
                             + "|(scheduling)?disabled|ineligible|unschedulable|(in)?quarantine(d|mode)?|evacuat(e|ed|ing)"),
             State.UNAVAILABLE,
             Pattern.compile(
                     "disconnected|not?responding|nonresponsive|nonoperational|down|offline|notready|unknown"
                             + "|unreachable|unavailable|inactive|error|failed|decommissioned|retired|nichtverbunden|getrennt|d\u00E9connect\u00E9|desconectado"));
+
+    /** The states of an operating host in an asset register; the last is Japanese. Under other headers, these words are labels. */
+    private static final Pattern ASSET_STATE = Pattern.compile("inuse|(in)?production|live|\u7A3C\u50CD\u4E2D");
 
     private static final Pattern STATE_HEADER = Pattern.compile(
             "(host|node|connection|power|resource|service)?(state|status)|zustand|\u00E9tat|estado|availability|(scheduling)?eligibility");
@@ -81,7 +84,7 @@ final class HostStates {
         HostStates reader = new HostStates(table, hostCount, options, errors);
         String stateHeader = mappedHeaders.findValue(STATE);
         if (stateHeader != null) {
-            reader.readColumn(stateHeader, reader::parseState);
+            reader.readStateColumn(stateHeader);
         }
         for (String name : List.of(MAINTENANCE, SCHEDULABLE)) {
             String header = mappedHeaders.findValue(name);
@@ -114,10 +117,24 @@ final class HostStates {
                 .findFirst()
                 .orElse(null);
         if (STATE_HEADER.matcher(key).matches()) {
-            readColumn(header, this::parseState);
+            readStateColumn(header);
         } else if (flag != null) {
             readColumn(header, cell -> parseFlag(cell, flag));
         }
+    }
+
+    /** Beside "Available", "In use" may mean that the host is allocated to another purpose. */
+    private void readStateColumn(String header) {
+        boolean hasAvailableHost = table.readColumn(header, header).stream()
+                .anyMatch(cell -> normalizeName(cell.text()).matches("available|ready"));
+        readColumn(
+                header,
+                cell -> !hasAvailableHost
+                                && ASSET_STATE
+                                        .matcher(normalizeName(cell.text()))
+                                        .matches()
+                        ? State.ON
+                        : parseState(cell));
     }
 
     private void readColumn(String header, Function<Cell, State> parser) {

@@ -417,7 +417,11 @@ record HostsFile(
                             ? HostZones.isSiteHeader(filter.header())
                             : SharedDividers.isDivider(
                                     table, nameHeader, filter.header(), vmColumns, options.reading()))) {
-                new HostSiteFilter(filter, table, nameHeader, clusterHeader).removeRows(vmColumns, errors);
+                Predicate<String> isPart = HostZones.isSiteHeader(filter.header())
+                        ? text -> true
+                        : new SharedDividers(List.of(), vmColumns, options.reading())
+                                .createPartPredicate(filter.header());
+                new HostSiteFilter(filter, table, nameHeader, clusterHeader, isPart).removeRows(vmColumns, errors);
                 continue;
             }
             if (filter.getRole() == RowRoles.Role.EXCLUDED && header != null && table.hasColumn(header)) {

@@ -36,26 +36,30 @@ final class OtherSheets {
         nameHeaders = listHeaders(ColumnHeaders.NAME, NAME_HEADERS);
     }
 
-    /** {@code source} is the sheet that is read, and {@code placedNames} are the names of the VMs to place. */
+    /** {@code source} is the sheet that is read, and {@code placedNames} and {@code rules} are those of the VMs to place. */
     void checkSheets(
-            InputFile file, RowSource source, List<Cell> placedNames, UnreadHostsSheet hostsSheet, InputErrors errors) {
+            InputFile file,
+            RowSource source,
+            List<Cell> placedNames,
+            List<RuleReader.RowRules> rules,
+            UnreadHostsSheet hostsSheet,
+            InputErrors errors) {
         if (!(source instanceof SheetRows sheet)) {
             return;
         }
         // But for vHost, the other sheets of RVTools describe the VMs of vInfo.
         boolean isRvTools = RvTools.VM_SHEET.matcher(sheet.name()).matches();
         Set<String> vmKeys = collectKeys(allRows.readFilterColumn(headers.getHeader(ColumnHeaders.NAME)));
-        Set<String> placedKeys = collectKeys(placedNames);
+        UnreadRulesSheet rulesSheet = new UnreadRulesSheet(allRows, nameHeaders, placedNames, rules, options);
         file.checkOtherSheets(sheet.name(), (sheetName, rows) -> {
                     String optionValue = "sheet " + sheetName;
-                    boolean isNamedAsHosts =
-                            HostsFile.HOSTS_SHEET.matcher(sheetName).matches();
-                    if (options.reading().emptyValues().contains(optionValue) || (isRvTools && !isNamedAsHosts)) {
+                    if (options.reading().emptyValues().contains(optionValue)
+                            || (isRvTools
+                                    && RvTools.DETAIL_SHEET.matcher(sheetName).matches())) {
                         return Optional.empty();
                     }
-                    return findOtherVm(rows, Sets.union(vmKeys, hostKeys))
-                            .filter(problem -> !isNamedAsHosts)
-                            .or(() -> findRule(rows, placedKeys))
+                    return findOtherVm(sheetName, rows, Sets.union(vmKeys, hostKeys))
+                            .or(() -> rulesSheet.findRule(rows))
                             .or(() -> hostsSheet.findContradiction(sheetName, rows, file))
                             .map(problem -> "the sheet " + quoteText(sheetName) + " is not read, but " + problem
                                     + ", pass --empty-value " + quoteArgument(optionValue) + ".");
@@ -69,7 +73,7 @@ final class OtherSheets {
     }
 
     /** A sheet that mostly repeats the known names is another snapshot of the same VMs. */
-    private Optional<String> findOtherVm(RowSource rows, Set<String> knownKeys) {
+    private Optional<String> findOtherVm(String sheetName, RowSource rows, Set<String> knownKeys) {
         List<String> hostHeaders = listHeaders(ColumnHeaders.CURRENT_HOST, HOST_HEADERS);
         List<String> resourceHeaders = headers.listResources().stream()
                 .flatMap(
@@ -82,13 +86,17 @@ final class OtherSheets {
                 .toList();
         return findCompleteHeader(rows, List.of(nameHeaders, hostHeaders, resourceHeaders))
                 .filter(match -> !hostKeys.isEmpty())
+                // A table of hosts may have a label under Name beside Host, so it needs the headers of the VMs.
+                .filter(match -> !HostsFile.HOSTS_SHEET.matcher(sheetName).matches()
+                        || (match.header().hasColumn(nameHeaders.get(0))
+                                && match.header().hasColumn(hostHeaders.get(0))))
                 .flatMap(match -> {
                     Table table = new Table(match, new InputErrors());
                     List<Cell> hosts = readFirstColumn(table, hostHeaders);
                     List<Cell> names = IntStream.range(0, hosts.size())
                             .filter(index ->
                                     hostKeys.contains(getKey(hosts.get(index).text())))
-                            .mapToObj(readNames(table, knownKeys)::get)
+                            .mapToObj(readNames(table, nameHeaders, knownKeys)::get)
                             .toList();
                     List<Cell> otherNames = names.stream()
                             .filter(name -> !name.text().isEmpty() && !LabelChecker.isFailure(name.text()))
@@ -111,37 +119,12 @@ final class OtherSheets {
         };
     }
 
-    /** Where both sheets have a column, the one that is read decides. */
-    private Optional<String> findRule(RowSource rows, Set<String> placedKeys) {
-        return findCompleteHeader(rows, List.of(nameHeaders))
-                .filter(match -> match.header().fields().stream().anyMatch(this::isUnreadRuleHeader))
-                .flatMap(match -> {
-                    Table table = new Table(match, new InputErrors());
-                    Set<Integer> placedRows = readNames(table, placedKeys).stream()
-                            .filter(name -> placedKeys.contains(getKey(name.text())))
-                            .map(Cell::row)
-                            .collect(toSet());
-                    return table.selectRows(placedRows::contains).listUnusedColumns(this::isUnreadRuleHeader).stream()
-                            .flatMap(cells -> RuleColumns.findRuleCell(cells, options.reading()).stream())
-                            .findFirst();
-                })
-                .map(cell -> "its column " + quoteText(cell.column()) + " may be a placement rule, as "
-                        + quoteText(cell.text()) + " in row " + cell.row()
-                        + ". Copy the rules to the sheet of the VMs or, only if they do not apply");
-    }
-
-    private boolean isUnreadRuleHeader(String header) {
-        return RuleColumns.isDefiniteRuleHeader(header)
-                && !allRows.hasColumn(header)
-                && !RuleColumns.isIgnored(header, options.reading());
-    }
-
     static Optional<HeaderMatch> findCompleteHeader(RowSource rows, List<List<String>> requiredColumns) {
         return HeaderMatch.findHeader(rows, requiredColumns).filter(HeaderMatch::isComplete);
     }
 
     /** Of several columns of names, as those of a snapshot and of its VM, returns the one with the most {@code keys}. */
-    private List<Cell> readNames(Table table, Set<String> keys) {
+    static List<Cell> readNames(Table table, List<String> nameHeaders, Set<String> keys) {
         return nameHeaders.stream()
                 .filter(table.getOriginalHeader()::hasColumn)
                 .map(header -> readFirstColumn(table, List.of(header)))
@@ -167,7 +150,7 @@ final class OtherSheets {
                 .collect(toSet());
     }
 
-    private static String getKey(String name) {
+    static String getKey(String name) {
         return name.toLowerCase(Locale.ROOT);
     }
 }

@@ -27,6 +27,11 @@ final class RvTools {
     private static final String SHEET_NAME = "vInfo";
     static final Pattern VM_SHEET = Pattern.compile("(?i)(tab)?" + SHEET_NAME);
 
+    /** The sheets of an export, other than vInfo and vHost. */
+    static final Pattern DETAIL_SHEET = Pattern.compile(
+            "(?i)(tab)?d?v(CPU|Memory|Disk|Partition|Network|Floppy|CD|USB|Snapshot|Tools|Source|RP|Cluster|HBA|NIC"
+                    + "|Switch|Port|SC.?VMK|Datastore|MultiPath|License|FileInfo|Health|MetaData)");
+
     private static final String CONNECTION_HEADER = "Connection state";
     private static final String RULE_KINDS_HEADER = "Cluster rule(s)";
     private static final String RULE_NAMES_HEADER = "Cluster rule name(s)";

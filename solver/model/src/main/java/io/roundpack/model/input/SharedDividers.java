@@ -1,5 +1,8 @@
 package io.roundpack.model.input;
 
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.roundpack.model.ReadOptions;
@@ -7,9 +10,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
 
 /** Finds the columns of both files that divide the hosts under any header, because each VM has the value of its host. */
 record SharedDividers(List<String> hostNames, VmColumns vmColumns, ReadOptions options) {
+    private static final Pattern ANY_PART = Pattern.compile("(?i)shared|spare|any|all");
+
     /** Returns whether the column {@code header} of the hosts file {@code table} divides its hosts, so that a filter on it selects among them. */
     static boolean isDivider(Table table, String nameHeader, String header, VmColumns vmColumns, ReadOptions options) {
         SharedDividers dividers =
@@ -27,9 +35,10 @@ record SharedDividers(List<String> hostNames, VmColumns vmColumns, ReadOptions o
         if (HostDividers.isDetailHeader(header) || HostZones.isLocationHeader(header)) {
             return false;
         }
+        Predicate<String> isPart = createPartPredicate(header);
         Map<String, String> partByHost = new HashMap<>();
         Streams.forEachPair(hostNames.stream(), cells.stream(), (name, cell) -> {
-            if (hasValue(cell.text())) {
+            if (isPart.test(cell.text())) {
                 partByHost.put(LabelChecker.computeKey(name), LabelChecker.computeKey(cell.text()));
             }
         });
@@ -38,7 +47,19 @@ record SharedDividers(List<String> hostNames, VmColumns vmColumns, ReadOptions o
                 && agreesWithVms(header, partByHost);
     }
 
-    boolean hasValue(String text) {
+    /** Returns the test of whether a host's text under {@code header} names a part. A word such as "shared" does only if a VM has it too. */
+    Predicate<String> createPartPredicate(String header) {
+        Supplier<Set<String>> vmKeys =
+                Suppliers.memoize(() -> OptionValues.containsName(vmColumns.listOtherHeaders(), header)
+                        ? vmColumns.readTexts(header).stream()
+                                .map(LabelChecker::computeKey)
+                                .collect(toSet())
+                        : Set.of());
+        return text -> hasValue(text)
+                && (!ANY_PART.matcher(text).matches() || vmKeys.get().contains(LabelChecker.computeKey(text)));
+    }
+
+    private boolean hasValue(String text) {
         return !LabelChecker.isEmpty(text, options) && !LabelChecker.isPlaceholder(text);
     }
 

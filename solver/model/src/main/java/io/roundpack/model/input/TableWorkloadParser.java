@@ -128,9 +128,9 @@ final class TableWorkloadParser {
                 .filter(host -> !closedHosts.contains(host))
                 .toList();
         HostNameChecks.checkStateSuffixes(usableHosts, reading, errors);
-        UnreadHostsSheet hostsSheet = new UnreadHostsSheet(usableHosts, fleet, options);
+        UnreadHostsSheet hostsSheet = new UnreadHostsSheet(usableHosts, hosts, fleet, options);
         new OtherSheets(allRows, plannedHosts, options)
-                .checkSheets(file, match.source(), nameCells, hostsSheet, errors);
+                .checkSheets(file, match.source(), nameCells, rules, hostsSheet, errors);
         hosts.attributes().checkNamedHosts(unplannedRows.listNamedHosts(), hosts.allNames(), errors);
         if (unplannedRows.listNamedHosts().stream().allMatch(String::isEmpty)) {
             hosts.attributes().checkVmColumns(table, allRows, reading, errors);

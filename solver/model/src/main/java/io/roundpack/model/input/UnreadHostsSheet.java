@@ -2,41 +2,72 @@ package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
 import static io.roundpack.model.ShellArguments.quoteArgument;
-import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Iterables;
 import io.roundpack.model.BadInputException;
+import io.roundpack.model.Host;
 import io.roundpack.model.Host.State;
 import io.roundpack.model.InputOptions;
-import io.roundpack.model.Resource;
-import java.math.BigDecimal;
+import io.roundpack.model.ReadOptions;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** Finds where a workbook's own sheet of hosts contradicts a plan without --hosts, for which all hosts are on and have the size of --host. */
+/** Finds where a workbook's own sheet of hosts contradicts a plan without --hosts, for which all hosts are on and have the size of --host, or closes a host that is on in --hosts. */
 final class UnreadHostsSheet {
-    /** A host reports less than its nominal size, and a gigabyte is 7% less than a gibibyte. */
-    private static final BigDecimal MIN_SIZE_FRACTION = new BigDecimal("0.9");
-
     private static final Pattern MAINTENANCE = Pattern.compile("(?i)maint");
+
+    /** The normalized names of a sheet of hosts. The last word is Japanese for host. */
+    private static final Pattern INVENTORY_SHEET = Pattern.compile(
+            "((tabv|v|vm|esxi?|physical)?(host|node|hypervisor|server)s?|esxi?|hardware)(list|inventory)?|\u30DB\u30B9\u30C8");
+
+    /** Only in such a sheet, these headers have the hosts' names too. */
+    private static final List<String> OTHER_NAME_HEADERS =
+            List.of("ESXi Host", "ESXi", "Server", "Server Name", "FQDN", "Hypervisor");
+
+    private static final Pattern BOUNDARY_HEADER =
+            Pattern.compile(HostDividers.CLUSTER_HEADER + "|datacent(er|re)|site");
+    private static final Pattern CONTRACT = Pattern.compile("(?i)contract|warrant|support");
+    private static final Pattern COMPLETION_HEADER =
+            Pattern.compile("(date)?(closed|completed|resolved|done)(on|at|date)?");
+    private static final Pattern DATE = Pattern.compile("\\d+[-./]\\w+[-./]\\d+.*|\\d{5}(\\.\\d+)?");
 
     private final Map<String, String> hostsByName = new HashMap<>();
     private final Map<String, String> hostsByShortName = new HashMap<>();
     private final Clusters clusters;
     private final InputOptions options;
+    private final boolean hasHostsFile;
 
     /** {@code usableHosts} are the planned hosts that may receive VMs. */
-    UnreadHostsSheet(List<String> usableHosts, Clusters clusters, InputOptions options) {
+    UnreadHostsSheet(List<String> usableHosts, HostsFile hostsFile, Clusters clusters, InputOptions options) {
         this.clusters = clusters;
-        this.options = options;
-        for (String host : usableHosts) {
+        ReadOptions reading = options.reading();
+        hasHostsFile = reading.hostsFile() != null;
+        // A sheet may be that of --hosts, whose options have settled these columns.
+        this.options = options.withReading(reading.toBuilder()
+                .setIgnoredColumns(Stream.of(
+                                reading.ignoredColumns(),
+                                reading.hostsIgnoredColumns(),
+                                reading.hostsColumns().values())
+                        .flatMap(Collection::stream)
+                        .toList())
+                .build());
+        // An export shows a host that was powered off as in maintenance or not responding.
+        Set<String> offHosts = hostsFile.entries().stream()
+                .map(HostsFile.Entry::host)
+                .filter(host -> host.state() == State.OFF)
+                .map(Host::name)
+                .collect(toSet());
+        for (String host : Iterables.filter(usableHosts, name -> !offHosts.contains(name))) {
             hostsByName.put(host.toLowerCase(Locale.ROOT), host);
             hostsByShortName.put(HostStems.getKey(host), host);
         }
@@ -44,15 +75,24 @@ final class UnreadHostsSheet {
 
     /** Describes the first contradiction and its remedy, if the sheet has one row for each of its hosts. */
     Optional<String> findContradiction(String sheetName, RowSource rows, InputFile file) {
-        if (hostsByName.isEmpty() || options.reading().hostsFile() != null) {
+        if (hostsByName.isEmpty()) {
             return Optional.empty();
         }
-        return OtherSheets.findCompleteHeader(rows, List.of(HostsFile.NAME_HEADERS))
+        boolean isNamedAsHosts =
+                INVENTORY_SHEET.matcher(RuleColumns.normalizeText(sheetName)).matches();
+        List<String> nameHeaders = isNamedAsHosts
+                ? Stream.concat(HostsFile.NAME_HEADERS.stream(), OTHER_NAME_HEADERS.stream())
+                        .toList()
+                : HostsFile.NAME_HEADERS;
+        String remedy = hasHostsFile
+                ? "Give the host that state in --hosts"
+                : "Pass this workbook as --hosts too, with --hosts-sheet " + quoteArgument(sheetName) + ",";
+        return OtherSheets.findCompleteHeader(rows, List.of(nameHeaders))
                 .filter(match ->
                         !(match.header().hasColumn("VM") || match.header().hasColumn("VM Name"))
                                 || HostsFile.HOSTS_SHEET.matcher(sheetName).matches())
                 .flatMap(match -> {
-                    Map<String, Row> rowsByHost = readHostRows(match);
+                    Map<String, Row> rowsByHost = readHostRows(match, nameHeaders);
                     Table table = new Table(
                             RvTools.translateHeader(new HeaderMatch(
                                     new SheetRows(sheetName, List.copyOf(rowsByHost.values())),
@@ -60,23 +100,18 @@ final class UnreadHostsSheet {
                                     List.of())),
                             new InputErrors());
                     try {
-                        return compareHosts(
-                                table,
-                                List.copyOf(rowsByHost.keySet()),
-                                HostsFile.HOSTS_SHEET.matcher(sheetName).matches(),
-                                file);
+                        return compareHosts(table, List.copyOf(rowsByHost.keySet()), sheetName, isNamedAsHosts, file);
                     } catch (BadInputException e) {
                         // A sheet with ambiguous headers cannot serve as --hosts.
                         return Optional.empty();
                     }
                 })
-                .map(problem -> problem + ". Pass this workbook as --hosts too, with --hosts-sheet "
-                        + quoteArgument(sheetName) + ", or, only if that sheet does not apply");
+                .map(problem -> problem + ". " + remedy + " or, only if that sheet does not apply");
     }
 
     /** Returns the row of each usable host, or none if the sheet lists other objects. */
-    private Map<String, Row> readHostRows(HeaderMatch match) {
-        int nameColumn = HostsFile.NAME_HEADERS.stream()
+    private Map<String, Row> readHostRows(HeaderMatch match, List<String> nameHeaders) {
+        int nameColumn = nameHeaders.stream()
                 .flatMap(header -> match.header().findColumns(header).stream())
                 .findFirst()
                 .orElseThrow();
@@ -100,8 +135,9 @@ final class UnreadHostsSheet {
                 .or(() -> Optional.ofNullable(hostsByName.get(HostStems.getKey(key))));
     }
 
-    /** A sheet of another name may have the sums of the VMs or the state of a backup, so it must show a host of exactly the size of --host. */
-    private Optional<String> compareHosts(Table table, List<String> hosts, boolean isNamedAsHosts, InputFile file) {
+    /** A sheet of another name may have the sums of the VMs or the state of a backup, so it must show a host of the size of --host. */
+    private Optional<String> compareHosts(
+            Table table, List<String> hosts, String sheetName, boolean isNamedAsHosts, InputFile file) {
         // Only the cells that can be read count.
         InputErrors ignoredErrors = new InputErrors();
         List<State> states = HostStates.readStates(
@@ -110,73 +146,39 @@ final class UnreadHostsSheet {
                 new OptionValues(HostsFile.COLUMN_OPTION, Map.of()),
                 options.reading(),
                 ignoredErrors);
-        HostCapacities capacities = new HostCapacities(
-                table, options, Collections.nCopies(hosts.size(), State.ON), file, options, ignoredErrors);
-        List<String> resources = List.copyOf(options.host().keySet());
-        boolean describesHosts = isNamedAsHosts
-                || IntStream.range(0, hosts.size())
-                        .anyMatch(index -> hasPlannedSize(capacities.getCells(index), resources));
+        Optional<UnreadHostSizes> sizes = hasHostsFile || hosts.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new UnreadHostSizes(table, hosts, file, options));
+        boolean describesHosts =
+                isNamedAsHosts || sizes.filter(UnreadHostSizes::hasPlannedSize).isPresent();
         List<String> problems = new ArrayList<>();
         for (int index = 0; index < hosts.size(); index++) {
             State state = states.get(index);
             if (describesHosts
-                    ? state != State.ON
-                    : state == State.MAINTENANCE
-                            && (mentionsMaintenance(table.getOriginalHeader())
-                                    || mentionsMaintenance(table.getRows().get(index)))) {
+                    ? state != State.ON && !(hasHostsFile && state.acceptsVms())
+                    : state == State.MAINTENANCE && showsOpenMaintenance(sheetName, table, index)) {
                 problems.add("gives host " + quoteText(hosts.get(index)) + " the state "
                         + state.name().toLowerCase(Locale.ROOT));
             }
         }
-        if (describesHosts && !hosts.isEmpty()) {
-            for (String resource : resources) {
-                findSmallerHost(
-                                resource,
-                                hosts,
-                                IntStream.range(0, hosts.size())
-                                        .mapToObj(index ->
-                                                capacities.getCapacities(index).get(resources.indexOf(resource)))
-                                        .toList())
-                        .ifPresent(problems::add);
-            }
+        if (describesHosts && sizes.isPresent()) {
+            sizes.get().findSmallerHost().ifPresent(problems::add);
             findSeparateHosts(table, hosts).ifPresent(problems::add);
         }
         return problems.stream().findFirst();
     }
 
-    private static boolean mentionsMaintenance(Row row) {
-        return row.fields().stream().anyMatch(MAINTENANCE.asPredicate());
-    }
-
-    private CapacityPolicy.Capacity getLimit(String resource) {
-        return CapacityPolicy.parseCapacity(new OptionValues("--host", options.host()), resource);
-    }
-
-    private boolean hasPlannedSize(List<String> cells, List<String> resources) {
-        List<Integer> dimensions = IntStream.range(0, resources.size())
-                .filter(dimension -> !cells.get(dimension).isEmpty())
-                .boxed()
-                .toList();
-        return !dimensions.isEmpty()
-                && dimensions.stream()
-                        .allMatch(dimension -> cells.get(dimension)
-                                .equals(Resource.formatNumber(
-                                        getLimit(resources.get(dimension)).amount())));
-    }
-
-    /** Only memory is compared with --host, which may count threads for cores, or shared storage. Other resources are compared between the hosts. */
-    private Optional<String> findSmallerHost(String resource, List<String> hosts, List<BigDecimal> capacities) {
-        CapacityPolicy.Capacity limit = getLimit(resource);
-        BigDecimal reference = ResourceFamily.findByMention(resource).equals(Optional.of(ResourceFamily.MEMORY))
-                ? limit.amount()
-                : Collections.max(capacities);
-        BigDecimal minCapacity = Collections.min(capacities);
-        return minCapacity.compareTo(reference.multiply(MIN_SIZE_FRACTION)) < 0
-                ? Optional.of("gives host " + quoteText(hosts.get(capacities.indexOf(minCapacity))) + " less "
-                        + resource + " (" + Resource.formatNumber(Resource.roundTotal(minCapacity))
-                        + limit.unit().symbol() + ") than --host ("
-                        + requireNonNull(options.host().get(resource)) + ")")
-                : Optional.empty();
+    /** Returns whether the row at {@code index} is about a maintenance that is neither completed nor a service contract. */
+    private boolean showsOpenMaintenance(String sheetName, Table table, int index) {
+        boolean isCompleted = RuleColumns.listCheckedColumns(table, COMPLETION_HEADER, options.reading()).stream()
+                .map(cells -> cells.get(index).text())
+                .anyMatch(text -> Flags.isTrue(text) || DATE.matcher(text).matches());
+        boolean listsContracts = CONTRACT.matcher(sheetName).find();
+        Stream<String> headers = table.getOriginalHeader().fields().stream()
+                .filter(header -> !(listsContracts && header.equalsIgnoreCase(HostStates.MAINTENANCE)));
+        return !isCompleted
+                && Stream.concat(headers, table.getRows().get(index).fields().stream())
+                        .anyMatch(MAINTENANCE.asPredicate());
     }
 
     private Optional<String> findSeparateHosts(Table table, List<String> hosts) {
@@ -185,7 +187,7 @@ final class UnreadHostsSheet {
                 || OptionValues.containsName(List.copyOf(options.columns().keySet()), ColumnHeaders.CLUSTER)) {
             return Optional.empty();
         }
-        for (List<Cell> cells : RuleColumns.listCheckedColumns(table, HostDividers.CLUSTER_HEADER, options.reading())) {
+        for (List<Cell> cells : RuleColumns.listCheckedColumns(table, BOUNDARY_HEADER, options.reading())) {
             Map<Optional<String>, Integer> firstIndexByCluster = new HashMap<>();
             for (int index = 0; index < hosts.size(); index++) {
                 String text = cells.get(index).text();
@@ -197,7 +199,8 @@ final class UnreadHostsSheet {
                                 .equals(LabelChecker.computeWordKey(
                                         cells.get(firstIndex).text()))) {
                     return Optional.of("puts the hosts " + quoteText(hosts.get(firstIndex)) + " and "
-                            + quoteText(hosts.get(index)) + " in different clusters");
+                            + quoteText(hosts.get(index)) + " in different clusters or sites, by its column "
+                            + quoteText(cells.get(index).column()));
                 }
             }
         }

@@ -141,6 +141,8 @@ class ColumnEvidenceTest {
     @ParameterizedTest
     @CsvSource({
         "cores,sockets,vcpus",
+        "cpu_cores,cpu_sockets,total_cores",
+        "num_vcpus_per_socket,num_sockets,num_vcpus",
         "CoresPerSocket,Sockets,NumCpu",
         "Sockets,Cores per Socket,CPUs",
         "vCPUs,Cores per vCPU,Cores"

@@ -9,8 +9,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The VMs of a sheet that is not read may run on the planned hosts. */
@@ -60,7 +62,14 @@ class OtherSheetsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"name;anti_affinity_group/a;x/b;x", "Name;VM;Pinned/dongle;B;yes", "VM;Movable/a;no"})
+    @ValueSource(
+            strings = {
+                "name;anti_affinity_group/a;x/b;x",
+                "Name;VM;Pinned/dongle;B;yes",
+                "VM;Movable/a;no",
+                "Name;Enabled;Type;VMs/r1;True;VMAntiAffinity;a, b",
+                "VM;Group;Type/a;x;anti-affinity/b;x;anti-affinity"
+            })
     void rulesOfThePlacedVmsAreRefused(String otherRows) throws IOException {
         assertThatThrownBy(() -> readLinuxSheet(otherRows)).hasMessageContaining("may be a placement rule");
         assertThat(readLinuxSheet(otherRows, "sheet Other").getVms()).hasSize(2);
@@ -71,11 +80,63 @@ class OtherSheetsTest {
             strings = {
                 "name;anti_affinity_group/c;x/d;x/a",
                 "name;pinned/a;no",
+                "Name;Enabled;Type;VMs/r1;False;VMAntiAffinity;a, b/r2;True;VMAffinity;c, d",
                 "name;Rule;Locked/a;allow 443;yes",
                 "Name;VM;Host;Memory/before patch;a;h1;True",
                 "Host;VM;vCPU;RAM/h1;1;1;2/h2;1;2;3"
             })
     void sheetWithoutRulesOrOtherVmsIsAccepted(String otherRows) throws IOException {
         assertThat(readLinuxSheet(otherRows).getVms()).hasSize(2);
+    }
+
+    private Workload readWithSheet(String header, String value, String sheetName, String otherRows) throws IOException {
+        String vms = "name;cpu;current_host;" + header + "/a;1;h1;" + value + "/b;2;h2;" + value + "/c;4;h2";
+        return WorkloadReader.readWorkload(
+                WorkbookFixture.writeWorkbook(
+                        directory, Map.of("VMs", vms.replace('/', '\n'), sheetName, otherRows.replace('/', '\n'))),
+                createOptions("cpu=8", reading -> reading.setSheet("VMs")));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "anti_affinity_group,x,Rules,VM;Anti-affinity/a;y/b;y",
+        "pinned,true,Rules,VM;Movable/a;no/c;yes",
+        "pinned,false,Old,name;pinned/a;true",
+        "Owner,Ann,Hosts,Name;Host;cpu/left;h1;8/right;h2;8"
+    })
+    void copiedRulesAndLabelsOfHostsAreAccepted(String header, String value, String sheetName, String otherRows)
+            throws IOException {
+        assertThat(readWithSheet(header, value, sheetName, otherRows).getVms()).hasSize(3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "anti_affinity_group,'',Rules,VM;anti_affinity_group/a;x/b;x",
+        "anti_affinity_group,x,Rules,VM;Anti-affinity/a;x/c;x",
+        "affinity_group,x,Rules,VM;Anti-affinity/a;x/b;x",
+        "pinned,true,Rules,VM;Movable/c;no",
+        "Owner,Ann,Nodes,name;cpu;current_host/k8s;1;h1"
+    })
+    void uncopiedRulesAndVmsNamedAsNodesAreRefused(String header, String value, String sheetName, String otherRows) {
+        assertThatThrownBy(() -> readWithSheet(header, value, sheetName, otherRows))
+                .hasMessageContaining("sheet " + sheetName);
+    }
+
+    @Test
+    void sheetAddedToRvToolsIsChecked() throws IOException {
+        Path workbook = WorkbookFixture.writeWorkbook(
+                directory,
+                Map.of(
+                        "vInfo",
+                        "VM;Powerstate;CPUs;Host\na;poweredOn;1;h1\nb;poweredOn;2;h2",
+                        "vCPU",
+                        "VM;CPUs;Host\nc;1;h1",
+                        "Rules",
+                        "VM;anti_affinity_group\na;x\nb;x"));
+
+        assertThatThrownBy(() -> WorkloadReader.readWorkloads(
+                        workbook, createOptions("cpu=8", reading -> reading.setRvtools(true))))
+                .hasMessageContaining("sheet Rules")
+                .hasMessageNotContaining("sheet vCPU");
     }
 }

@@ -77,4 +77,29 @@ class SharedDividersTest {
                 .extracting(Host::name)
                 .containsExactly("h1", "h2");
     }
+
+    @ParameterizedTest
+    @CsvSource({
+        "Env=prod,,shared,test,2",
+        "Env=prod,,-,test,2",
+        ",Env=test,spare,test,2",
+        "Env=prod,,shared,shared,1",
+        "Env=prod,,dmz,test,1"
+    })
+    void idleHostOfNoPartStaysInItsCluster(
+            @Nullable String inclusion,
+            @Nullable String exclusion,
+            String idlePart,
+            String otherPart,
+            int expectedHostCount) {
+        assertThat(new SiteFixture(directory)
+                        .withHosts(
+                                "name,cpu,cluster,Env/h1,8,x,prod/h2,8,y,%s/h3,8,x,%s".formatted(otherPart, idlePart))
+                        .withReading(reading -> reading.setInclude(
+                                        Stream.ofNullable(inclusion).toList())
+                                .setExclude(Stream.ofNullable(exclusion).toList()))
+                        .readRows("name,cpu,current_host,cluster,Env/a,1,h1,x,prod/b,2,h2,y," + otherPart)
+                        .getInventory())
+                .hasSize(expectedHostCount);
+    }
 }

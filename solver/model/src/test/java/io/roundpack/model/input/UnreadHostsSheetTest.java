@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.roundpack.model.ReadOptions;
 import io.roundpack.model.Workload;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,12 @@ class UnreadHostsSheetTest {
         "Hosts,name;cpu;memory/h1;16;32/h2;16;32,less memory (32) than --host (64)",
         "Hosts,name;Cores/h1;16/h2;8,less cpu (8)",
         "Hardware,Host;Cores;RAM/h1;16;64/h2;16;32,less memory (32)",
+        "Hosts,Host;Status/h1;Active/h2;Under maintenance,the state maintenance",
+        "Servers,Name;ConnectionState/h1;Connected/h2;NotResponding,the state unavailable",
+        "Sheet2,Name;NumCpu;MemoryTotalGB/h1;16;63.9/h2;16;31.9,less memory (31.9)",
+        "Hosts,name;Cores/h1;8/h2;4,less cpu (4)",
+        "Hosts,name;CPU;Cores;Threads/h1;16;8;16/h2;8;8;8,less cpu (8)",
+        "Hosts,name;Datacenter;Cluster/h1;Tokyo;prod/h2;Osaka;prod,Datacenter",
         "Hosts,name;Cluster/h1;prod/h2;dmz,in different clusters"
     })
     void contradictionIsRefusedUntilAnOptionSettlesIt(String sheetName, String rows, String expectedMessage)
@@ -64,6 +71,13 @@ class UnreadHostsSheetTest {
         "Hosts,name;memory;Status/h1;n.a.;leased/h2;;bought",
         "Hosts,name;memory;memory/h1;64;2/h2;64;3",
         "Hosts,name;memory",
+        "Hosts,name;Cores/h1;8/h2;12",
+        "Hosts,name;Cores/h1;4/h2;6",
+        "Hosts,name;Cores;Threads/h1;8;16/h2;16;32",
+        "Hosts,name;CPU;Cores/h1;2;16/h2;1;16",
+        "nodes,node;cpu;maxcpu/h1;0.12;16/h2;0.31;16",
+        "Changes,Host;Status;Closed/h2;Maintenance;2025-03-02",
+        "Contracts,Host;Maintenance/h1;Yes/h2;No",
         "Totals,Host;cpu;memory/h1;1;2/h2;2;3",
         "Backup,Host;Status/h1;Failed/h2;Disabled",
         "Events,Host;State/h1;maintenance/h1;on",
@@ -98,5 +112,47 @@ class UnreadHostsSheetTest {
         assertThat(readRvTools("False;32;261,762")).hasSize(1);
         assertThatThrownBy(() -> readRvTools("True;32;261,762")).hasMessageContaining("the state maintenance");
         assertThatThrownBy(() -> readRvTools("False;32;65,536")).hasMessageContaining("less memory (64GiB)");
+    }
+
+    @Test
+    void hostsOptionSettlesOnlyItsOwnSheet() throws IOException {
+        Path workbook = writeWorkbook("Changes", "Host;State;Closed/h3;maintenance;no");
+        Path hostsFile = Files.writeString(directory.resolve("hosts.csv"), "name,state\nh1,on\nh2,on\nh3,on\n");
+        UnaryOperator<ReadOptions.Builder> settings = reading -> reading.setHostsFile(hostsFile.toString());
+
+        assertThatThrownBy(() -> readVms(workbook, settings)).hasMessageContaining("that state in --hosts");
+        for (String state : List.of("off", "maintenance")) {
+            Files.writeString(hostsFile, "name,state\nh1,on\nh2,on\nh3," + state + "\n");
+            assertThat(readVms(workbook, settings)).hasSize(1);
+        }
+    }
+
+    @Test
+    void ignoredColumnOfTheHostsSheetIsNotCompared() throws IOException {
+        Path workbook = writeWorkbook("Hosts", "name;Maintenance/h1;yes/h2;yes");
+
+        assertThat(readVms(
+                        workbook,
+                        reading -> reading.setHostsFile(workbook.toString())
+                                .setHostsIgnoredColumns(List.of("Maintenance"))))
+                .hasSize(1);
+    }
+
+    @Test
+    void plainLimitMayHaveTheNextSmallerUnit() throws IOException {
+        Path workbook = WorkbookFixture.writeWorkbook(
+                directory,
+                Map.of(
+                        "VMs",
+                        "name;network;current_host\na;100;h1\nb;200;h2",
+                        "Hosts",
+                        "Host;Network (Gbps)\nh1;10\nh2;25"));
+
+        assertThat(WorkloadReader.readWorkloads(
+                        workbook, createOptions("network=10000", reading -> reading.setSheet("VMs"))))
+                .hasSize(1);
+        assertThatThrownBy(() -> WorkloadReader.readWorkloads(
+                        workbook, createOptions("network=25000", reading -> reading.setSheet("VMs"))))
+                .hasMessageContaining("less network");
     }
 }
