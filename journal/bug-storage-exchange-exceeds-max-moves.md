@@ -4,5 +4,6 @@ Found by a model that tested the plans against an oracle.
 
 - **Symptom.** `--max-moves 0` gave exit status 1 and one move, although the current placement was valid once a stopped VM had left.
 - **Cause.** Every placement was offered only with its exchanges.
-- **Fix.** If they exceed the limit and the placement without them meets it, that one is offered.
+- **Fix.** If those of the current placement exceed the limit, it is offered without them.
+- **Failed attempt.** Doing so for every placement. A model that tested it got an overfilled plan on fewer hosts instead of an executable one (`maxMovesSavesNoHostByOverfillingAnother`).
 - **Test.** `UnplannedRowRunTest.noExchangeForStorageExceedsMaxMoves`, which failed before.

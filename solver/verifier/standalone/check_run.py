@@ -226,7 +226,7 @@ def list_groups(vm):
     return groups + ([(True, vm["affinity_group"])] if vm.get("affinity_group") is not None else [])
 
 
-def check_storage(instance, actions, host_by_name, peak_loads, stopped_rows):
+def check_storage(instance, actions, host_by_name, peak_loads, stopped_rows, outcome):
     """Checks the rows of stopped VMs, each with its VM and whether its host is emptied, against the plan."""
     hosts_by_group, violations = defaultdict(set), set()
     for vm in instance["vms"]:
@@ -316,13 +316,12 @@ def check_storage(instance, actions, host_by_name, peak_loads, stopped_rows):
             is_full = not any(has_storage(entry, host) and allows_host(entry[1], host) for host in others)
             check_condition(is_full, f"unplanned.csv: {name!r} has no to_host, but a host has storage for it")
     # Releases up to 0.5.0 chose targets that the moves free, which does no harm in a plan that is not executed.
-    is_blocked = any(
-        not entry[2] or (entry[0][2] not in targets and not any(has_storage(entry, host, True) for host in targets))
-        for entry in relocations
-        if not entry[0][4]
-    )
-    for message in storage_errors:
-        check_condition(is_blocked, message)
+    if outcome in ("executable", "clusters_refused", "relocation_required"):
+        check_condition(not storage_errors, "; ".join(storage_errors))
+        check_condition(
+            not eviction_targets or (outcome == "relocation_required" and "" not in eviction_targets),
+            f"unplanned.csv: a VM that must leave before the first move contradicts the outcome {outcome}",
+        )
 
 
 def check_unplanned_vms(directory, instance, result, actions, host_by_name, peak_loads):
@@ -342,7 +341,7 @@ def check_unplanned_vms(directory, instance, result, actions, host_by_name, peak
         check_condition(may_have_target or not target, f"unplanned.csv: to_host of {name!r} must be empty")
         if kind == "stopped":
             stopped_rows.append((row, vm, is_emptied))
-    check_storage(instance, actions, host_by_name, peak_loads, stopped_rows)
+    check_storage(instance, actions, host_by_name, peak_loads, stopped_rows, result.get("outcome"))
     relocation_count = sum(row[3] == "relocate" for row in rows)
     check_fields(result, {"vms_to_relocate": relocation_count})
     print(f"Of the {len(rows)} unplanned VMs, {relocation_count} must be relocated.")

@@ -50,7 +50,10 @@ public final class PlanCheck {
                 checkValue(
                         "vms_to_relocate",
                         plan.listVmsToRelocate().size(),
-                        UnplannedAudit.auditFile(plan, PlanCsv.formatUnplannedVms(plan)));
+                        UnplannedAudit.auditFile(
+                                plan,
+                                PlanCsv.formatUnplannedVms(plan),
+                                plan.getRelocationOutcome().formatName()));
             }
         } catch (BadInputException e) {
             throw new VerificationException(e, "the plan");

@@ -4,7 +4,6 @@ import io.roundpack.engine.RoundReport;
 import io.roundpack.engine.StopReason;
 import io.roundpack.engine.plan.PlanningOptions;
 import io.roundpack.model.Outcome;
-import io.roundpack.model.UnplannedAction;
 import io.roundpack.output.RunResult.Answer;
 import io.roundpack.output.proto.RunFile;
 import java.io.IOException;
@@ -65,10 +64,7 @@ final class RunOutcomes {
             case MAX_HOSTS_INSUFFICIENT -> answer.equals(Optional.of(Answer.NO));
             case MAX_HOSTS_UNKNOWN -> answer.equals(Optional.of(Answer.UNKNOWN));
             case HOSTS_MISSING -> !result.plan().listMissingHosts().isEmpty();
-            case STORAGE_MISSING ->
-                result.plan().listUnplannedActions().stream().anyMatch(UnplannedAction::lacksTarget);
-            case RELOCATION_REQUIRED ->
-                result.plan().listUnplannedActions().stream().anyMatch(UnplannedAction::precedesMoves);
+            case STORAGE_MISSING, RELOCATION_REQUIRED -> result.plan().getRelocationOutcome() == outcome;
             case CLUSTERS_REFUSED -> false;
             case EXECUTABLE -> true;
         };

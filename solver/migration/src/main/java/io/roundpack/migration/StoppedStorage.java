@@ -62,10 +62,9 @@ final class StoppedStorage {
         }
         PlanRecord plan = createPlan(fleet, placement, WORK_PER_ITEM * placement.length, random, budget);
         int maxMoves = new PlanGoal(fleet.getRecord()).getMaxMoves();
-        if (plan.getMovesCount() > maxMoves && new StoppedStorage(fleet, placement).hasExcess()) {
-            // The limit on moves takes precedence over the cost of an overfilled host.
-            PlanRecord unchangedPlan = createPlan(fleet, placement, 0, random, budget);
-            return unchangedPlan.getMovesCount() <= maxMoves ? unchangedPlan : plan;
+        if (plan.getMovesCount() > maxMoves && fleet.countMovedVms(placement) == 0) {
+            // Another placement without its exchanges could save a host, and would then replace an executable plan.
+            return createPlan(fleet, placement, 0, random, budget);
         }
         return plan;
     }
@@ -83,10 +82,6 @@ final class StoppedStorage {
                 .toBuilder()
                 .setOverfilledHostCount(overfilledCount)
                 .build();
-    }
-
-    private boolean hasExcess() {
-        return Arrays.stream(usedHosts).anyMatch(host -> computeExcess(host, NO_ITEM, NO_ITEM) > 0);
     }
 
     /** Returns whether the load of {@code host} is within its capacities afterwards. No exchange adds to the excess of another host. */

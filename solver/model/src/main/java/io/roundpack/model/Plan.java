@@ -271,6 +271,16 @@ public final class Plan {
         return unplannedActions.get();
     }
 
+    /** Returns the outcome as far as the stopped VMs decide it. */
+    public Outcome getRelocationOutcome() {
+        if (listUnplannedActions().stream().anyMatch(UnplannedAction::lacksTarget)) {
+            return Outcome.STORAGE_MISSING;
+        }
+        return listUnplannedActions().stream().anyMatch(UnplannedAction::precedesMoves)
+                ? Outcome.RELOCATION_REQUIRED
+                : Outcome.EXECUTABLE;
+    }
+
     /** Returns the unplanned VMs that the operator must move. */
     public List<UnplannedVm> listVmsToRelocate() {
         return listUnplannedActions().stream()

@@ -92,6 +92,8 @@ final class RelocationPlanner {
     private List<UnplannedAction> listActions(Strategy strategy, List<UnplannedAction> firstActions) {
         Map<Integer, UnplannedAction> actionByIndex = new HashMap<>();
         // A pinned VM has the first claim on its host's storage, and one that its groups displace the last.
+        // The checkers derive which displaced VMs keep their storage from the order of the rows.
+        Comparator<UnplannedVm> bySize = storage.createDecreasingOrder();
         IntStream.range(0, vms.size())
                 .boxed()
                 .sorted(Comparator.comparing(
@@ -100,7 +102,8 @@ final class RelocationPlanner {
                                 .thenComparing(vm -> !vm.pinned() || isDisplaced(vm))
                                 .thenComparing(
                                         strategy == Strategy.SEARCH_FOR_SMALL_VMS
-                                                ? storage.createDecreasingOrder()
+                                                ? (first, second) ->
+                                                        isDisplaced(first) ? 0 : bySize.compare(first, second)
                                                 : Ordering.allEqual())))
                 .forEachOrdered(index -> actionByIndex.put(index, selectAction(vms.get(index))));
         List<UnplannedAction> actions = new ArrayList<>();

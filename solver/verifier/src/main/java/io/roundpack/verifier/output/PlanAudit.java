@@ -77,7 +77,10 @@ final class PlanAudit {
         } else {
             result.checkField(
                     "vms_to_relocate",
-                    UnplannedAudit.auditFile(plan, AuditedOutput.readFile(directory, PlanCsv.UNPLANNED_FILE_NAME)));
+                    UnplannedAudit.auditFile(
+                            plan,
+                            AuditedOutput.readFile(directory, PlanCsv.UNPLANNED_FILE_NAME),
+                            String.valueOf(result.fields().getOrDefault("outcome", ""))));
         }
         return plan;
     }

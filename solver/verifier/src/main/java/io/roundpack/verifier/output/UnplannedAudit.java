@@ -11,6 +11,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Streams;
 import io.roundpack.model.HostAction;
+import io.roundpack.model.Outcome;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Resource;
 import io.roundpack.model.UnplannedVm;
@@ -123,9 +124,10 @@ public final class UnplannedAudit {
     /**
      * Checks {@code content}, the unplanned.csv of {@code plan}, and returns the number of VMs to relocate.
      *
+     * @param outcomeName that of result.json; empty for a release before 0.3.0
      * @throws VerificationException if a row is missing, or its action or target does not follow from the plan
      */
-    public static int auditFile(Plan plan, byte[] content) {
+    public static int auditFile(Plan plan, byte[] content, String outcomeName) {
         try {
             List<Row> rows = parseRows(plan.getWorkload().getUnplannedVms(), content);
             UnplannedAudit audit = new UnplannedAudit(plan);
@@ -140,11 +142,7 @@ public final class UnplannedAudit {
                     relocations.stream().filter(row -> audit.isEvicted(row.vm)).toList();
             relocations.stream().filter(row -> !row.target.isEmpty()).forEach(row -> audit.addVm(row.vm, row.target));
             relocations.stream().filter(row -> row.target.isEmpty()).forEach(row -> audit.checkNoTarget(row.vm));
-            // Releases up to 0.5.0 chose such targets, which do no harm in a plan that is not executed.
-            checkCondition(
-                    audit.storageErrors.isEmpty() || relocations.stream().anyMatch(audit::blocksPlan),
-                    "%s",
-                    Iterables.getFirst(audit.storageErrors, ""));
+            audit.checkOutcome(outcomeName);
             return relocations.size();
         } catch (IOException | UncheckedIOException | VerificationException e) {
             throw new VerificationException(e, UNPLANNED_FILE_NAME);
@@ -203,6 +201,23 @@ public final class UnplannedAudit {
                                 && initialResiduals.containsKey(row.target)),
                 "to_host of %s must be empty or, for a stopped VM to relocate that is not pinned, a host of the placement or a spare",
                 name);
+    }
+
+    /** Releases up to 0.5.0 chose targets that only the moves free, which does no harm in a plan that is not executed. */
+    private void checkOutcome(String outcomeName) {
+        boolean allowsEvictions = outcomeName.equals(Outcome.RELOCATION_REQUIRED.formatName());
+        if (allowsEvictions
+                || List.of(Outcome.EXECUTABLE.formatName(), Outcome.CLUSTERS_REFUSED.formatName())
+                        .contains(outcomeName)) {
+            checkCondition(storageErrors.isEmpty(), "%s", Iterables.getFirst(storageErrors, ""));
+            for (Row row : evictions) {
+                checkCondition(
+                        allowsEvictions && !row.target.isEmpty(),
+                        "the row of %s, which must leave before the first move, contradicts the outcome %s",
+                        quoteText(row.vm.name()),
+                        outcomeName);
+            }
+        }
     }
 
     private void checkReason(Row row) {
@@ -290,15 +305,6 @@ public final class UnplannedAudit {
 
     private boolean isEvicted(UnplannedVm relocatedVm) {
         return !emptiedHosts.contains(relocatedVm.host()) && !lateVms.contains(relocatedVm);
-    }
-
-    private boolean blocksPlan(Row row) {
-        return row.target.isEmpty()
-                && row.vm.kind() == UnplannedVm.Kind.STOPPED
-                && (isEvicted(row.vm)
-                        || (emptiedHosts.contains(row.vm.host())
-                                && initialResiduals.keySet().stream()
-                                        .noneMatch(host -> hasStorage(row.vm, host, false))));
     }
 
     private boolean arrivesFirst(UnplannedVm vm, String host) {

@@ -48,7 +48,10 @@ class UnplannedAuditTest {
                 continue;
             }
             planCount++;
-            assertThatCode(() -> UnplannedAudit.auditFile(plan, PlanCsv.formatUnplannedVms(plan)))
+            assertThatCode(() -> UnplannedAudit.auditFile(
+                            plan,
+                            PlanCsv.formatUnplannedVms(plan),
+                            plan.getRelocationOutcome().formatName()))
                     .as(() -> List.of(
                                     plan.getWorkload().getVms(),
                                     plan.listMigrations(),

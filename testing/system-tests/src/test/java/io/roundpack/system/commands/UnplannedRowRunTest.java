@@ -220,6 +220,77 @@ class UnplannedRowRunTest extends CommandTestBase {
         harness.runCommand("verify", output, "--full");
     }
 
+    /** Saving a host takes one move, and another to leave the stopped VM its storage. */
+    @Test
+    void maxMovesSavesNoHostByOverfillingAnother() throws IOException {
+        solveRows("""
+                name,cpu,disk,current_host,state,pinned
+                ldap,2,50,h1,running,true
+                web,10,300,h1,running,
+                erp,20,600,h2,running,true
+                db,18,200,h3,running,
+                archive,2,600,h1,stopped,
+                """, "--host=cpu=32,disk=1000", "--max-moves=1");
+
+        assertThat(output.readResult().get("hosts").intValue()).isEqualTo(3);
+    }
+
+    @Test
+    void displacedVmsKeepTheirStorageInTheOrderOfTheRows() throws IOException {
+        solveWithEviction("""
+                name,cpu,disk,current_host,state,pinned,anti_affinity_group
+                ldap,2,50,h1,running,true,
+                erp,30,850,h2,running,true,
+                crm,30,850,h3,running,true,
+                shop,30,1000,h4,running,true,
+                web,4,200,h5,running,,front
+                mail,4,200,h5,running,,post
+                db,4,250,h5,running,,data
+                web-standby,2,150,h1,stopped,,front
+                mail-standby,2,150,h1,stopped,,post
+                db-standby,2,250,h1,stopped,,data
+                archive,2,50,h5,stopped,,
+                """, 9);
+    }
+
+    @Test
+    void bothCheckersRejectABlockedPlanBesideAnOutcomeThatAllowsIt() throws IOException {
+        solveWithEviction("""
+                name,cpu,disk,current_host,state,pinned
+                ldap,2,190,h1,running,true
+                erp,30,50,h2,running,true
+                db,10,800,h2,running,
+                crm,30,700,h3,running,true
+                mail,30,750,h4,running,true
+                backup,2,300,h1,stopped,
+                image,2,50,h5,stopped,
+                """, 10);
+        String content = Files.readString(output.directory().resolve("unplanned.csv"));
+
+        assertEditIsRejected(
+                "unplanned.csv",
+                content,
+                content.replace("h1,relocate,h3", "h1,relocate,").replaceAll("h5,relocate,h\\d", "h5,relocate,h3"),
+                "contradicts the outcome",
+                true);
+    }
+
+    private void solveWithEviction(String rows, int expectedStatus) throws IOException {
+        Files.writeString(harness.resolvePath("hosts.csv"), "name,state\nh1,on\nh2,on\nh3,on\nh4,on\nh5,maintenance\n");
+        Files.writeString(harness.resolvePath("vms.csv"), rows);
+        harness.startCommand(
+                        "solve",
+                        "vms.csv",
+                        "--host=cpu=32,disk=1000",
+                        "--hosts=hosts.csv",
+                        "--workers=1",
+                        "--output",
+                        output)
+                .expectExit(expectedStatus);
+        harness.runCommand("verify", output);
+        harness.startStandaloneChecker(output).expectExit(0);
+    }
+
     /** Round 0 needs three hosts. */
     @Test
     void maxHostsAboveTheUsableHostsAddsNoHost() throws IOException {
