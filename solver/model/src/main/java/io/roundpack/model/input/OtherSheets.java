@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -20,6 +21,10 @@ final class OtherSheets {
     private static final List<String> NAME_HEADERS = List.of(ColumnHeaders.NAME, "VM", "VM Name");
     private static final List<String> HOST_HEADERS =
             List.of(ColumnHeaders.CURRENT_HOST, "Host", "VMHost", "ESX Host", "Node");
+
+    /** Such a sheet lists no running VMs, although it may have Name beside Host, unless it has the headers of the sheet that is read. */
+    private static final Pattern OTHER_OBJECTS_SHEET =
+            Pattern.compile(HostsFile.HOSTS_SHEET + "|(vm )?templates|(decommissioned|retired|deleted)( vms)?");
 
     private final Table allRows;
     private final InputOptions options;
@@ -86,8 +91,7 @@ final class OtherSheets {
                 .toList();
         return findCompleteHeader(rows, List.of(nameHeaders, hostHeaders, resourceHeaders))
                 .filter(match -> !hostKeys.isEmpty())
-                // A table of hosts may have a label under Name beside Host, so it needs the headers of the VMs.
-                .filter(match -> !HostsFile.HOSTS_SHEET.matcher(sheetName).matches()
+                .filter(match -> !OTHER_OBJECTS_SHEET.matcher(sheetName).matches()
                         || (match.header().hasColumn(nameHeaders.get(0))
                                 && match.header().hasColumn(hostHeaders.get(0))))
                 .flatMap(match -> {

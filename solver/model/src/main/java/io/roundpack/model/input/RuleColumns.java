@@ -39,7 +39,7 @@ final class RuleColumns {
     private static final Pattern PERMISSION_HEADER = Pattern.compile(RuleTags.MOBILITY + "|.*allowed");
 
     private static final Pattern DEFINITE_RULE_HEADER =
-            Pattern.compile("(anti)?affinity(group|rule)?s?|(is)?pinned(to)?(host|node)?|keep(apart|together).*|"
+            Pattern.compile("(anti)?affinity(group|rule)?(name)?s?|(is)?pinned(to)?(host|node)?|keep(apart|together).*|"
                     + RuleTags.PROTECTION + "|" + RuleTags.MOBILITY);
 
     private static final Pattern TEMPLATE_ARGUMENT = Pattern.compile("'([a-z_=]*)HEADER([^']*)'");

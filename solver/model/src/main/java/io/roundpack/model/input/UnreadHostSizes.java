@@ -2,7 +2,9 @@ package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Streams;
 import io.roundpack.model.Host.State;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.Resource;
@@ -25,6 +27,9 @@ final class UnreadHostSizes {
     /** An export has 255.9 for a nominal 256. */
     private static final BigDecimal MIN_NOMINAL_FRACTION = new BigDecimal("0.997");
 
+    /** A limit of this many times the largest value is about something else, as shared storage is beside boot disks. */
+    private static final BigDecimal MIN_UNRELATED_RATIO = BigDecimal.TEN;
+
     private static final Pattern THREADS_HEADER = Pattern.compile("(cpu)?threads|logical(cpu|processor|core)s|maxcpu");
     private static final Pattern CPU_HEADER = Pattern.compile("cpus?|" + THREADS_HEADER);
     private static final BigDecimal MAX_SOCKET_COUNT = BigDecimal.valueOf(4);
@@ -35,10 +40,12 @@ final class UnreadHostSizes {
     private final InputOptions options;
     private final List<String> resources;
     private final HostCapacities capacities;
+    private final VmColumns vmColumns;
 
     /** {@code table} has one row for each of {@code hosts}. Only the cells that can be read count. */
     UnreadHostSizes(Table table, List<String> hosts, InputFile file, InputOptions options) {
         this.hosts = hosts;
+        vmColumns = new VmColumns(file, options);
         this.options = options;
         resources = List.copyOf(options.host().keySet());
         capacities = new HostCapacities(
@@ -118,11 +125,34 @@ final class UnreadHostSizes {
                 .toList();
         BigDecimal min = Collections.min(amounts);
         return contradictsLimit(resource, min, Collections.max(amounts), limit.amount())
+                        && !holdsLoads(resource, amounts, limit.amount())
                 ? Optional.of("gives host " + quoteText(hosts.get(amounts.indexOf(min))) + " less "
                         + resource + " (" + Resource.formatNumber(Resource.roundTotal(min))
                         + limit.unit().symbol() + ") than --host ("
                         + requireNonNull(options.host().get(resource)) + ")")
                 : Optional.empty();
+    }
+
+    /** Returns whether {@code amounts} are fractions of a much larger {@code limit}, or the sums of each host's VMs. */
+    private boolean holdsLoads(String resource, List<BigDecimal> amounts, BigDecimal limit) {
+        if (Collections.max(amounts).compareTo(BigDecimal.ONE) < 0 && limit.compareTo(MIN_UNRELATED_RATIO) >= 0) {
+            return true;
+        }
+        Map<String, BigDecimal> loadByHost = new HashMap<>();
+        Streams.forEachPair(
+                vmColumns.readCurrentHosts().stream(),
+                vmColumns.readTexts(new ColumnHeaders(options).getHeader(resource)).stream(),
+                (host, text) -> loadByHost.merge(
+                        host,
+                        requireNonNullElse(NumberParser.parseOptionNumber(text), BigDecimal.ZERO),
+                        BigDecimal::add));
+        // Hosts of one size may all be full.
+        return Collections.min(amounts).compareTo(Collections.max(amounts)) < 0
+                && isSmaller(Collections.max(amounts), limit)
+                && IntStream.range(0, hosts.size())
+                        .allMatch(index ->
+                                amounts.get(index).compareTo(loadByHost.getOrDefault(hosts.get(index), BigDecimal.ZERO))
+                                        == 0);
     }
 
     /** Only memory is compared with --host, which may count threads for cores, or shared storage. Other resources are compared between the hosts. */
@@ -139,7 +169,10 @@ final class UnreadHostSizes {
         }
         // A limit of over 100 times the largest host has the next smaller unit, as Mbps beside Gbps.
         boolean hasSmallerUnit = max.movePointRight(2).compareTo(limit) < 0;
-        return isSmaller(min, max) && (!hasSmallerUnit || isSmaller(min.movePointRight(3), limit));
+        return isSmaller(min, max)
+                && (hasSmallerUnit
+                        ? isSmaller(min.movePointRight(3), limit)
+                        : max.multiply(MIN_UNRELATED_RATIO).compareTo(limit) > 0);
     }
 
     private static boolean isSmaller(BigDecimal amount, BigDecimal reference) {

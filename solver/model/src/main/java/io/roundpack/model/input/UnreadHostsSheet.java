@@ -28,7 +28,7 @@ final class UnreadHostsSheet {
 
     /** The normalized names of a sheet of hosts. The last word is Japanese for host. */
     private static final Pattern INVENTORY_SHEET = Pattern.compile(
-            "((tabv|v|vm|esxi?|physical)?(host|node|hypervisor|server)s?|esxi?|hardware)(list|inventory)?|\u30DB\u30B9\u30C8");
+            "((tabv|v|vm|esxi?|physical)?(host|node|hypervisor|server)s?|esxi?|hardware|clusters)(list|inventory)?|\u30DB\u30B9\u30C8");
 
     /** Only in such a sheet, these headers have the hosts' names too. */
     private static final List<String> OTHER_NAME_HEADERS =

@@ -42,7 +42,8 @@ final class UnreadRulesSheet {
             List<RuleReader.RowRules> rules,
             InputOptions options) {
         this.allRows = allRows;
-        this.nameHeaders = nameHeaders;
+        this.nameHeaders = Stream.concat(nameHeaders.stream(), Stream.of("Server", "Virtual Machine"))
+                .toList();
         this.options = options.reading();
         Streams.forEachPair(placedNames.stream().map(name -> getKey(name.text())), rules.stream(), rulesByVm::put);
         rulesByVm.removeAll("");

@@ -67,6 +67,8 @@ class OtherSheetsTest {
                 "name;anti_affinity_group/a;x/b;x",
                 "Name;VM;Pinned/dongle;B;yes",
                 "VM;Movable/a;no",
+                "Virtual Machine;pinned/a;yes",
+                "VM;Anti-affinity rule name/a;x/b;x",
                 "Name;Enabled;Type;VMs/r1;True;VMAntiAffinity;a, b",
                 "VM;Group;Type/a;x;anti-affinity/b;x;anti-affinity"
             })
@@ -102,6 +104,7 @@ class OtherSheetsTest {
         "anti_affinity_group,x,Rules,VM;Anti-affinity/a;y/b;y",
         "pinned,true,Rules,VM;Movable/a;no/c;yes",
         "pinned,false,Old,name;pinned/a;true",
+        "Owner,Ann,Decommissioned,VM Name;Host;vCPU/old;h1;2",
         "Owner,Ann,Hosts,Name;Host;cpu/left;h1;8/right;h2;8"
     })
     void copiedRulesAndLabelsOfHostsAreAccepted(String header, String value, String sheetName, String otherRows)

@@ -47,6 +47,7 @@ class UnreadHostsSheetTest {
         "Hosts,name;Cores/h1;8/h2;4,less cpu (4)",
         "Hosts,name;CPU;Cores;Threads/h1;16;8;16/h2;8;8;8,less cpu (8)",
         "Hosts,name;Datacenter;Cluster/h1;Tokyo;prod/h2;Osaka;prod,Datacenter",
+        "Clusters,Host;Cluster/h1;prod/h2;dmz,in different clusters",
         "Hosts,name;Cluster/h1;prod/h2;dmz,in different clusters"
     })
     void contradictionIsRefusedUntilAnOptionSettlesIt(String sheetName, String rows, String expectedMessage)
@@ -71,6 +72,8 @@ class UnreadHostsSheetTest {
         "Hosts,name;memory;Status/h1;n.a.;leased/h2;;bought",
         "Hosts,name;memory;memory/h1;64;2/h2;64;3",
         "Hosts,name;memory",
+        "Hosts,Host;vCPUs;Memory/h1;1;2/h2;2;3",
+        "Hosts,Host;CPU;Memory/h1;0.31;0.6/h2;0.2;0.4",
         "Hosts,name;Cores/h1;8/h2;12",
         "Hosts,name;Cores/h1;4/h2;6",
         "Hosts,name;Cores;Threads/h1;8;16/h2;16;32",
@@ -154,5 +157,19 @@ class UnreadHostsSheetTest {
         assertThatThrownBy(() -> WorkloadReader.readWorkloads(
                         workbook, createOptions("network=25000", reading -> reading.setSheet("VMs"))))
                 .hasMessageContaining("less network");
+    }
+
+    @Test
+    void bootDisksAreNotComparedWithSharedStorage() throws IOException {
+        Path workbook = WorkbookFixture.writeWorkbook(
+                directory,
+                Map.of("VMs", "name;disk;current_host\na;100;h1\nb;200;h2", "Hosts", "Host;disk\nh1;480\nh2;240"));
+
+        assertThat(WorkloadReader.readWorkloads(
+                        workbook, createOptions("disk=8000", reading -> reading.setSheet("VMs"))))
+                .hasSize(1);
+        assertThatThrownBy(() -> WorkloadReader.readWorkloads(
+                        workbook, createOptions("disk=500", reading -> reading.setSheet("VMs"))))
+                .hasMessageContaining("less disk");
     }
 }

@@ -12,13 +12,18 @@ import io.roundpack.model.input.NextHostsCsv;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.system.harness.ExpectedFailure;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import org.dhatim.fastexcel.Workbook;
+import org.dhatim.fastexcel.Worksheet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -42,6 +47,8 @@ class KnownInputIssueTest {
                 "name,cpu,current_host,notes/web,4,h1,/db,2,h2,bleibt auf diesem Blech",
                 "bleibt auf diesem Blech",
                 "Datenbank der Buchhaltung"),
+        /** In the twin, the numbers are no counts of VMs. */
+        COUNT_UNDER_A_VAGUE_HEADER("name,cpu,Number/web,4,3/db,2,2", "Number", "Tier"),
         /** The export went on with "6/mail,3". In the twin, it is complete. */
         TRUNCATED_FILE("name,cpu/web,4/db,1");
 
@@ -237,5 +244,115 @@ class KnownInputIssueTest {
         assertThat(catchThrowable(() -> readRows("name,cpu/web,4", options)))
                 .as("the file is accepted")
                 .isInstanceOf(BadInputException.class);
+    }
+
+    private InputOptions addHostsFile(InputOptions options, String rows) throws IOException {
+        Path hosts = Files.writeString(directory.resolve("hosts.csv"), rows.replace('/', '\n'));
+        return options.withReading(
+                new ReadOptions.Builder().setHostsFile(hosts.toString()).build());
+    }
+
+    /** The same file is clean if the hosts have two cores. */
+    @Test
+    @ExpectedFailure("the file is accepted")
+    void socketsWithoutCoresAreRefused() throws IOException {
+        InputOptions options = addHostsFile(InputOptions.NONE, "name,CPU/h1,2/h2,2");
+
+        assertThat(catchThrowable(() -> readRows("name,cpu/web,2/db,1", options)))
+                .as("the file is accepted")
+                .isInstanceOf(BadInputException.class);
+    }
+
+    /** The VMs are in GiB. The same files are clean if they are small containers in MiB. */
+    @Test
+    @ExpectedFailure("the file is accepted")
+    void plainHostOptionInAnotherUnitThanTheVmsIsRefused() throws IOException {
+        InputOptions options =
+                addHostsFile(InputOptions.forHost(Map.of("memory", "65536")), "name,memory/h1,65536/h2,65536");
+
+        assertThat(catchThrowable(() -> readRows("name,memory/web,48/db,32", options)))
+                .as("the file is accepted")
+                .isInstanceOf(BadInputException.class);
+    }
+
+    /** The same files are unsafe if the column is a resource, a site or a pin. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "name,cpu,Snapshots/h1,16,5/h2,16,3|name,cpu,current_host,Snapshots/web,4,h1,2/db,2,h2,1",
+                "name,cpu,Location/h1,16,Tokyo DC 3F/h2,16,Tokyo DC 4F|name,cpu,current_host/web,4,h1/db,2,h2",
+                "name,cpu,Env/h1,16,prod/h2,16,prod/h3,16,prod;test|name,cpu,current_host,Env/web,4,h1,prod/db,2,h2,prod",
+                "name,cpu/h1,16|name,cpu,current_host,Notes/web,4,h1,cannot move to Windows 2022"
+            })
+    @ExpectedFailure("the files are refused")
+    void harmlessAttributeIsAccepted(String hostRows, String vmRows) throws IOException {
+        InputOptions options = addHostsFile(InputOptions.NONE, hostRows);
+
+        assertThat(catchThrowable(() -> readRows(vmRows, options)))
+                .as("the files are refused")
+                .isNull();
+    }
+
+    /** Reads the sheet VMs of a workbook that has one more sheet. {@code editor} changes the former. */
+    private Workload readWorkbook(String sheetName, String rows, Consumer<Worksheet> editor) throws IOException {
+        Path file = directory.resolve("vms.xlsx");
+        try (OutputStream stream = Files.newOutputStream(file);
+                Workbook workbook = new Workbook(stream, "test", "1.0")) {
+            editor.accept(addSheet(workbook, "VMs", "name,cpu,current_host/web,4,h1/db,2,h2"));
+            addSheet(workbook, sheetName, rows);
+        }
+        return WorkloadReader.readWorkload(
+                file,
+                InputOptions.forHost(Map.of("cpu", "32"))
+                        .withReading(new ReadOptions.Builder().setSheet("VMs").build()));
+    }
+
+    private static Worksheet addSheet(Workbook workbook, String name, String rows) {
+        Worksheet sheet = workbook.newWorksheet(name);
+        String[] lines = rows.split("/", -1);
+        for (int row = 0; row < lines.length; row++) {
+            String[] fields = lines[row].split(",", -1);
+            for (int column = 0; column < fields.length; column++) {
+                sheet.value(row, column, fields[column]);
+            }
+        }
+        return sheet;
+    }
+
+    @Test
+    @ExpectedFailure("the workbook is accepted")
+    void ruleInACellCommentIsRefused() {
+        assertThat(catchThrowable(
+                        () -> readWorkbook("About", "Inventory", sheet -> sheet.comment(1, 0, "do not move"))))
+                .as("the workbook is accepted")
+                .isInstanceOf(BadInputException.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "Hosts|Host,Status/h1,Active/h2,do not use",
+                "Hosts|Host,Notes/h1,/h2,in maintenance",
+                "Sheet2|Host,State/h1,up/h2,down",
+                "Anti-affinity|VM,Group/web,a/db,a",
+                "Rules|VM,Notes/web,do not move"
+            })
+    @ExpectedFailure("the workbook is accepted")
+    void restrictionInAnUnreadSheetIsRefused(String sheetName, String rows) {
+        assertThat(catchThrowable(() -> readWorkbook(sheetName, rows, sheet -> {})))
+                .as("the workbook is accepted")
+                .isInstanceOf(BadInputException.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"Hosts 2024|Host,cpu/h1,32/h2,16", "Cloud|VM,Can migrate/web,no"})
+    @ExpectedFailure("is not read, but")
+    void sheetAboutAnotherTimeOrProjectIsAccepted(String sheetName, String rows) {
+        assertThat(catchThrowable(() -> readWorkbook(sheetName, rows, sheet -> {})))
+                .isNull();
     }
 }
