@@ -6,3 +6,4 @@ Found by a model that tested the fix for [diskless hosts](bug-stopped-vm-relocat
 - **Cause.** The check counted the storage of every stopped VM.
 - **Fix.** It omits those on unavailable hosts.
 - **Test.** `RelocationTargetTest.stoppedVmOnADisconnectedHostNeedsNoStorageOnOthers`, which failed before.
+- **Second case.** A pinned VM on a host in maintenance stays too: `pinnedVmOnAHostInMaintenanceNeedsNoStorageOnOthers`.

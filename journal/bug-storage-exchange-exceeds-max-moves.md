@@ -7,3 +7,4 @@ Found by a model that tested the plans against an oracle.
 - **Fix.** If those of the current placement exceed the limit, it is offered without them.
 - **Failed attempt.** Doing so for every placement. A model that tested it got an overfilled plan on fewer hosts instead of an executable one (`maxMovesSavesNoHostByOverfillingAnother`).
 - **Test.** `UnplannedRowRunTest.noExchangeForStorageExceedsMaxMoves`, which failed before.
+- **Open.** A limit that several clusters share (`exchangesForStorageMeetASharedLimitOnMoves`). A cluster stores one plan per host count, so it cannot offer both.

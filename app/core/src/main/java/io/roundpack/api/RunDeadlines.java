@@ -10,6 +10,7 @@ import io.roundpack.model.Instance;
 import io.roundpack.model.UnplannedVm;
 import io.roundpack.model.Workload;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**
@@ -44,6 +45,9 @@ record RunDeadlines(Deadline search, Deadline cutoff, Deadline result, Duration 
     private static final int MAX_OUTPUT_SLACK_DIVISOR = 20;
     /** A stopped VM without a target is tested against every host. */
     private static final int TARGET_TESTS_PER_MILLISECOND = 2000;
+
+    /** Up to this utilization, one of the first hosts that are tested has storage. */
+    private static final double AMPLE_STORAGE_UTILIZATION = 0.75;
 
     // A caller of the Java API has no start-up to measure, and its output code is still cold.
     private static final long ASSUMED_START_UP_MILLIS = 2500;
@@ -101,16 +105,38 @@ record RunDeadlines(Deadline search, Deadline cutoff, Deadline result, Duration 
         long entryCount = IntStream.range(0, instance.getItemCount())
                 .mapToLong(item -> instance.getDimensionCount() + instance.copyConflictGroups(item).length)
                 .sum();
-        long targetTestCount = workload.getUnplannedVms().stream()
-                        .filter(vm -> vm.kind() == UnplannedVm.Kind.STOPPED)
-                        .count()
-                * workload.getHosts().size();
         return Longs.max(
                         vmMillis,
                         Math.min(MAX_RESERVE_MILLIS, entryCount / ENTRIES_PER_RESERVE_MILLISECOND),
                         entryCount / ENTRIES_PER_OPTIMIZED_MILLISECOND)
                 + workload.getVms().size() / VMS_PER_REPLAY_MILLISECOND
-                + targetTestCount / TARGET_TESTS_PER_MILLISECOND;
+                + estimateTargetTestCount(workload) / TARGET_TESTS_PER_MILLISECOND;
+    }
+
+    private static long estimateTargetTestCount(Workload workload) {
+        List<UnplannedVm> stoppedVms = workload.getUnplannedVms().stream()
+                .filter(vm -> vm.kind() == UnplannedVm.Kind.STOPPED)
+                .toList();
+        double minHostCount = 0;
+        double storageHostCount = 0;
+        for (int dimension = 0; dimension < workload.getResources().size() && !stoppedVms.isEmpty(); dimension++) {
+            double capacity = workload.getResources()
+                    .get(dimension)
+                    .computeUsableQuantity()
+                    .doubleValue();
+            double runningDemand = workload.computeTotalDemand(dimension).doubleValue();
+            double stoppedDemand = 0;
+            for (UnplannedVm vm : stoppedVms) {
+                stoppedDemand += vm.demands().get(dimension).doubleValue();
+            }
+            minHostCount = Math.max(minHostCount, runningDemand / capacity);
+            if (stoppedDemand > 0) {
+                storageHostCount = Math.max(storageHostCount, (runningDemand + stoppedDemand) / capacity);
+            }
+        }
+        return storageHostCount <= AMPLE_STORAGE_UTILIZATION * minHostCount
+                ? 0
+                : (long) stoppedVms.size() * workload.getHosts().size();
     }
 
     /** Returns whether a command can compute and write round 0 within {@code commandMillis} of its start. */

@@ -3,6 +3,7 @@ package io.roundpack.model.input;
 import static io.roundpack.model.BadInputException.quoteText;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.ExactDemands;
 import io.roundpack.model.Host;
@@ -22,7 +23,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -208,10 +208,7 @@ final class ClusterBuilder {
 
     /** Returns for each resource the smallest capacity of a usable host, and the largest demand of one host's agents. */
     private List<Resource> selectResources() {
-        Set<String> unavailableHosts = inventory.stream()
-                .filter(host -> host.state() == Host.State.UNAVAILABLE)
-                .map(Host::name)
-                .collect(Collectors.toSet());
+        Map<String, Host> hostByName = Maps.uniqueIndex(inventory, Host::name);
         List<Resource> resources = new ArrayList<>();
         for (ResourceColumn column : columns) {
             int dimension = resources.size();
@@ -230,11 +227,15 @@ final class ClusterBuilder {
                     && Workload.sumDemands(vms, dimension).signum() == 0
                     && unplannedVms.stream()
                             .noneMatch(vm -> vm.kind() == UnplannedVm.Kind.STOPPED
-                                    && !unavailableHosts.contains(vm.host())
+                                    && mayUsePlannedHost(vm, hostByName.get(vm.host()))
                                     && vm.demands().get(dimension).signum() > 0);
             resources.add(isAbsent ? largest : smallest);
         }
         return resources;
+    }
+
+    private static boolean mayUsePlannedHost(UnplannedVm vm, @Nullable Host host) {
+        return host == null || host.acceptsVms() || (host.state() == Host.State.MAINTENANCE && !vm.pinned());
     }
 
     private static BigInteger getCapacity(Resource resource) {

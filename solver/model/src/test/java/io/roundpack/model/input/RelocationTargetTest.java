@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
+import io.roundpack.model.Outcome;
 import io.roundpack.model.Plan;
 import io.roundpack.model.UnplannedAction;
 import io.roundpack.model.Workload;
@@ -149,6 +150,25 @@ class RelocationTargetTest {
                 .readRows(HEADER + "/a,1,0,h1,running,/s,1,40,h2,stopped,");
 
         assertThat(listActions(workload, "h1")).endsWith("s,stopped,h2,stay,");
+    }
+
+    @Test
+    void pinnedVmOnAHostInMaintenanceNeedsNoStorageOnOthers() {
+        Workload workload = new SiteFixture(directory, createOptions("cpu=10,disk=100"))
+                .withHosts("name,cpu,disk,state/h1,10,0,on/h2,10,100,maintenance")
+                .readRows("name,cpu,disk,current_host,state,pinned/a,1,0,h1,running,/s,1,40,h2,stopped,true");
+
+        assertThat(listActions(workload, "h1")).endsWith("s,stopped,h2,stay,");
+    }
+
+    @Test
+    void storageThatAnotherRowTakesIsMissingInEitherOrder() {
+        for (String rows :
+                List.of("/s,1,40,h2,stopped,g/t,1,40,h2,stopped,", "/t,1,40,h2,stopped,/s,1,40,h2,stopped,g")) {
+            assertThat(new Plan(readRows("/a,1,50,h1,running,g" + rows), List.of("h1")).getRelocationOutcome())
+                    .as(rows)
+                    .isEqualTo(Outcome.STORAGE_MISSING);
+        }
     }
 
     @Test

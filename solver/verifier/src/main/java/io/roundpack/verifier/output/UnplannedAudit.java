@@ -198,8 +198,9 @@ public final class UnplannedAudit {
                         || (row.vm.kind() == UnplannedVm.Kind.STOPPED
                                 && !row.vm.pinned()
                                 && row.action.equals(RELOCATE)
+                                && !row.target.equals(row.vm.host())
                                 && initialResiduals.containsKey(row.target)),
-                "to_host of %s must be empty or, for a stopped VM to relocate that is not pinned, a host of the placement or a spare",
+                "to_host of %s must be empty or, for a stopped VM to relocate that is not pinned, another host of the placement or a spare",
                 name);
     }
 

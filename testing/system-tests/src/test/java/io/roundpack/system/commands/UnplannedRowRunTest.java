@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roundpack.store.DirectoryRunStore;
 import io.roundpack.system.harness.Distribution;
+import io.roundpack.system.harness.ExpectedFailure;
 import io.roundpack.verifier.ledger.LedgerAudit;
 import io.roundpack.verifier.output.AuditedOutput;
 import java.io.IOException;
@@ -237,7 +238,7 @@ class UnplannedRowRunTest extends CommandTestBase {
 
     @Test
     void displacedVmsKeepTheirStorageInTheOrderOfTheRows() throws IOException {
-        solveWithEviction("""
+        solveOnFiveHosts("""
                 name,cpu,disk,current_host,state,pinned,anti_affinity_group
                 ldap,2,50,h1,running,true,
                 erp,30,850,h2,running,true,
@@ -255,7 +256,7 @@ class UnplannedRowRunTest extends CommandTestBase {
 
     @Test
     void bothCheckersRejectABlockedPlanBesideAnOutcomeThatAllowsIt() throws IOException {
-        solveWithEviction("""
+        solveOnFiveHosts("""
                 name,cpu,disk,current_host,state,pinned
                 ldap,2,190,h1,running,true
                 erp,30,50,h2,running,true
@@ -275,7 +276,52 @@ class UnplannedRowRunTest extends CommandTestBase {
                 true);
     }
 
-    private void solveWithEviction(String rows, int expectedStatus) throws IOException {
+    @Test
+    void verifyRejectsTheOwnHostAsATarget() throws IOException {
+        solveOnFiveHosts("""
+                name,cpu,disk,current_host,state,pinned,anti_affinity_group
+                ldap,2,50,h1,running,true,
+                erp,30,50,h3,running,true,
+                db,10,100,h5,running,,data
+                standby,2,100,h1,stopped,,data
+                """, 0);
+        Path file = output.directory().resolve("unplanned.csv");
+        Files.writeString(file, Files.readString(file).replace("relocate,h3", "relocate,h1"));
+
+        assertThat(harness.startCommand("verify", output).expectExit(1).readStderr())
+                .contains("to_host of");
+    }
+
+    @Test
+    @ExpectedFailure("No plan was found within --max-moves")
+    void exchangesForStorageMeetASharedLimitOnMoves() throws IOException {
+        String rows = """
+                web-%1$s,20,100,%1$s1,running,%1$s
+                db-%1$s,20,100,%1$s2,running,%1$s
+                mail-%1$s,10,300,%1$s1,running,%1$s
+                archive-%1$s,2,550,%1$s1,stopped,%1$s
+                """;
+        Files.writeString(
+                harness.resolvePath("vms.csv"),
+                "name,cpu,disk,current_host,state,cluster\n" + rows.formatted("a") + rows.formatted("b"));
+
+        harness.startCommand(
+                        "solve",
+                        "vms.csv",
+                        "--host=cpu=32,disk=1000",
+                        "--headroom=disk=10%",
+                        "--max-moves=1",
+                        "--workers=1",
+                        "--output",
+                        output)
+                .expectExit(10);
+
+        assertThat(output.readResult().get("migrations").intValue())
+                .as("the moves of both clusters")
+                .isLessThanOrEqualTo(1);
+    }
+
+    private void solveOnFiveHosts(String rows, int expectedStatus) throws IOException {
         Files.writeString(harness.resolvePath("hosts.csv"), "name,state\nh1,on\nh2,on\nh3,on\nh4,on\nh5,maintenance\n");
         Files.writeString(harness.resolvePath("vms.csv"), rows);
         harness.startCommand(
