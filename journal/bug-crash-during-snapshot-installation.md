@@ -15,9 +15,11 @@ Ratis publishes the snapshot before it closes the open segment. A load purges on
 
 Before Ratis loads the log, `LogStorage` makes the snapshot's name durable and deletes the segments that the snapshot replaces. A failed load restores them.
 
-## Test
+A crash slightly earlier, after Ratis has renamed the directory of the old snapshots, made the follower discard its intact log. A load now undoes that rename.
 
-`SnapshotFaultTest.followerCatchesUpAfterACrashDuringASnapshotInstallation`.
+## Tests
+
+`SnapshotFaultTest.followerCatchesUpAfterACrashDuringASnapshotInstallation` and `followerKeepsItsLogAfterACrashBetweenTheRenamesOfAnInstallation`.
 
 ## Cost
 

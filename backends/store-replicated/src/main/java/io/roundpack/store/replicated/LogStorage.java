@@ -124,6 +124,7 @@ final class LogStorage {
      */
     TermIndex beginLoad() throws IOException {
         rollBackLoad();
+        restoreSnapshotDirectory();
         TermIndex lastEntry = readLastEntry();
         rebuildMetadataFiles(lastEntry.getTerm());
         checkpoint.createLinks(Comparators.max(lastEntry, readRecordedEntry()));
@@ -136,6 +137,19 @@ final class LogStorage {
 
     void rollBackLoad() throws IOException {
         checkpoint.restoreFiles(readRecordedEntry());
+    }
+
+    /** Ratis renames it before it publishes a received snapshot, and changes the log only after that. */
+    private void restoreSnapshotDirectory() throws IOException {
+        if (Files.notExists(groupDirectory) || !Files.notExists(snapshotDirectory)) {
+            return;
+        }
+        Optional<Path> renamedDirectory = MoreFiles.listFiles(groupDirectory).stream()
+                .filter(path -> path.getFileName().toString().startsWith("sm.tmp"))
+                .max(Comparator.naturalOrder());
+        if (renamedDirectory.isPresent()) {
+            Files.move(renamedDirectory.get(), snapshotDirectory);
+        }
     }
 
     /** Reads the last applied entry from its file, since a write of it may have failed only in its fsync. */

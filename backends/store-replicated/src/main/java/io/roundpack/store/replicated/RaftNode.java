@@ -418,11 +418,36 @@ final class RaftNode implements Closeable {
         if (request.getSnapshotChunk().getRequestIndex() == 0) {
             storage.deleteReceivedFiles();
         }
+        if (request.getSnapshotChunk().getDone()) {
+            truncateConflictingEntries(
+                    TermIndex.valueOf(request.getSnapshotChunk().getTermIndex()));
+        }
         InstallSnapshotReplyProto reply = server.installSnapshot(request);
         if (request.getSnapshotChunk().getDone()) {
             storage.syncDirectories();
         }
         return reply;
+    }
+
+    /**
+     * Ratis keeps a segment that extends beyond a received snapshot even if it conflicts with it, and would replicate its
+     * entries as the leader. See journal/bug-snapshot-keeps-conflicting-entries.md.
+     */
+    private void truncateConflictingEntries(TermIndex committedEntry) throws IOException {
+        CompletableFuture<Long> truncation;
+        synchronized (division) {
+            TermIndex storedEntry = division.getRaftLog().getTermIndex(committedEntry.getIndex());
+            if (storedEntry == null
+                    || storedEntry.equals(committedEntry)
+                    || storedEntry.getIndex() <= getCommitIndex()) {
+                return;
+            }
+            if (division.getInfo().isLeader()) {
+                throw new IOException("Cannot replace entry " + storedEntry + " while this master leads");
+            }
+            truncation = division.getRaftLog().truncate(committedEntry.getIndex());
+        }
+        Waiting.awaitResult(truncation, Waiting.CHECK_INTERVAL, this::checkNoFailure);
     }
 
     /** Ratis holds this lock from comparing a candidate's log until it has raised its term. */

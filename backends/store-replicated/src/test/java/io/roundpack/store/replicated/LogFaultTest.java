@@ -374,6 +374,39 @@ class LogFaultTest extends ReplicaFixture {
         assertNoCommitIsLost();
     }
 
+    /** The old leader has uncommitted entries on both sides of the index of the snapshot that it receives. */
+    @Test
+    void receivedSnapshotReplacesConflictingEntries() throws IOException {
+        int oldLeader = startCluster(3);
+        waitForOneId();
+        cluster.stopMaster(oldLeader);
+        LogEntryProto lastEntry = Iterables.getLast(readLogEntries(oldLeader));
+        ByteArrayOutputStream uncommittedEntries = new ByteArrayOutputStream();
+        for (int distance = 1; distance <= 20 * SNAPSHOT_INTERVAL; distance++) {
+            uncommittedEntries.write(encodeEntry(lastEntry.toBuilder()
+                    .setIndex(lastEntry.getIndex() + distance)
+                    .build()));
+        }
+        overwriteLog(oldLeader, findEndOfEntries(oldLeader), uncommittedEntries.toByteArray());
+        cluster.waitForExclusion(oldLeader);
+        commitRounds(4 * SNAPSHOT_INTERVAL);
+        // A further snapshot would hide the fault.
+        cluster.close();
+        cluster = new ReplicaCluster(root, 3, RaftSettings.DEFAULT_SNAPSHOT_INTERVAL);
+
+        cluster.startAll(StartMode.JOIN);
+
+        cluster.waitForRecovery();
+        waitForAppliedEntries(oldLeader);
+        assertNoCommitIsLost();
+        cluster.stopAll();
+        assertThat(listFiles(oldLeader, DAMAGED_LOGS)).isEmpty();
+        assertThat(readLogEntries(oldLeader))
+                .filteredOn(entry -> entry.getIndex() > lastEntry.getIndex())
+                .extracting(LogEntryProto::getTerm)
+                .doesNotContain(lastEntry.getTerm());
+    }
+
     /** Masters 0 and 1 are the members. One flipped bit gives either id, and an empty one stands for an empty file. */
     @ParameterizedTest
     @ValueSource(strings = {"laster-0", "master-2", ""})

@@ -108,8 +108,26 @@ class SnapshotFaultTest extends ReplicaFixture {
         Path snapshotDirectory = getGroupDirectory(follower).resolve("sm");
         deleteDirectory(snapshotDirectory);
         copyDirectory(getGroupDirectory(leader).resolve("sm"), snapshotDirectory);
+        // A further snapshot would hide the fault.
+        cluster.close();
+        cluster = new ReplicaCluster(root, 3, RaftSettings.DEFAULT_SNAPSHOT_INTERVAL);
 
         cluster.startAll(StartMode.JOIN);
+
+        assertFollowerCatchesUp(follower);
+        cluster.stopMaster(follower);
+        cluster.startMaster(follower, StartMode.JOIN);
+        assertFollowerCatchesUp(follower);
+    }
+
+    /** Ratis renames the directory of the old snapshots before that of the received one. */
+    @Test
+    void followerKeepsItsLogAfterACrashBetweenTheRenamesOfAnInstallation() throws IOException {
+        int follower = stopFollowerBeforeSnapshot();
+        Path snapshotDirectory = getGroupDirectory(follower).resolve("sm");
+        Files.move(snapshotDirectory, snapshotDirectory.resolveSibling("sm.tmp20270109-120000_000"));
+
+        cluster.startMaster(follower, StartMode.JOIN);
 
         assertFollowerCatchesUp(follower);
     }
