@@ -1,0 +1,41 @@
+package io.roundpack.store.replicated;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.net.HostAndPort;
+import io.roundpack.store.replicated.CatalogState.ClockHistory;
+import io.roundpack.store.replicated.ReplicaOptions.StartMode;
+import io.roundpack.store.replicated.proto.ClockRecord;
+import io.roundpack.system.harness.ExpectedFailure;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+class SuspendedClockTest {
+    private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
+
+    /** A suspension advances the wall clock and the uptime, but not the monotonic clock. */
+    @Test
+    @ExpectedFailure("the cluster clock after the suspension")
+    void suspensionOfALeaderThatIsNotReplacedCountsForDeadlines() throws NotLeaderException {
+        AtomicLong elapsedMillis = new AtomicLong();
+        ClusterClock clock = new ClusterClock(
+                new ReplicaOptions(
+                        Path.of("unused"), List.of(HostAndPort.fromParts("127.0.0.1", 1)), 0, StartMode.JOIN),
+                () -> Instant.ofEpochMilli(elapsedMillis.get()),
+                () -> Optional.of(new Uptime("boot", elapsedMillis.get())));
+        ClockHistory history = new ClockHistory(0, ClockRecord.getDefaultInstance(), OptionalLong.empty());
+        long startMillis = clock.readMillis(history);
+
+        elapsedMillis.set(DAY_MILLIS);
+
+        assertThat(clock.readMillis(history))
+                .as("the cluster clock after the suspension")
+                .isGreaterThanOrEqualTo(startMillis + DAY_MILLIS);
+    }
+}
