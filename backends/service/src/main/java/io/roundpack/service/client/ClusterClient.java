@@ -127,17 +127,21 @@ public final class ClusterClient implements AutoCloseable {
     public void submitRun(RunDefinition definition, Deadline runDeadline, RunMetadata limits, String codeVersion)
             throws IOException {
         RunDefinition compressed = RunDefinitions.compressAttachment(definition);
-        callWithDeadline(
-                runDeadline,
-                latestDeadline -> stub -> stub.submitRun(SubmitRunRequest.newBuilder()
-                        .setClientCodeVersion(codeVersion)
-                        .setDefinition(compressed)
-                        .setRemainingMillis(runDeadline.timeRemaining(MILLISECONDS))
-                        .setLatestDeadline(latestDeadline)
-                        .setMaxRound(limits.getMaxRound())
-                        .setMaxWorkerSeconds(limits.getMaxWorkerSeconds())
-                        .addAllResumeIds(limits.getResumeIdsList())
-                        .build()));
+        connection.monitor.uploadLimiter.runUpload(
+                compressed.getSerializedSize(),
+                timeout,
+                deadline -> callWithDeadline(
+                        deadline,
+                        runDeadline,
+                        latestDeadline -> stub -> stub.submitRun(SubmitRunRequest.newBuilder()
+                                .setClientCodeVersion(codeVersion)
+                                .setDefinition(compressed)
+                                .setRemainingMillis(runDeadline.timeRemaining(MILLISECONDS))
+                                .setLatestDeadline(latestDeadline)
+                                .setMaxRound(limits.getMaxRound())
+                                .setMaxWorkerSeconds(limits.getMaxWorkerSeconds())
+                                .addAllResumeIds(limits.getResumeIdsList())
+                                .build())));
     }
 
     /** Resumes the run from its present state. Keeps its deadline if {@code newDeadline} is null. */
@@ -165,6 +169,7 @@ public final class ClusterClient implements AutoCloseable {
             callLeader(stub -> stub.resumeRun(request));
         } else {
             callWithDeadline(
+                    createDeadline(),
                     newDeadline,
                     latestDeadline -> stub -> stub.resumeRun(request.toBuilder()
                             .setRemainingMillis(newDeadline.timeRemaining(MILLISECONDS))
@@ -325,9 +330,10 @@ public final class ClusterClient implements AutoCloseable {
     }
 
     /** Reads the leader's clock before each attempt, and passes {@code call} an upper bound of {@code runDeadline} in it. */
-    private <T> void callWithDeadline(Deadline runDeadline, Function<LeaderTime, LeaderConnection.Call<T>> call)
+    private <T> void callWithDeadline(
+            Deadline deadline, Deadline runDeadline, Function<LeaderTime, LeaderConnection.Call<T>> call)
             throws IOException {
-        callLeader(stub -> {
+        callLeader(deadline, stub -> {
             long remainingMillis = runDeadline.timeRemaining(MILLISECONDS);
             return Futures.transformAsync(
                     stub.getLeaderStatus(Empty.getDefaultInstance()),

@@ -54,6 +54,8 @@ final class LeaderMonitor {
     /** @param calls is cancelled when another master takes over */
     record Leader(HostAndPort address, long term, ManagedChannel channel, Context.CancellableContext calls) {}
 
+    final UploadLimiter uploadLimiter = new UploadLimiter();
+
     private final Key key;
     private final Credentials credentials;
     private final ScheduledExecutorService timer = DaemonThreads.createPool("leader-monitor", 1);
