@@ -3,6 +3,7 @@ package io.roundpack.api;
 import io.grpc.Deadline;
 import io.roundpack.api.ClusterExecution.StartMode;
 import io.roundpack.output.RunResult;
+import io.roundpack.output.proto.RunFile;
 import io.roundpack.service.client.ClusterClient;
 import io.roundpack.service.client.ClusterUnreachableException;
 import io.roundpack.service.proto.RunStatus;
@@ -47,6 +48,11 @@ record FinalResultCheck(RunSetup setup, RunDeadlines deadlines, ProgressListener
                         "This is the stored result; the cluster may hold " + unknownState + ". " + e.getMessage());
             }
             return Optional.empty();
+        }
+        RunFile stored = setup.directory().getRunFile();
+        RunFile runFile = setup.backend().writeSettings(stored.toBuilder()).build();
+        if (!runFile.equals(stored)) {
+            setup.directory().writeRunFile(runFile);
         }
         MaxGapSynchronizer.synchronizeLimit(client, setup.directory(), status, selectTimeout(window));
         return Optional.of(status);

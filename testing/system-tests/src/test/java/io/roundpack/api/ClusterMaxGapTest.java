@@ -9,6 +9,8 @@ import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.RunResult;
 import io.roundpack.output.proto.RunFile;
 import io.roundpack.service.proto.GapChange;
+import io.roundpack.system.harness.ExpectedFailure;
+import io.roundpack.system.harness.RunServiceProxy;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.FutureTask;
@@ -157,6 +159,34 @@ class ClusterMaxGapTest extends SingleMasterTestBase {
 
             assertThat(result.get().maxGap()).hasValue(0);
         }
+    }
+
+    @Test
+    void theResumeOfAFinalResultStoresTheClusterThatHasItsLimit() throws Exception {
+        finishRun(new SolveOptions().setMaxHosts(4));
+        assertThat(resumeRun(new SolveOptions()).stop().formatReason()).isEqualTo("target_decided");
+
+        try (RunServiceProxy moved = new RunServiceProxy(proxy.getBackend())) {
+            var unused = resumeRun(new SolveOptions().setBackend(moved.getBackend()));
+
+            assertThat(Backend.readSettings(OutputDirectory.readRunFile(directory)))
+                    .isEqualTo(moved.getBackend());
+        }
+    }
+
+    @Test
+    @ExpectedFailure("the limit of the new directory")
+    void aNewDirectoryHasTheLastLimitUnderALeaderOfAnEarlierRelease() throws Exception {
+        finishRun(new SolveOptions().setMaxHosts(4));
+        proxy.setRequestHook("SetMaxGap", () -> {
+            throw Status.UNIMPLEMENTED.asRuntimeException();
+        });
+
+        assertThat(resumeRun(new SolveOptions().setMaxGap(0)).maxGap()).hasValue(0);
+
+        assertThat(fetchRun("copy", new SolveOptions()).maxGap())
+                .as("the limit of the new directory")
+                .hasValue(0);
     }
 
     private void resumeWithUnsentLimit(int maxGap) throws IOException {

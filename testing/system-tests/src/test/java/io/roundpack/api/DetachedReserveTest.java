@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Comparators;
 import io.grpc.Deadline;
+import io.roundpack.model.Workload;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.output.OutputDirectory;
+import io.roundpack.system.harness.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -79,6 +81,19 @@ class DetachedReserveTest extends SingleMasterTestBase {
             assertThat(fleet.estimateOtherOutputs())
                     .isEqualTo(Duration.ofMillis(100)
                             .dividedBy(Runtime.getRuntime().availableProcessors()));
+        }
+    }
+
+    @Test
+    @ExpectedFailure("the cutoff of the resume")
+    void aResumeWithASlowStartWaitsForTheEndOfTheDetachedSearch() throws Exception {
+        try (Run run = createRun(new SolveOptions())) {
+            Workload workload = run.getSetup().workload();
+            long deadlineMillis = System.currentTimeMillis() + 120_000;
+            RunDeadlines submitted = RunDeadlines.create(deadlineMillis, workload, Duration.ofSeconds(1));
+            RunDeadlines resumed = RunDeadlines.create(deadlineMillis, workload, Duration.ofSeconds(9));
+
+            assertThat(resumed.cutoff()).as("the cutoff of the resume").isGreaterThanOrEqualTo(submitted.search());
         }
     }
 
