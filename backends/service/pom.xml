@@ -25,6 +25,13 @@
     </dependency>
     <dependency>
       <groupId>io.roundpack</groupId>
+      <artifactId>roundpack-store-replicated</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.roundpack</groupId>
       <artifactId>roundpack-simulation</artifactId>
       <scope>test</scope>
     </dependency>

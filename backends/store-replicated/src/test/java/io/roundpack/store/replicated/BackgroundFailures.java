@@ -14,7 +14,7 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 
 /**
  * Fails the next test that ends after any thread has died of an exception. Tests run concurrently, so it may be another.
- * JUnit loads it as a service, here and in the system tests.
+ * JUnit loads it as a service, here and in the service and system tests.
  */
 public final class BackgroundFailures implements BeforeAllCallback, AfterEachCallback {
     /** A thread of a Ratis server that is being stopped can still read its log. */
