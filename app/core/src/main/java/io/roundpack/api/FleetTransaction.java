@@ -9,6 +9,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.roundpack.api.ClusterTasks.ClusterTask;
 import io.roundpack.check.CheckedBound;
 import io.roundpack.engine.StopReason;
+import io.roundpack.migration.MoveSummary;
 import io.roundpack.migration.SitePlans;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.SiteLimits;
@@ -228,6 +229,15 @@ final class FleetTransaction {
                             + " holds a run of another cluster or input (" + e.getMessage()
                             + "), so no totals were written.",
                     e);
+        }
+        if (results.stream()
+                        .flatMap(result -> result.moves().stream())
+                        .map(MoveSummary::limits)
+                        .distinct()
+                        .count()
+                > 1) {
+            throw new IOException(directory.getPath().resolve(FleetIndex.RUNS_DIRECTORY_NAME)
+                    + " holds runs with different options for moves, so no totals were written.");
         }
         return new FleetResult(results, directory.getIndex().limits());
     }

@@ -107,10 +107,8 @@ final class RunFetcher {
             ResultFiles files = new ResultFiles(directory, definition);
             Optional<RunResult> storedResult = files.readResult(setup.workload());
             // Only the stored stop records that the command which wrote it cancelled the run.
-            Stop resultStop = storedResult
-                    .map(RunResult::stop)
-                    .filter(storedStop -> stop.isRemoteCancellation() && storedStop.reason() == StopReason.CANCELLED)
-                    .orElse(stop);
+            Stop resultStop =
+                    stop.isRemoteCancellation() ? files.readCancellation().orElse(stop) : stop;
             return storedResult.isPresent()
                             && storedResult.get().maxGap().equals(directory.getMaxGap())
                             && directory.getRoundLog().getRejection().isEmpty()

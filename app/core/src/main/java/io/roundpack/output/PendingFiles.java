@@ -62,7 +62,15 @@ public final class PendingFiles {
             return;
         }
         try (files) {
+            preserveRecord(record);
             lock.runWrite(files::publishFiles);
+        }
+    }
+
+    /** If {@code newRecord} keeps the tables of release 0.1.0, they must have a record throughout the replacement. */
+    private void preserveRecord(ResultRecord newRecord) throws IOException {
+        if (newRecord.getPlans().isEmpty()) {
+            lock.runWrite(() -> StoredResult.writeConvertedRecord(directory));
         }
     }
 
@@ -99,6 +107,9 @@ public final class PendingFiles {
 
     /** Applies the deferred writes, and defers no later one. Call it within {@link StagedFiles#runPublication}. */
     public synchronized void replaceFiles() throws IOException {
+        if (stagedResult != null) {
+            preserveRecord(stagedResult.record());
+        }
         if (stagedRunFile != null) {
             lock.runWrite(stagedRunFile::replaceFiles);
         }

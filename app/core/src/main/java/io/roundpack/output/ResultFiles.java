@@ -15,6 +15,7 @@ import io.roundpack.engine.StopReason;
 import io.roundpack.migration.DeliveredPlan;
 import io.roundpack.migration.SitePlans;
 import io.roundpack.model.BadInputException;
+import io.roundpack.model.Outcome;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Workload;
 import io.roundpack.model.files.FleetFiles;
@@ -122,9 +123,13 @@ public final class ResultFiles {
                     stored.get().getPlans(),
                     OptionalInt.of(stored.get().getHostCount()));
         }
-        if (stored.isPresent() && holdsIntactFiles(workload)) {
-            return new CheckedPlan(
-                    createDecoder(workload, rounds).readPlan(directory.getPath(), stored.get()), ByteString.EMPTY);
+        if (stored.isPresent()) {
+            // Release 0.1.0 stored its plan only as placement.csv, from which its other tables follow.
+            Optional<Plan> placement = DeliveredTables.readPlacement(directory.getPath(), workload)
+                    .filter(plan -> plan.getHostCount() == stored.get().getHostCount());
+            if (placement.isPresent()) {
+                return checkPlacement(placement.get());
+            }
         }
         CommittedRun run = new CommittedRun(directory.getStore());
         ProblemRecord problem = ProblemRecord.parseFrom(definition.getSpec().getProblem());
@@ -149,7 +154,40 @@ public final class ResultFiles {
                     earlier.get().getPlans(),
                     earlier.get().getHostCount());
         }
-        return checkPlan(workload, plans, OptionalInt.empty());
+        Optional<CheckedPlan> recovered = recoverPlan(workload, round.round(), plans);
+        return recovered.isPresent() ? recovered.get() : checkPlan(workload, plans, OptionalInt.empty());
+    }
+
+    private CheckedPlan checkPlacement(Plan placement) throws IOException {
+        try {
+            AuditedOutput.checkInstance(
+                    placement.getWorkload(), directory.getRoundLog().getAuditedRun());
+        } catch (VerificationException e) {
+            throw createRejection(e);
+        }
+        return new CheckedPlan(new DeliveredPlan(placement, Optional.empty()), ByteString.EMPTY);
+    }
+
+    /** Returns the plan in the tables, if they are intact and belong to a result of {@code round} that has lost result.pb. */
+    private Optional<CheckedPlan> recoverPlan(Workload workload, int round, ByteString derivedPlans)
+            throws IOException {
+        Map<String, Object> fields = StoredResult.readOrphanedFields(directory.getPath());
+        if (!directory.getStore().readCommit(round).manifestId().toString().equals(fields.get("manifest_sha256"))) {
+            return Optional.empty();
+        }
+        Plan plan =
+                DeliveredTables.readPlan(directory.getPath(), workload, fields).orElse(null);
+        if (plan == null) {
+            return Optional.empty();
+        }
+        OptionalInt hostCount = OptionalInt.of(plan.getHostCount());
+        // Only the derived plans include the other trade-offs.
+        CheckedPlan derived = checkPlan(workload, derivedPlans, hostCount);
+        if (DeliveredTables.haveEqualTables(derived.delivered().plan(), plan)) {
+            return Optional.of(derived);
+        }
+        int headroomMoveCount = fields.get("headroom_moves") instanceof Integer count ? count : 0;
+        return Optional.of(checkPlan(workload, DeliveredPlan.encodePlan(plan, headroomMoveCount), hostCount));
     }
 
     /** Returns whether the files of the stored result are complete, and the verifier accepts them. */
@@ -185,11 +223,15 @@ public final class ResultFiles {
             PlanCheck.checkPlans(delivered, plans);
             return new CheckedPlan(delivered, plans);
         } catch (VerificationException | BadInputException e) {
-            throw new IOException(
-                    "The verifier rejects the plan of round " + (rounds.size() - 1) + " (" + e.getMessage()
-                            + "), so it was not written.",
-                    e);
+            throw createRejection(e);
         }
+    }
+
+    private IOException createRejection(RuntimeException cause) {
+        return new IOException(
+                "The verifier rejects the plan of round " + (listRounds().size() - 1) + " (" + cause.getMessage()
+                        + "), so it was not written.",
+                cause);
     }
 
     /** Returns the plans of the result in {@code directory}, which may be deferred. */
@@ -318,17 +360,27 @@ public final class ResultFiles {
 
     /** Returns the round of the result in the files, if a failure after the last of {@code rounds} would be a worse one. */
     private OptionalInt findRoundToKeep(List<RoundReport> rounds, Workload workload) throws IOException {
-        Optional<RoundReport> storedRound = StoredResult.readRecord(directory.getPath())
-                .filter(record -> record.getRound() < rounds.size())
-                .map(record -> rounds.get(record.getRound()));
-        Optional<ResultRecord> stored = findRecord(storedRound, workload)
-                .filter(record -> record.getStop().getReason() != StopReason.FAILED);
-        if (stored.isEmpty()) {
+        Path path = directory.getPath();
+        Map<String, Object> fields = StoredResult.readOrphanedFields(path);
+        if (fields.get("rounds") instanceof Integer jsonRound && jsonRound < rounds.size()) {
+            // Release 0.2.0 wrote no outcome.
+            boolean isSearchMissing = Outcome.NOT_SEARCHED.formatName().equals(fields.get("outcome"))
+                    || (!fields.containsKey("outcome") && "deadline_without_search".equals(fields.get("stop_reason")));
+            return !"failed".equals(fields.get("stop_reason")) && (jsonRound == rounds.size() - 1 || !isSearchMissing)
+                    ? OptionalInt.of(jsonRound)
+                    : OptionalInt.empty();
+        }
+        Optional<ResultRecord> stored = StoredResult.readLastRecord(path)
+                .filter(record ->
+                        record.getRound() < rounds.size() && record.getStop().getReason() != StopReason.FAILED);
+        if (stored.isEmpty()
+                || (stored.get().getPlans().isEmpty()
+                        && DeliveredTables.readPlacement(path, workload).isEmpty())) {
             return OptionalInt.empty();
         }
         int round = stored.get().getRound();
         return round == rounds.size() - 1
-                        || readDeliveredResult(directory.getPath()).getOutcome().isKeptAfterFailure()
+                        || decodeResult(path, definition, stored).getOutcome().isKeptAfterFailure()
                 ? OptionalInt.of(round)
                 : OptionalInt.empty();
     }
@@ -339,6 +391,11 @@ public final class ResultFiles {
         ProblemRecord problem = ProblemRecord.parseFrom(definition.getSpec().getProblem());
         return reason == stop.reason()
                 || reason == selectStop(stored.withStop(stop), problem).reason();
+    }
+
+    /** Returns the stored stop of a cancellation in the last round, if it records which command cancelled the run. */
+    public Optional<Stop> readCancellation() throws IOException {
+        return StoredResult.readCancellation(directory.getPath(), listRounds().size() - 1);
     }
 
     private List<RoundReport> listRounds() {
@@ -405,17 +462,22 @@ public final class ResultFiles {
         byte[] placement = PlanCsv.formatPlacement(plan);
         Map<String, Object> fields = ResultJson.describeResult(result, definition, directory.getStore(), placement);
         // The tables of release 0.1.0 are the only copy of its plan.
-        boolean keepsTables = record.getPlans().isEmpty();
+        boolean isUnordered = record.getPlans().isEmpty();
+        boolean keepsTables = isUnordered && holdsIntactFiles(plan.getWorkload());
         if (keepsTables) {
             fields.putAll(Maps.filterKeys(
                     Json.readObject(path.resolve(RESULT_FILE_NAME)), ResultAudit.UNORDERED_PLAN_FIELDS::contains));
+        } else if (isUnordered && plan.getWorkload().hasCurrentHosts()) {
+            fields.put("migrations", plan.listMigrations().size());
+            fields.put("hosts_to_add", plan.listNewHosts().size());
         }
         directory
                 .getPendingFiles()
                 .writeResult(record, Json.formatDocument(fields).getBytes(UTF_8), files -> {
                     if (!keepsTables) {
                         stageTables(files, plan, placement);
-                        if (hasNextHosts(plan.getWorkload())
+                        if (!isUnordered
+                                && hasNextHosts(plan.getWorkload())
                                 && !(isDelivered(record) && NextHostsFile.isUsable(path, List.of(plan)))) {
                             files.stageFile(NextHostsCsv.FILE_NAME, NextHostsCsv.formatHosts(List.of(plan)));
                         }
@@ -441,7 +503,10 @@ public final class ResultFiles {
     private static void stageTables(StagedFiles files, Plan plan, byte[] placement) throws IOException {
         files.stageFile(PlanCsv.PLACEMENT_FILE_NAME, placement);
         if (plan.getWorkload().hasCurrentHosts()) {
-            files.stageFile(PlanCsv.MIGRATIONS_FILE_NAME, PlanCsv.formatMigrations(plan));
+            // The unordered moves of release 0.1.0 have no sizes.
+            files.stageFile(
+                    PlanCsv.MIGRATIONS_FILE_NAME,
+                    plan.isOrdered() ? PlanCsv.formatMigrations(plan) : PlanCsv.formatMigrations(plan, List.of()));
             files.stageFile(PlanCsv.HOSTS_FILE_NAME, PlanCsv.formatHosts(plan));
         }
         if (!plan.getWorkload().getUnplannedVms().isEmpty()) {

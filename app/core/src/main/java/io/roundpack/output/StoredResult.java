@@ -7,6 +7,7 @@ import io.roundpack.engine.RunStop;
 import io.roundpack.engine.StopReason;
 import io.roundpack.output.proto.BoundRecord;
 import io.roundpack.output.proto.ResultRecord;
+import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.ChecksummedFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,7 +31,9 @@ final class StoredResult {
         Path file = directory.resolve(FILE_NAME);
         return Files.exists(file)
                 ? Optional.of(ChecksummedFiles.readMessage(file, ResultRecord.parser()))
-                : convertJson(Json.readObject(jsonFile));
+                : Optional.of(Json.readObject(jsonFile))
+                        .filter(fields -> !requiresRecord(fields))
+                        .flatMap(StoredResult::convertJson);
     }
 
     /** Returns nothing unless the result files describe {@code lastRound}. */
@@ -111,10 +114,45 @@ final class StoredResult {
         return new Stop(record.getStop().getReason(), record.getCause());
     }
 
-    /** Version 0.1.0 wrote no result.pb, and no outcome. A result that has an outcome has lost that file. */
+    /** Returns the fields of result.json if its result.pb is lost, and otherwise none. */
+    static Map<String, Object> readOrphanedFields(Path directory) throws IOException {
+        Path jsonFile = directory.resolve(ResultFiles.RESULT_FILE_NAME);
+        if (Files.notExists(jsonFile) || Files.exists(directory.resolve(FILE_NAME))) {
+            return Map.of();
+        }
+        Map<String, Object> fields = Json.readObject(jsonFile);
+        return requiresRecord(fields) ? fields : Map.of();
+    }
+
+    /** Returns the stop of the last result, if it describes {@code round} and records which command cancelled the run. */
+    static Optional<Stop> readCancellation(Path directory, int round) throws IOException {
+        Map<String, Object> fields = readOrphanedFields(directory);
+        // Releases before 0.3.0 wrote no outcome, no bound, and the same stop for every cancellation.
+        return (fields.containsKey("outcome")
+                        ? convertJson(fields)
+                        : readLastRecord(directory).filter(ResultRecord::hasBound))
+                .filter(record -> record.getRound() == round)
+                .map(StoredResult::getStop)
+                .filter(stop -> stop.reason() == StopReason.CANCELLED);
+    }
+
+    /** Writes result.pb for a result of version 0.1.0, whose only record is result.json. A replacement deletes that first. */
+    static void writeConvertedRecord(Path directory) throws IOException {
+        Path file = directory.resolve(FILE_NAME);
+        Optional<ResultRecord> record = Files.exists(file) ? Optional.empty() : readRecord(directory);
+        if (record.isPresent()) {
+            AtomicFiles.updateFile(
+                    file, ChecksummedFiles.encodeMessage(record.get()).toByteArray());
+        }
+    }
+
+    /** Version 0.1.0 wrote no result.pb, no outcome and no ordered moves. */
+    private static boolean requiresRecord(Map<String, Object> fields) {
+        return fields.containsKey("outcome") || fields.containsKey("migration_steps");
+    }
+
     private static Optional<ResultRecord> convertJson(Map<String, Object> fields) {
-        if (!fields.containsKey("outcome")
-                && fields.get("rounds") instanceof Integer round
+        if (fields.get("rounds") instanceof Integer round
                 && fields.get("hosts") instanceof Integer hostCount
                 && fields.get("stop_reason") instanceof String reason
                 && fields.get("cause") instanceof String cause

@@ -8,6 +8,8 @@ import io.roundpack.migration.proto.MigrationState;
 import io.roundpack.migration.proto.MoveRecord;
 import io.roundpack.migration.proto.PlanRecord;
 import io.roundpack.migration.search.HeadroomBalancer;
+import io.roundpack.model.HostAction;
+import io.roundpack.model.Outcome;
 import io.roundpack.model.PackingRecords;
 import io.roundpack.model.Placement;
 import io.roundpack.model.Plan;
@@ -18,11 +20,15 @@ import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.search.Solution;
 import io.roundpack.search.WorkBudget;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
+import java.util.function.ToIntFunction;
 
 /**
  * The plan that a user gets, with names.
@@ -124,6 +130,39 @@ public record DeliveredPlan(Plan plan, Optional<MoveSummary> moves) {
         return PackingRecords.parseMessage(MigrationState.parser(), content).getPlansList().stream()
                 .map(record -> createPlan(workload, record))
                 .toList();
+    }
+
+    /** Returns the content that holds only {@code plan}, for {@link #fromContent}. */
+    public static ByteString encodePlan(Plan plan, int headroomMoveCount) {
+        Workload workload = plan.getWorkload();
+        Map<String, Integer> hostIndexes = new HashMap<>();
+        workload.getHosts().forEach(host -> hostIndexes.put(host.name(), hostIndexes.size()));
+        ToIntFunction<String> hostIndexer = name -> hostIndexes.computeIfAbsent(name, unused -> hostIndexes.size());
+        Map<String, Integer> vmIndexes = new HashMap<>();
+        int[] hostByItem = new int[workload.getInstance().getItemCount()];
+        for (int index = 0; index < workload.getVms().size(); index++) {
+            hostByItem[workload.getItemOfVm(index)] = hostIndexer.applyAsInt(plan.getHostOfVm(index));
+            Vm vm = workload.getVms().get(index);
+            if (vm.currentHost() != null) {
+                vmIndexes.put(vm.name(), vmIndexes.size());
+            }
+        }
+        PlanRecord.Builder record =
+                PlanRecord.newBuilder().addAllHosts(Ints.asList(hostByItem)).setHostCount(plan.getHostCount());
+        if (workload.hasCurrentHosts()) {
+            record.setHeadroomMoveCount(headroomMoveCount)
+                    .setTemporaryHostCount(
+                            plan.listHosts(HostAction.Kind.TEMPORARY).size())
+                    // A lower limit suffices to rank the plan below those with enough storage.
+                    .setOverfilledHostCount(plan.getRelocationOutcome() == Outcome.STORAGE_MISSING ? 1 : 0);
+            for (Plan.Migration move : plan.listMigrations()) {
+                record.addMoves(MoveRecord.newBuilder()
+                        .setVm(Objects.requireNonNull(vmIndexes.get(move.vmName())))
+                        .setTargetHost(hostIndexer.applyAsInt(move.toHost()))
+                        .setStep(move.step()));
+            }
+        }
+        return MigrationState.newBuilder().addPlans(record).build().toByteString();
     }
 
     private static Plan createPlan(Workload workload, PlanRecord record) {

@@ -12,6 +12,7 @@ import io.roundpack.verifier.VerificationException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -20,6 +21,9 @@ import java.util.Set;
 
 /** Checks that the audited runs of a fleet cover one input, share no host, and imply the fleet's own files. */
 public final class FleetAudit {
+    private static final List<String> MOVE_OPTION_FIELDS =
+            List.of("max_moves", "max_parallel_moves", "power_off_price", "fewest_moves", "move_cost_per_gib");
+
     private FleetAudit() {}
 
     /**
@@ -48,6 +52,26 @@ public final class FleetAudit {
         }
     }
 
+    private static void checkMoveOptions(Path directory, FleetIndex index) throws IOException {
+        List<JsonRecord> results = new ArrayList<>();
+        for (Path runDirectory : index.listRunDirectories(directory)) {
+            Path file = runDirectory.resolve(FleetFiles.RESULT_FILE_NAME);
+            results.add(JsonRecord.parseObject(file.toString(), Files.readString(file)));
+        }
+        // A run without current hosts states no such option.
+        results.removeIf(result -> !result.hasField("max_parallel_moves"));
+        for (String name : MOVE_OPTION_FIELDS) {
+            checkCondition(
+                    results.stream()
+                                    .map(result -> result.fields().getOrDefault(name, ""))
+                                    .distinct()
+                                    .count()
+                            <= 1,
+                    "the runs of the clusters differ in %s",
+                    name);
+        }
+    }
+
     /**
      * Audits the files in {@code directory}.
      *
@@ -56,6 +80,7 @@ public final class FleetAudit {
      */
     public static void auditFleet(Path directory, FleetIndex index, List<Plan> plans) throws IOException {
         checkSources(index, plans);
+        checkMoveOptions(directory, index);
         Set<String> hostNames = new HashSet<>();
         for (Plan plan : plans) {
             for (HostAction action : plan.listHostActions()) {

@@ -12,9 +12,11 @@ import io.roundpack.api.Run;
 import io.roundpack.api.RunDeletedException;
 import io.roundpack.api.SolveOptions;
 import io.roundpack.model.Outcome;
+import io.roundpack.model.Plan;
 import io.roundpack.model.files.FleetIndex;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.output.OutputDirectory;
+import io.roundpack.output.ResultFiles;
 import io.roundpack.output.proto.RunFile;
 import io.roundpack.rpc.Credentials;
 import io.roundpack.service.master.MasterNode;
@@ -22,6 +24,7 @@ import io.roundpack.system.harness.InProcessMaster;
 import io.roundpack.system.harness.RoundpackProcess;
 import io.roundpack.system.harness.RunServiceProxy;
 import io.roundpack.system.harness.TestCluster;
+import io.roundpack.verifier.output.FleetAudit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -227,6 +230,29 @@ class FleetFailureTest extends ApiTestBase {
         assertThatThrownBy(() -> resumeFleet(new SolveOptions(), ""))
                 .isInstanceOf(IOException.class)
                 .hasMessageContaining("another cluster or input");
+
+        assertThat(hashResultFiles()).isEqualTo(files);
+    }
+
+    @Test
+    void aRunWithOtherMoveOptionsJoinsNoTotals() throws Exception {
+        solveFleet(new SolveOptions().setDeadline(Duration.ofMillis(1)).setMaxParallelMoves(8));
+        Path foreignRun = Files.move(getRunDirectory(0), harness.resolvePath("foreign-run"));
+        Files.move(output.directory(), harness.resolvePath("foreign-fleet"));
+        solveFleet(new SolveOptions().setDeadline(Duration.ofMillis(1)).setMaxParallelMoves(1));
+        Files.move(getRunDirectory(0), harness.resolvePath("own-run"));
+        Files.move(foreignRun, getRunDirectory(0));
+        Map<Path, String> files = hashResultFiles();
+
+        assertThatThrownBy(() -> resumeFleet(new SolveOptions(), ""))
+                .isInstanceOf(IOException.class)
+                .hasMessageContaining("different options for moves");
+        List<Plan> plans = List.of(
+                ResultFiles.readDeliveredResult(getRunDirectory(0)).plan(),
+                ResultFiles.readDeliveredResult(getRunDirectory(1)).plan());
+        assertThatThrownBy(() ->
+                        FleetAudit.auditFleet(output.directory(), FleetIndex.readIndex(output.directory()), plans))
+                .hasMessageContaining("differ in max_parallel_moves");
 
         assertThat(hashResultFiles()).isEqualTo(files);
     }

@@ -20,6 +20,8 @@ import io.roundpack.engine.testing.InProcessBackend;
 import io.roundpack.migration.MovePolicy;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.Outcome;
+import io.roundpack.model.Plan;
+import io.roundpack.model.files.PlanCsv;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.ResultFiles;
@@ -115,6 +117,91 @@ class ResultRetentionTest extends ApiTestBase {
         auditDirectory(output.directory());
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"root-prices.json", "hosts.csv", "migrations.csv"})
+    void aMissingFileOfTheFirstReleaseChangesNoTable(String fileName) throws Exception {
+        copyDirectory(RESOURCES.resolve("format-1/run"));
+        assertResumeRestoresFile(fileName);
+    }
+
+    @Test
+    void anInterruptedRewriteKeepsThePlanOfTheFirstRelease() throws Exception {
+        copyDirectory(RESOURCES.resolve("format-1/run"));
+        Path path = output.directory();
+        Map<Path, String> tables = hashOutput(".*\\.csv");
+        RunResult result = ResultFiles.readDeliveredResult(path);
+        try (OutputDirectory directory = OutputDirectory.openRun(path, OutputDirectory.readRunFile(path))) {
+            directory.getPendingFiles().deferResult();
+            ResultFiles files =
+                    new ResultFiles(directory, directory.getRunFile().getDefinition());
+            var unused = files.writeResult(
+                    files.preparePlan(result.plan().getWorkload(), Duration.ZERO),
+                    result.stop(),
+                    result.bound(),
+                    result.wallTime());
+            // The rename fails after result.json is deleted.
+            Path blockedFile = Files.createDirectory(path.resolve("report.html"));
+            assertThatThrownBy(directory.getPendingFiles()::replaceFiles).isInstanceOf(IOException.class);
+            Files.delete(blockedFile);
+        }
+        assertThat(path.resolve("result.json")).doesNotExist();
+
+        resumeRun(new SolveOptions());
+
+        assertThat(hashOutput(".*\\.csv")).isEqualTo(tables);
+        auditDirectory(path);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0.2.0/current-hosts", "0.2.0/move-limit", "0.3.0/count-tree", "0.5.0/storage"})
+    void aMissingRecordOfAnEarlierReleaseChangesNoTable(String name) throws Exception {
+        copyDirectory(RESOURCES.resolve("release-" + name));
+        assertResumeRestoresFile("result.pb");
+    }
+
+    @Test
+    void aMissingRecordKeepsAPlanThatDependsOnTheRemainingTime() throws Exception {
+        RunResult result;
+        try (Run run = createRunWithCurrentHosts(200, new SolveOptions().setDeadline(Duration.ofMillis(1)))) {
+            result = run.solve(round -> {});
+        }
+        Path path = output.directory();
+        Files.delete(path.resolve("result.pb"));
+
+        try (OutputDirectory directory = OutputDirectory.openRun(path, OutputDirectory.readRunFile(path))) {
+            for (Duration fallbackTime : List.of(Duration.ZERO, Duration.ofSeconds(2))) {
+                assertThat(new ResultFiles(directory, directory.getRunFile().getDefinition())
+                                .preparePlan(result.plan().getWorkload(), fallbackTime)
+                                .delivered()
+                                .plan()
+                                .listMigrations())
+                        .isEqualTo(result.plan().listMigrations());
+            }
+        }
+        assertResumeRestoresFile("result.pb");
+    }
+
+    private void assertResumeRestoresFile(String fileName) throws Exception {
+        Path path = output.directory();
+        Map<Path, String> tables = hashOutput("(placement|hosts|unplanned)\\.csv");
+        List<Plan.Migration> migrations = readMigrations();
+        Files.deleteIfExists(path.resolve(fileName));
+
+        resumeRun(new SolveOptions());
+
+        assertThat(path.resolve(fileName)).exists();
+        assertThat(hashFiles(path)).containsAllEntriesOf(tables);
+        assertThat(readMigrations()).isEqualTo(migrations);
+        harness.runCommand("verify", path);
+    }
+
+    private List<Plan.Migration> readMigrations() throws IOException {
+        Path file = output.directory().resolve("migrations.csv");
+        return output.readResult().has("migration_steps")
+                ? PlanCsv.parseMigrations(Files.readAllBytes(file))
+                : List.of();
+    }
+
     @Test
     void aRewriteByAFetchKeepsTheOutcomeOfAnOwnCancellation() throws IOException, InterruptedException {
         try (TestCluster cluster = new TestCluster(harness, 1);
@@ -135,17 +222,52 @@ class ResultRetentionTest extends ApiTestBase {
                             .getOutcome())
                     .isEqualTo(first.getOutcome())
                     .isNotEqualTo(Outcome.CANCELLED);
+
+            for (String fileName : List.of("result.json", "result.pb")) {
+                Files.delete(path.resolve(fileName));
+                assertThat(Run.fetch(cluster.getBackend(), runId, path).getOutcome())
+                        .as("without %s", fileName)
+                        .isEqualTo(first.getOutcome());
+            }
+        }
+    }
+
+    @Test
+    void aCancellationWithoutARecordedOriginIsNotRewrittenAsAnOwnOne() throws Exception {
+        try (TestCluster cluster = new TestCluster(harness, 1);
+                MasterNode unused = InProcessMaster.startMaster(cluster)) {
+            String runId;
+            try (Run run = createRun(
+                    new SolveOptions().setBackend(cluster.getBackend()).setClusterRequired(true))) {
+                run.submit();
+                runId = run.getId();
+            }
+            assertThat(cluster.getClient().cancelRun(runId).hasStop()).isTrue();
+            Path path = output.directory();
+            assertThat(Run.fetch(cluster.getBackend(), runId, path).getOutcome())
+                    .isEqualTo(Outcome.CANCELLED);
+            Path file = path.resolve("result.pb");
+            // As release 0.2.0 wrote it after any cancellation.
+            ResultRecord record = ChecksummedFiles.readMessage(file, ResultRecord.parser()).toBuilder()
+                    .clearCause()
+                    .clearBound()
+                    .build();
+            Files.write(file, ChecksummedFiles.encodeMessage(record).toByteArray());
+
+            assertThat(Run.fetch(cluster.getBackend(), runId, path, new SolveOptions().setMaxGap(100))
+                            .getOutcome())
+                    .isEqualTo(Outcome.CANCELLED);
         }
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aFailureWithoutANewRoundKeepsTheResult(boolean isFileMissing) throws IOException, InterruptedException {
+    @ValueSource(strings = {"", "root-prices.json", "result.pb", "result.json"})
+    void aFailureWithoutANewRoundKeepsTheResult(String missingFileName) throws IOException, InterruptedException {
         try (TestCluster cluster = new TestCluster(harness, 1);
                 MasterNode unused = InProcessMaster.startMaster(cluster)) {
             solveRun(new SolveOptions().setBackend(cluster.getBackend()).setMaxRounds(0));
-            if (isFileMissing) {
-                Files.delete(output.directory().resolve("root-prices.json"));
+            if (!missingFileName.isEmpty()) {
+                Files.delete(output.directory().resolve(missingFileName));
             }
             Map<Path, String> files = hashResultFiles();
             Path otherCredentials = harness.resolvePath("other-credentials");
