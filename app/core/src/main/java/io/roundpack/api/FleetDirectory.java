@@ -16,6 +16,7 @@ import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.ReportFile;
 import io.roundpack.output.ResultFiles;
 import io.roundpack.planning.PlanRisks;
+import io.roundpack.report.ReportHtml;
 import io.roundpack.report.SiteReport;
 import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.StagedFiles;
@@ -150,6 +151,15 @@ final class FleetDirectory implements Closeable {
                 files.replaceFiles();
             }));
         }
+    }
+
+    /** Deletes the files that state the outcome and the bound of the totals. */
+    void invalidateTotals() throws IOException {
+        lock.runWrite(() -> {
+            Files.deleteIfExists(path.resolve(FleetFiles.RESULT_FILE_NAME));
+            Files.deleteIfExists(path.resolve(ReportHtml.FILE_NAME));
+            AtomicFiles.syncPath(path);
+        });
     }
 
     private boolean holdsTables(Map<String, byte[]> tables) {

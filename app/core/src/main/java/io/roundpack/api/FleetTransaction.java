@@ -42,6 +42,7 @@ final class FleetTransaction {
     private final boolean hasTotals;
     private final Map<Path, OutputDirectory> runDirectories = new ConcurrentHashMap<>();
     private volatile boolean hasRefutedBound;
+    private boolean hasNewTotals;
 
     FleetTransaction(FleetDirectory directory) {
         this.directory = directory;
@@ -59,7 +60,17 @@ final class FleetTransaction {
 
     /** Runs {@code task} for all clusters, and publishes their results and the totals. After a failure, new totals state it. */
     FleetResult collectResults(ClusterTask<RunResult> task) throws IOException {
-        List<RunResult> results = runTasks(task);
+        try {
+            return resolveResults(runTasks(task));
+        } finally {
+            // A damaged cluster prevents new totals, but the earlier ones state the refuted bound.
+            if (hasRefutedBound && !hasNewTotals) {
+                directory.invalidateTotals();
+            }
+        }
+    }
+
+    private FleetResult resolveResults(List<RunResult> results) throws IOException {
         List<Integer> failedClusters = IntStream.range(0, results.size())
                 .filter(cluster -> hasFailed(results.get(cluster)))
                 .boxed()
@@ -74,7 +85,7 @@ final class FleetTransaction {
             return restoreFailures(publishResults(readResults()), results, cause -> cause);
         }
         discardFiles();
-        if (!hasTotals) {
+        if (!hasTotals || hasRefutedBound) {
             int cluster = failedClusters.get(0);
             throw new IOException(ClusterTasks.describeFailure(
                     directory.getIndex(), cluster, results.get(cluster).stop().cause()));
@@ -131,6 +142,7 @@ final class FleetTransaction {
             return ResultFiles.readDeliveredResult(runPaths.get(cluster));
         }));
         directory.writeTotals(fleet);
+        hasNewTotals = true;
     }
 
     private static boolean hasFailed(RunResult result) {
@@ -191,6 +203,7 @@ final class FleetTransaction {
                     getPendingFiles(runPaths.get(cluster)).replaceFiles();
                     return cluster;
                 }));
+        hasNewTotals = true;
         return fleet;
     }
 

@@ -17,9 +17,11 @@ import io.roundpack.model.files.FleetIndex;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.ResultFiles;
+import io.roundpack.output.proto.ResultRecord;
 import io.roundpack.output.proto.RunFile;
 import io.roundpack.rpc.Credentials;
 import io.roundpack.service.master.MasterNode;
+import io.roundpack.store.ChecksummedFiles;
 import io.roundpack.system.harness.InProcessMaster;
 import io.roundpack.system.harness.RoundpackProcess;
 import io.roundpack.system.harness.RunServiceProxy;
@@ -89,6 +91,26 @@ class FleetFailureTest extends ApiTestBase {
                 .isEqualTo(Outcome.FAILED);
 
         assertThat(hashResultFiles()).isEqualTo(files);
+        harness.runCommand("verify", output);
+    }
+
+    @Test
+    void noTotalsOutlastARefutedBoundBesideADamagedCluster() throws Exception {
+        solveFleet(new SolveOptions().setMaxRounds(0));
+        // A fetch repeats this verdict.
+        Path file = getRunDirectory(0).resolve("result.pb");
+        ResultRecord.Builder record = ChecksummedFiles.readMessage(file, ResultRecord.parser()).toBuilder();
+        record.getBoundBuilder().setStatus("FAILED").setDefect("a false claim");
+        Files.write(file, ChecksummedFiles.encodeMessage(record.build()).toByteArray());
+        Path runFile = Files.move(getRunDirectory(1).resolve("run.pb"), harness.resolvePath("run.pb"));
+
+        assertThatThrownBy(() -> FleetRun.fetch(output.directory(), new SolveOptions().setMaxGap(100)))
+                .isInstanceOf(IOException.class);
+
+        assertThat(output.directory().resolve("result.json")).doesNotExist();
+        Files.move(runFile, getRunDirectory(1).resolve("run.pb"));
+        var unused = FleetRun.fetch(output.directory(), new SolveOptions().setMaxGap(100));
+        assertThat(output.readResult().get("outcome").textValue()).isEqualTo("failed");
     }
 
     @Test
