@@ -1,6 +1,7 @@
 package io.roundpack.system.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
@@ -234,6 +235,28 @@ class ResultRetentionTest extends ApiTestBase {
 
     @Test
     void aCancellationWithoutARecordedOriginIsNotRewrittenAsAnOwnOne() throws Exception {
+        assertThat(fetchCancellationWithoutOrigin(new SolveOptions().setMaxGap(100)))
+                .isEqualTo(Outcome.CANCELLED);
+    }
+
+    @Test
+    @ExpectedFailure("the outcome of a remote cancellation")
+    void aPlainFetchReportsARemoteCancellationOfAnEarlierRelease() throws Exception {
+        assertThat(fetchCancellationWithoutOrigin(new SolveOptions()))
+                .as("the outcome of a remote cancellation")
+                .isEqualTo(Outcome.CANCELLED);
+    }
+
+    @Test
+    @ExpectedFailure("result.json is damaged")
+    void aTruncatedResultOfTheFirstReleaseIsWrittenAgain() throws Exception {
+        copyDirectory(RESOURCES.resolve("format-1/run"));
+        Files.writeString(output.directory().resolve("result.json"), "{");
+
+        assertThatCode(() -> resumeRun(new SolveOptions())).doesNotThrowAnyException();
+    }
+
+    private Outcome fetchCancellationWithoutOrigin(SolveOptions options) throws Exception {
         try (TestCluster cluster = new TestCluster(harness, 1);
                 MasterNode unused = InProcessMaster.startMaster(cluster)) {
             String runId;
@@ -253,10 +276,10 @@ class ResultRetentionTest extends ApiTestBase {
                     .clearBound()
                     .build();
             Files.write(file, ChecksummedFiles.encodeMessage(record).toByteArray());
+            Path jsonFile = path.resolve("result.json");
+            Files.writeString(jsonFile, Files.readString(jsonFile).replaceFirst("\"outcome\".*", ""));
 
-            assertThat(Run.fetch(cluster.getBackend(), runId, path, new SolveOptions().setMaxGap(100))
-                            .getOutcome())
-                    .isEqualTo(Outcome.CANCELLED);
+            return Run.fetch(cluster.getBackend(), runId, path, options).getOutcome();
         }
     }
 
