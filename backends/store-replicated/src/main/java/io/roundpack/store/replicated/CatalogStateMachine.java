@@ -293,11 +293,15 @@ final class CatalogStateMachine extends BaseStateMachine {
 
     /** After an I/O error Ratis reports no snapshot or an older one. See journal/bug-failed-read-skips-the-snapshot.md. */
     private void loadSnapshot() throws IOException {
-        Path file = logStorage.findLatestSnapshot().orElse(null);
-        if (file != null) {
+        Path latestFile = logStorage.findLatestSnapshot().orElse(null);
+        if (latestFile != null) {
+            TermIndex lastEntry = SimpleStateMachineStorage.getTermIndexFromSnapshotFile(latestFile.toFile());
+            // Ratis sends a relative path to a follower unchanged, so file must start with Ratis's absolute directory.
+            Path file = snapshots
+                    .getSnapshotFile(lastEntry.getTerm(), lastEntry.getIndex())
+                    .toPath();
             SingleFileSnapshotInfo snapshot = new SingleFileSnapshotInfo(
-                    new FileInfo(file, MD5FileUtil.computeMd5ForFile(file.toFile())),
-                    SimpleStateMachineStorage.getTermIndexFromSnapshotFile(file.toFile()));
+                    new FileInfo(file, MD5FileUtil.computeMd5ForFile(file.toFile())), lastEntry);
             CatalogSnapshot content = ChecksummedFiles.readMessage(file, CatalogSnapshot.parser());
             state.restoreSnapshot(content);
             termRecorder.restoreSnapshot(content.getTermsList(), snapshot.getTermIndex());

@@ -18,6 +18,8 @@ import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.util.SizeInBytes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,15 +35,9 @@ class SnapshotFaultTest extends ReplicaFixture {
         startCluster(1);
         commitUntilPurged(0, 0);
         cluster.stopAll();
-        try (DataDirectory directory = openDataDirectory();
+        try (DataDirectory directory = openDataDirectory(cluster.getDirectory(0));
                 CatalogStateMachine stateMachine = createStateMachine(directory);
-                RaftStorage storage = RaftStorage.newBuilder()
-                        .setDirectory(getGroupDirectory(0).toFile())
-                        .setOption(RaftStorage.StartupOption.RECOVER)
-                        .setStorageFreeSpaceMin(SizeInBytes.ZERO)
-                        .build()) {
-            RaftServer server =
-                    Reflection.newProxy(RaftServer.class, (proxy, method, arguments) -> RaftSettings.getPeerId(0));
+                RaftStorage storage = openRaftStorage()) {
             RaftStorage failingStorage = Reflection.newProxy(RaftStorage.class, (proxy, method, arguments) -> {
                 if (stateMachine.findSnapshot().isPresent()) {
                     for (Path file : listFiles(0, SNAPSHOTS + "\\.md5")) {
@@ -51,7 +47,7 @@ class SnapshotFaultTest extends ReplicaFixture {
                 return method.invoke(storage, arguments);
             });
 
-            stateMachine.initialize(server, RaftSettings.GROUP_ID, failingStorage);
+            stateMachine.initialize(createServerStub(), RaftSettings.GROUP_ID, failingStorage);
 
             assertThat(stateMachine.getState().listKnownRunIds()).containsExactly(RUN_ID);
             assertThat(stateMachine.getLastAppliedTermIndex())
@@ -63,7 +59,7 @@ class SnapshotFaultTest extends ReplicaFixture {
     void entryIsNotAppliedWithoutItsPredecessor() throws IOException {
         startCluster(1);
         cluster.stopAll();
-        try (DataDirectory directory = openDataDirectory();
+        try (DataDirectory directory = openDataDirectory(cluster.getDirectory(0));
                 CatalogStateMachine stateMachine = createStateMachine(directory)) {
             TransactionContext transaction = TransactionContext.newBuilder()
                     .setStateMachine(stateMachine)
@@ -97,6 +93,33 @@ class SnapshotFaultTest extends ReplicaFixture {
         cluster.startMaster(follower, StartMode.JOIN);
 
         assertFollowerCatchesUp(follower);
+    }
+
+    /** A leader would send a relative path unchanged, and the follower would store the file outside its snapshots. */
+    @Test
+    void receivedSnapshotHasAnAbsolutePathInARelativeDataDirectory() throws IOException {
+        startCluster(1);
+        commitUntilPurged(0, 0);
+        cluster.stopAll();
+        Path dataPath =
+                Path.of("").toRealPath().relativize(cluster.getDirectory(0).toRealPath());
+        try (DataDirectory directory = openDataDirectory(dataPath);
+                CatalogStateMachine stateMachine = createStateMachine(directory);
+                RaftStorage storage = openRaftStorage()) {
+            stateMachine.initialize(createServerStub(), RaftSettings.GROUP_ID, storage);
+            SingleFileSnapshotInfo oldSnapshot = stateMachine.findSnapshot().orElseThrow();
+            Path oldFile = oldSnapshot.getFile().getPath();
+            String receivedName =
+                    SimpleStateMachineStorage.getSnapshotFileName(oldSnapshot.getTerm(), oldSnapshot.getIndex() + 1);
+
+            Files.createDirectories(getGroupDirectory(0).resolve("tmp"));
+            stateMachine.pause();
+            Path receivedFile = Files.copy(oldFile, oldFile.resolveSibling(receivedName));
+            stateMachine.reinitialize();
+
+            assertThat(stateMachine.findSnapshot().orElseThrow().getFile().getPath())
+                    .isEqualTo(receivedFile.toRealPath());
+        }
     }
 
     /** Ratis publishes the leader's snapshot before it closes the open segment. */
@@ -193,10 +216,21 @@ class SnapshotFaultTest extends ReplicaFixture {
         return cluster.getDirectory(masterIndex).resolve("raft/" + RaftSettings.GROUP_ID.getUuid());
     }
 
-    private DataDirectory openDataDirectory() throws IOException {
+    private RaftStorage openRaftStorage() throws IOException {
+        return RaftStorage.newBuilder()
+                .setDirectory(getGroupDirectory(0).toRealPath().toFile())
+                .setOption(RaftStorage.StartupOption.RECOVER)
+                .setStorageFreeSpaceMin(SizeInBytes.ZERO)
+                .build();
+    }
+
+    private static RaftServer createServerStub() {
+        return Reflection.newProxy(RaftServer.class, (proxy, method, arguments) -> RaftSettings.getPeerId(0));
+    }
+
+    private static DataDirectory openDataDirectory(Path dataPath) throws IOException {
         List<HostAndPort> addresses = List.of(HostAndPort.fromParts("127.0.0.1", 1));
-        return new DataDirectory(
-                new ReplicaOptions(cluster.getDirectory(0), addresses, 0, StartMode.JOIN), File::getUsableSpace);
+        return new DataDirectory(new ReplicaOptions(dataPath, addresses, 0, StartMode.JOIN), File::getUsableSpace);
     }
 
     private CatalogStateMachine createStateMachine(DataDirectory directory) throws IOException {
