@@ -8,3 +8,4 @@ Found by a model that tested the plans against an oracle.
 - **Failed attempt.** Doing so for every placement. A model that tested it got an overfilled plan on fewer hosts instead of an executable one (`maxMovesSavesNoHostByOverfillingAnother`).
 - **Test.** `UnplannedRowRunTest.noExchangeForStorageExceedsMaxMoves`, which failed before.
 - **Open.** A limit that several clusters share (`exchangesForStorageMeetASharedLimitOnMoves`). A cluster stores one plan per host count, so it cannot offer both.
+  Also a limit beside forced moves (`exchangeForStorageBesideAnEvacuationMeetsMaxMoves`). Both need a selection that ranks overfilled hosts above the host count.

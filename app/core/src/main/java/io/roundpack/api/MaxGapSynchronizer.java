@@ -58,7 +58,12 @@ final class MaxGapSynchronizer {
                 firstIndex == 0 && stored.getMaxGapChangeId() != 0 && changes.size() < GapChanges.MAX_CHANGE_COUNT;
         RunFile.Builder runFile = stored.toBuilder();
         int maxGap = directory.getMaxGap().orElse(Integer.MAX_VALUE);
-        int upperBound = hasLostChange ? maxGap : Integer.MAX_VALUE;
+        // A release up to 0.5.0 stores its limit without an id.
+        boolean hasUnorderedChange = stored.getMaxGapChangeId() == 0
+                && !stored.hasUnsentMaxGapChange()
+                && (!stored.getDefinition().hasMaxGap()
+                        || maxGap != stored.getDefinition().getMaxGap());
+        int upperBound = hasLostChange || hasUnorderedChange ? maxGap : Integer.MAX_VALUE;
         GapChange unsent = stored.getUnsentMaxGapChange();
         for (GapChange change : changes.subList(firstIndex, changes.size())) {
             if (!runFile.hasUnsentMaxGapChange()) {

@@ -136,12 +136,6 @@ final class RelocationPlanner {
                                         action,
                                         relocationsByGroup.removeAll(action.vm().affinityGroup())))
                 : action);
-        if (strategy != Strategy.LATE_ROUND_ROBIN) {
-            // A later row may have taken the last storage.
-            actions.replaceAll(action -> needsTarget(action) && !action.lacksTarget()
-                    ? completeAction(action, action.targetHost())
-                    : action);
-        }
         return actions;
     }
 

@@ -147,6 +147,21 @@ class ClusterMaxGapTest extends SingleMasterTestBase {
     }
 
     @Test
+    void aLimitThatAnEarlierReleaseHasStoredIsNotRaisedByOlderChanges() throws Exception {
+        finishRun(new SolveOptions().setMaxHosts(4));
+        assertThat(resumeRun(new SolveOptions().setMaxGap(9)).maxGap()).hasValue(9);
+        try (Run run = Run.open(directory, new SolveOptions())) {
+            OutputDirectory output = run.getDirectory();
+            output.writeRunFile(output.getRunFile().toBuilder()
+                    .clearMaxGapChangeId()
+                    .setMaxGap(0)
+                    .build());
+        }
+
+        assertThat(fetchRun("run", new SolveOptions()).maxGap()).hasValue(0);
+    }
+
+    @Test
     void anAttachedClientAdoptsANewLimit() throws Exception {
         try (Run run = createRun(new SolveOptions().setMaxGap(9))) {
             runId = run.getId();

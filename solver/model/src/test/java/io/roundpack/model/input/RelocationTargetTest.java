@@ -162,13 +162,12 @@ class RelocationTargetTest {
     }
 
     @Test
-    void storageThatAnotherRowTakesIsMissingInEitherOrder() {
-        for (String rows :
-                List.of("/s,1,40,h2,stopped,g/t,1,40,h2,stopped,", "/t,1,40,h2,stopped,/s,1,40,h2,stopped,g")) {
-            assertThat(new Plan(readRows("/a,1,50,h1,running,g" + rows), List.of("h1")).getRelocationOutcome())
-                    .as(rows)
-                    .isEqualTo(Outcome.STORAGE_MISSING);
-        }
+    void vmThatOnlyItsGroupDeniesATargetBlocksNoPlan() {
+        Workload workload = readRows("/a,6,50,h1,running,g/b,7,30,h2,running,/s,1,40,h3,stopped,g/t,1,40,h3,stopped,g"
+                + "/u,1,20,h3,stopped,/v,1,1,h3,stopped,");
+
+        assertThat(new Plan(workload, List.of("h1", "h2")).getRelocationOutcome())
+                .isEqualTo(Outcome.EXECUTABLE);
     }
 
     @Test

@@ -321,6 +321,47 @@ class UnplannedRowRunTest extends CommandTestBase {
                 .isLessThanOrEqualTo(1);
     }
 
+    @Test
+    @ExpectedFailure("No plan was found within --max-moves")
+    void exchangeForStorageBesideAnEvacuationMeetsMaxMoves() throws IOException {
+        Files.writeString(harness.resolvePath("hosts.csv"), "name,state\nh1,on\nh2,on\nh3,maintenance\n");
+        Files.writeString(harness.resolvePath("vms.csv"), """
+                name,cpu,disk,current_host,state
+                web,20,100,h1,running
+                db,20,100,h2,running
+                mail,10,300,h1,running
+                dns,1,10,h3,running
+                archive,2,550,h1,stopped
+                """);
+
+        harness.startCommand(
+                        "solve",
+                        "vms.csv",
+                        "--host=cpu=32,disk=1000",
+                        "--hosts=hosts.csv",
+                        "--headroom=disk=10%",
+                        "--max-moves=1",
+                        "--workers=1",
+                        "--output",
+                        output)
+                .expectExit(10);
+    }
+
+    /** With the last two rows exchanged, the outcome is storage_missing. */
+    @Test
+    @ExpectedFailure("but was: 0")
+    void storageThatALaterRowTakesIsMissing() throws IOException {
+        Files.writeString(harness.resolvePath("vms.csv"), """
+                name,cpu,disk,current_host,state,anti_affinity_group
+                db,10,500,h1,running,data
+                standby,2,400,h2,stopped,data
+                archive,2,400,h2,stopped,
+                """);
+
+        harness.startCommand("solve", "vms.csv", "--host=cpu=32,disk=1000", "--workers=1", "--output", output)
+                .expectExit(9);
+    }
+
     private void solveOnFiveHosts(String rows, int expectedStatus) throws IOException {
         Files.writeString(harness.resolvePath("hosts.csv"), "name,state\nh1,on\nh2,on\nh3,on\nh4,on\nh5,maintenance\n");
         Files.writeString(harness.resolvePath("vms.csv"), rows);

@@ -152,6 +152,20 @@ class KnownInputIssueTest {
                 .isNull();
     }
 
+    /** The numbers are gigabits per second. The same files are clean if they count adapters. */
+    @Test
+    @ExpectedFailure("the file is accepted")
+    void bandwidthUnderNicIsPlannedOrRefused() throws IOException {
+        Path hosts = Files.writeString(directory.resolve("hosts.csv"), "name,cpu,NIC\nh1,16,10 Gbps\nh2,16,10 Gbps");
+        InputOptions options = InputOptions.NONE.withReading(
+                new ReadOptions.Builder().setHostsFile(hosts.toString()).build());
+
+        assertThat(catchThrowable(
+                        () -> readRows("name,cpu,current_host,NIC/web,4,h1,4/db,2,h2,4/mail,3,h2,3", options)))
+                .as("the file is accepted")
+                .isInstanceOf(BadInputException.class);
+    }
+
     /** The same file of Proxmox reports two VMs on h2 that the VM table lacks. */
     @Test
     @ExpectedFailure("the file is refused")
