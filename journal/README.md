@@ -187,14 +187,17 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [A failed upload waited for a stalled follower](bug-upload-retry-waits-for-a-stalled-follower.md)
 - [A failed VM counted as a finished job](bug-failed-vm-lost-its-storage.md)
 - [A failed write of a term or a vote stopped a master](bug-failed-vote-write.md)
+- [A failure replaced a result that lacked `result.pb` or `result.json`](bug-failure-replaces-result-without-record.md)
 - [A `fetch` copied new rounds, but returned the former result](bug-fetch-returns-the-former-result.md)
 - [A `fetch` just after the deadline derived a worse plan](bug-fetch-after-deadline-worse-plan.md)
+- [A filter dropped a spare host that belongs to no part](bug-shared-spare-dropped-by-filter.md)
 - [A filter missed its row without a message](bug-filter-matches-nothing.md)
 - [A filter on a site selected the wrong hosts](bug-site-filter-and-empty-cells.md)
 - [A final result of 0.3.0 could not be corrected without its cluster](bug-old-result-needs-its-cluster.md)
 - [A flag of one character split a group](bug-short-tag-flag-splits-group.md)
 - [A fleet's reserve ignored the other runs of its process](bug-fleet-ignores-other-runs.md)
 - [A follower acknowledged an entry and voted for a log without it](bug-vote-overtakes-an-entry.md)
+- [A follower that crashed while it installed a snapshot never rejoined](bug-crash-during-snapshot-installation.md)
 - [A follower that was cut off from the leader was reported as healthy](bug-cut-off-follower-reported-healthy.md)
 - [A follower whose fsync kept failing discarded its intact log](bug-failing-fsync-discards-the-log.md)
 - [A foreign run in a cluster's directory joined executable totals](bug-foreign-run-joins-totals.md)
@@ -204,6 +207,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [A hint in a header hid its rule](bug-hint-in-header.md)
 - [A host in maintenance was evacuated to another site or platform](bug-evacuation-to-another-platform.md)
 - [A host returned from maintenance without its restrictions](bug-closed-host-lost-its-restriction.md)
+- [A host that its monitor showed as down received VMs](bug-state-under-feature-header.md)
 - [A host that reported VMs was powered off](bug-host-vm-count.md)
 - [A host that was struck through got VMs](bug-struck-host-gets-vms.md)
 - [A host with one unlisted VM was powered off or filled](bug-one-unlisted-vm.md)
@@ -217,6 +221,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [A host's totals showed a missing VM, and were not read](bug-totals-show-an-unlisted-vm.md)
 - [A hosts file with counts and no resource crashed the reader](bug-hosts-without-resources-crash.md)
 - [A huge text in a workbook exhausted the heap](bug-huge-workbook-text.md)
+- [A killed `fetch` turned the result of Ctrl-C into `cancelled`](bug-killed-fetch-loses-own-cancellation.md)
 - [A large demand was taken as proof of a decimal point](bug-decimal-point-inferred-from-a-large-demand.md)
 - [A late `resume` returned the result of an earlier deadline](bug-resume-returns-earlier-deadline.md)
 - [A later `--max-gap` stayed in one directory](bug-later-max-gap-stays-in-one-directory.md)
@@ -247,6 +252,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [A planned upgrade counted as done](bug-planned-upgrade-taken-as-done.md)
 - [A point for thousands was read as a decimal point](bug-thousands-point-in-comma-csv.md)
 - [A rebooting VM counted as stopped](bug-rebooting-vm-counted-as-stopped.md)
+- [A received snapshot left conflicting entries in the log](bug-snapshot-keeps-conflicting-entries.md)
 - [A refusal advised the filter that was given](bug-filter-advised-again.md)
 - [A refused `resume` of several clusters stored its options in some of them](bug-refused-resume-changes-other-clusters.md)
 - [A refused Slurm job replaced the record of the run's owner](bug-refused-job-replaces-slurm-record.md)
@@ -257,6 +263,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [A reservation, a ratio or a note in the hosts file had no effect](bug-host-settings-without-effect.md)
 - [A restored copy of a cluster was not recognized after a snapshot](bug-restored-copy-with-a-snapshot.md)
 - [A restoring master either blocked the cluster or never stood](bug-restoring-leader-blocks-the-cluster.md)
+- [A result of 0.2.0 without `result.pb` was not repaired](bug-missing-record-of-second-release.md)
 - [A result without `result.pb` was taken for one of 0.1.0](bug-missing-result-record.md)
 - [A `resume` could lower the proven bound of rounded demands](bug-rounded-bound-falls.md)
 - [A `resume` could reopen a run that had just closed](bug-resume-races-with-closing.md)
@@ -271,14 +278,17 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [A rule was lost in a wide cell or a tall header](bug-rule-in-a-merged-or-stacked-cell.md)
 - [A run in its migration phase failed after an upgrade](bug-unfinished-migration-phase-without-tasks.md)
 - [A run read its `SolveOptions` after the caller had changed them](bug-options-read-after-creation.md)
+- [A run that an operator had cancelled was rewritten as `executable`](bug-remote-cancellation-becomes-executable.md)
 - [A run that fills the leader's heap in a later round can fail another run (open)](bug-heap-exhaustion-blames-another-run.md)
 - [A run that its cluster had refused ended as optimal](bug-refused-submission-exits-0.md)
 - [A run that was created during the outage of an upgrade could not be resumed](bug-unsubmitted-run-after-upgrade.md)
 - [A run that was submitted to two clusters made their directories match](bug-run-in-two-clusters.md)
+- [A run with other options for moves joined the totals](bug-other-move-options-join-totals.md)
 - [A run wrote to a directory that it no longer owned](bug-moved-directory-receives-rounds.md)
 - [A running master did not notice a damaged pack header](bug-damaged-pack-header-not-scrubbed.md)
 - [A second resource of the disks was not planned](bug-second-disk-resource-not-planned.md)
 - [A separator or a Japanese ditto mark split a group](bug-group-split-by-separator.md)
+- [A sheet of VMs named Nodes was ignored](bug-vm-sheet-named-nodes.md)
 - [A shell executed the text of an advised option](bug-advised-option-not-quoted.md)
 - [A short and a qualified name were two hosts](bug-short-and-qualified-host-name.md)
 - [A single master on a full disk refused `fetch`, `list` and `delete`](bug-full-disk-stops-a-single-master.md)
@@ -290,6 +300,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [A slow follower acknowledged entries that it had not stored](bug-slow-follower-acknowledges-unwritten-entries.md)
 - [A slow listener made a cluster's result stale](bug-slow-listener-stale-result.md)
 - [A smaller host size in the VM table was accepted](bug-smaller-host-size-accepted.md)
+- [A speculative attempt stayed pending beside free CPUs](bug-straggler-exclusion-blocks-round.md)
 - [A stalled follower and a restart of another master stopped the cluster](bug-stalled-follower-stops-the-cluster.md)
 - [A stalled write outlived its log](bug-stalled-write-outlives-its-log.md)
 - [A starting master reported the role `failed`](bug-starting-master-reported-failed.md)
@@ -324,16 +335,20 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [An intact log was discarded for its list of members](bug-intact-log-refused-for-its-members-file.md)
 - [An interrupt of `FleetRun.solve` deleted the total `result.json`](bug-interrupted-fleet-deletes-totals.md)
 - [An IP address was taken for a capacity](bug-address-taken-for-a-capacity.md)
+- [An older `--max-gap` replaced one that 0.5.0 had stored](bug-older-max-gap-replayed.md)
 - [An unrelated column made a running VM stopped, finished or an agent](bug-unrelated-column-stops-a-vm.md)
 - [An upgraded master waits beside masters of 0.3.0 if all its runs were deleted](bug-upgraded-master-waits-after-deletion.md)
 - [Another host's agents closed a host, and the bounds had no caveat](bug-closed-host-without-caveat.md)
+- [Any --hosts turned off the comparison with all other sheets](bug-hosts-option-hid-sheets.md)
 - [Choosing the targets of many stopped VMs exceeded the deadline](bug-search-for-targets-exceeds-the-deadline.md)
 - [Clients and workers never learned the new address of a replaced master](bug-moved-master-not-found.md)
 - [CloudStack's lost hosts and system VMs received VMs](bug-rows-that-are-no-usable-hosts.md)
 - [`cluster start` killed a cluster whose disk was nearly full](bug-cluster-start-with-full-disk.md)
 - [Concurrent `credentials` commands overwrote each other](bug-concurrent-credentials.md)
+- [Concurrent submissions timed out together](bug-concurrent-submissions-time-out-together.md)
 - [Console ports under `KVM` were refused](bug-console-ports-refused.md)
 - [Copying the output directory released its lock](bug-copy-releases-lock.md)
+- [Cores per socket under a longer header were planned as the total](bug-prefixed-core-factors.md)
 - [Counts and rules under common headers were ignored](bug-count-and-rule-headers.md)
 - [Ctrl-C during `fetch` left no `result.json`](bug-signal-during-fetch-deletes-result.md)
 - [Damage to the log of a running master went unnoticed](bug-log-damaged-under-a-running-master.md)
@@ -342,6 +357,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [Different groups were merged](bug-different-groups-merged.md)
 - [Elements that started suspended failed the run](bug-slurm-suspended-elements.md)
 - [Errors during a load cost data that was intact](bug-load-errors-cost-intact-data.md)
+- [Executable totals outlasted a refuted bound](bug-totals-outlast-refuted-bound.md)
 - [Exit status 9 depended on the order of the stopped rows](bug-storage-missing-depends-on-row-order.md)
 - [`fetch --max-gap` ignored a cluster whose run had continued locally](bug-fetch-ignores-gap-of-local-run.md)
 - [`fetch --max-gap` replaced the placement of an earlier release](bug-new-gap-limit-replaces-plan.md)
@@ -359,6 +375,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [Further disks and devices of a VM were ignored](bug-further-disks-and-devices.md)
 - [Further spellings of capacities, counts and rules were misread](bug-further-host-and-rule-misreads.md)
 - [Host sizes, totals, merged groups and rules in the VM table were misread](bug-misplaced-sizes-totals-and-rules.md)
+- [Hosts files from an asset register were refused](bug-asset-register-refused.md)
 - [Hosts were overfilled despite a note, a ratio or a reservation](bug-capacity-lowered-by-another-column.md)
 - [Immovable VMs were taken for a system VM](bug-immovable-vms-as-system-vm.md)
 - [In a rolling upgrade, a foreign directory without runs erased all runs](bug-foreign-directory-without-runs.md)
@@ -387,8 +404,11 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [One cluster's damaged directory hid the status of all](bug-damaged-cluster-blocks-status.md)
 - [One damaged pack made `resume` write round 0 and cancel the cluster's run](bug-damaged-pack-overwrites-result.md)
 - [One directory of another cluster replaced all runs](bug-directory-of-another-cluster.md)
+- [One directory's `--max-gap` replaced another's by mistake](bug-max-gap-changes-apply-out-of-order.md)
 - [One exact match disabled the check of a filter](bug-partial-filter-match.md)
 - [One failed append blocked a follower](bug-failed-append-blocks-a-follower.md)
+- [One failed deletion of an obsolete segment made the log unloadable](bug-failed-purge-leaves-a-gap.md)
+- [One failed read made a master skip its snapshot](bug-failed-read-skips-the-snapshot.md)
 - [One failed `stat` deleted the open log segment](bug-failed-stat-deletes-the-log.md)
 - [One failed `stat` made a master forget its term and vote](bug-failed-stat-forgets-the-vote.md)
 - [One fast clock deleted new runs](bug-one-fast-clock-deletes-runs.md)
@@ -426,8 +446,11 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [`Run.solve` in a parallel stream hung until its deadline](bug-solve-in-common-pool-hangs.md)
 - [Runs of release 0.1.0 aged from their deadline](bug-age-of-old-runs.md)
 - [Runs that needed no search ended as `not_searched`](bug-not-searched-without-need.md)
+- [Sheets of hosts under other names were not compared](bug-hosts-sheet-not-recognized.md)
+- [Sheets of rules were missed, and refused after they were copied](bug-rules-sheet-not-recognized.md)
 - [Shifted rows passed if they were the majority](bug-shifted-majority-accepted.md)
 - [Slow votes missed every election](bug-slow-votes-miss-the-election.md)
+- [`solve` wrote no result beside several displaced stopped VMs](bug-displaced-vms-fail-the-audit.md)
 - [`solve()` of a submitted run returned round 0 after its deadline](bug-solve-after-submit-returns-round-zero.md)
 - [Speculative attempts got no Slurm element](bug-speculation-gets-no-element.md)
 - [Standalone hosts and replica servers were joined](bug-vm-table-shows-separate-hosts.md)
@@ -448,6 +471,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [The advice for a dividing column of the hosts file was refused](bug-advice-for-hosts-zone-refused.md)
 - [The advised headroom let moves use a host's reservation](bug-moves-used-a-host-reservation.md)
 - [The cell `disabled` under the header `Disabled` left a host on](bug-disabled-flag-read-inverted.md)
+- [The checkers accepted an `unplanned.csv` that contradicted the outcome](bug-unplanned-file-contradicts-outcome.md)
 - [The cluster was healthy while a follower could store no pack](bug-healthy-with-failing-pack-writes.md)
 - [The colors of `grep` split a group](bug-grep-colors-split-a-group.md)
 - [The count, pin and groups of rows that are not placed were ignored](bug-rules-of-unplanned-rows.md)
@@ -456,12 +480,15 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [The exit status differed from the stored outcome](bug-exit-status-differs-from-stored-outcome.md)
 - [The headroom balancer's sum could depend on the JDK](bug-risk-sum-depends-on-jdk.md)
 - [The host of a running VM could be powered off](bug-running-vm-on-an-unknown-host.md)
+- [The intact plan of 0.1.0 was replaced](bug-plan-of-first-release-replaced.md)
 - [The leader kept any number of unanswered calls](bug-unbounded-pending-calls.md)
 - [The next night used a host that no one had added](bug-added-host-of-unexecuted-plan.md)
 - [The option beside a trade-off did not select it](bug-trade-off-option-under-a-price.md)
 - [The pool root was solved again in every round](bug-pool-root-repeats.md)
 - [The relocations that exit status 10 requires first overfilled a host](bug-early-relocations-overfill-a-host.md)
 - [The reserve ignored large inputs, many clusters, slow disks and a busy client](bug-reserve-ignores-size-disk-and-load.md)
+- [The `resume` of a final result did not store a new `--cluster`](bug-final-resume-drops-new-cluster.md)
+- [The same targets give exit status 0 or 9 by the order of the rows](bug-missing-storage-judged-too-early.md)
 - [The search of a certificate with cuts was not charged](bug-cut-proof-not-charged.md)
 - [The second night moved VMs between platforms](bug-next-hosts-drops-platforms.md)
 - [The second night overloaded a host with a system VM](bug-system-vm-on-the-second-night.md)
@@ -489,15 +516,19 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [Units in number formats were dropped](bug-unit-in-number-format.md)
 - [`verify --input` blamed the release for a missing hosts file](bug-verify-blames-the-release.md)
 - [`verify --input` rejected a correct run of 0.3.0](bug-release-missing-from-known-versions.md)
+- [`verify` accepted a stopped VM's own host as its target](bug-own-host-verifies-as-a-target.md)
 - [`verify` rejected the result of a 0.2.0 client whose leader had been upgraded](bug-verify-rejects-earlier-client.md)
 - [VMs above the header were dropped](bug-vms-above-header-dropped.md)
 - [VMs and rules in another sheet were ignored](bug-other-sheet-with-other-headers.md)
+- [VMs moved between the CPU vendors that their table named](bug-cpu-vendor-in-vm-table.md)
 - [VMs moved into another cluster or onto a standalone host](bug-host-joins-the-only-cluster.md)
 - [VMs moved onto a host whose VMs were all in an unknown state](bug-unknown-states-of-a-lost-host.md)
 - [VMs moved to hosts that cannot run or receive them](bug-moves-between-platforms.md)
 - [VMs moved to reserved, retired and unreachable hosts](bug-further-host-restrictions.md)
 - [With dense groups, tasks ran for many times their budget and ignored their interrupt](bug-dense-groups-overrun-tasks.md)
 - [With unequal hosts, commands claimed proofs that the input refuted](bug-claims-for-unequal-hosts.md)
+- [Without `result.pb`, intact tables were replaced](bug-missing-record-replaces-plan.md)
+- [Workbooks with a harmless sheet of hosts were refused](bug-harmless-host-sheets-refused.md)
 - [Worker logs and Slurm jobs were written to a moved directory's former path](bug-logs-and-jobs-follow-the-path.md)
 - [Writing a result again changed its verdict on the moves](bug-rewrite-changes-verdict-on-moves.md)
 - [Wrong credentials left a directory behind on an overloaded client](bug-credentials-probe-under-load.md)

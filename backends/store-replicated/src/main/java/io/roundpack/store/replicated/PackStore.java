@@ -60,6 +60,9 @@ final class PackStore {
     private final FileVersions versions = new FileVersions();
     private final ReadWatchdog readWatchdog = new ReadWatchdog();
     private final PackWriteMonitor writeMonitor = new PackWriteMonitor(Ticker.systemTicker());
+    /** The intact packs whose damaged header waits for free space. */
+    private final Set<StoredEntry> deferredRepairs = ConcurrentHashMap.newKeySet();
+
     private final Set<Path> unreadableSegments = ConcurrentHashMap.newKeySet();
     private final LoadingCache<Long, BlobIndex> blobsByRun = CacheBuilder.newBuilder()
             .maximumSize(MAX_INDEXED_RUN_COUNT)
@@ -255,6 +258,11 @@ final class PackStore {
 
     /** Reads the packs of the files that something else has deleted or changed, and updates {@link #holdsPack}. */
     void checkChangedFiles() {
+        if (!deferredRepairs.isEmpty() && directory.hasSpaceForLog()) {
+            List.copyOf(deferredRepairs).stream()
+                    .filter(deferredRepairs::remove)
+                    .forEach(this::checkEntry);
+        }
         for (Path file : versions.listChangedFiles()) {
             synchronized (this) {
                 if (!versions.hasChanged(file)) {
@@ -307,7 +315,12 @@ final class PackStore {
             checkHeader(entry);
         } catch (IOException e) {
             LOGGER.warn("Rewriting pack {}: {}", entry.id(), e.toString());
-            directory.checkSpaceForCompaction(pack.content().size());
+            try {
+                directory.checkSpaceForCompaction(pack.content().size());
+            } catch (IOException spaceError) {
+                deferredRepairs.add(entry);
+                return;
+            }
             Path file = entry.location().file();
             closeSegment(file);
             movePacks(file, Lists.newArrayList(new NewEntry(entry.runNumber(), entry.id(), pack.content())));

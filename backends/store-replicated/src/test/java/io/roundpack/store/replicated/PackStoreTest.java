@@ -10,7 +10,6 @@ import io.roundpack.store.Blob;
 import io.roundpack.store.Pack;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import io.roundpack.store.replicated.SegmentFile.NewEntry;
-import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -34,12 +33,13 @@ class PackStoreTest {
     private DataDirectory directory;
     private PackStore store;
     private Path segment;
+    private boolean isDiskFull;
 
     @BeforeEach
     void writeSegment() throws IOException {
         directory = new DataDirectory(
                 new ReplicaOptions(root, List.of(HostAndPort.fromParts("127.0.0.1", 0)), 0, StartMode.CREATE),
-                File::getUsableSpace);
+                file -> isDiskFull ? 0 : file.getUsableSpace());
         store = new PackStore(directory);
         store.writePacks(List.of(createPack(1), createPack(2), createPack(3)));
         segment = directory.getSegmentDirectory().resolve("1.segment");
@@ -82,6 +82,23 @@ class PackStoreTest {
             store.checkChangedFiles();
         }
 
+        store = new PackStore(directory);
+        assertThat(listIntactRuns()).containsExactly(1L, 2L, 3L);
+    }
+
+    @Test
+    void packWithADamagedHeaderStaysReadableUntilAFullDiskHasSpace() throws IOException {
+        isDiskFull = true;
+        byte[] content = Files.readAllBytes(segment);
+        content[content.length / 3] ^= 1;
+        Files.write(segment, content);
+        Files.setLastModifiedTime(segment, FileTime.fromMillis(0));
+
+        store.checkChangedFiles();
+        assertThat(listIntactRuns()).containsExactly(1L, 2L, 3L);
+
+        isDiskFull = false;
+        store.checkChangedFiles();
         store = new PackStore(directory);
         assertThat(listIntactRuns()).containsExactly(1L, 2L, 3L);
     }

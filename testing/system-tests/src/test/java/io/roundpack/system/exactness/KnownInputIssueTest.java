@@ -157,11 +157,12 @@ class KnownInputIssueTest {
     @ExpectedFailure("the file is accepted")
     void bandwidthUnderNicIsPlannedOrRefused() throws IOException {
         Path hosts = Files.writeString(directory.resolve("hosts.csv"), "name,cpu,NIC\nh1,16,10 Gbps\nh2,16,10 Gbps");
-        InputOptions options = InputOptions.NONE.withReading(
-                new ReadOptions.Builder().setHostsFile(hosts.toString()).build());
+        InputOptions options = InputOptions.forHost(Map.of("cpu", "16"))
+                .withReading(
+                        new ReadOptions.Builder().setHostsFile(hosts.toString()).build());
 
         assertThat(catchThrowable(
-                        () -> readRows("name,cpu,current_host,NIC/web,4,h1,4/db,2,h2,4/mail,3,h2,3", options)))
+                        () -> readRows("name,cpu,current_host,NIC/web,4,h1,4/db,2,h2,2/mail,3,h2,5", options)))
                 .as("the file is accepted")
                 .isInstanceOf(BadInputException.class);
     }
