@@ -163,6 +163,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [A count prover proposed a tree that it had given up as too deep](bug-deep-count-tree-proposed.md)
 - [A count tree's node ignored its budget and its interrupt](bug-count-node-without-a-limit.md)
 - [A damaged hash file of a snapshot stopped a single master](bug-damaged-hash-file.md)
+- [A damaged header on a full disk reported a readable run as lost](bug-full-disk-reports-an-intact-pack-as-lost.md)
 - [A damaged list of members was trusted](bug-damaged-members-file.md)
 - [A damaged vote file stopped a single master](bug-damaged-vote-file-stops-a-single-master.md)
 - [A deadline given to `resume` during an outage never reached the cluster](bug-new-deadline-lost-in-outage.md)
@@ -257,6 +258,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [A refused `resume` of several clusters stored its options in some of them](bug-refused-resume-changes-other-clusters.md)
 - [A refused Slurm job replaced the record of the run's owner](bug-refused-job-replaces-slurm-record.md)
 - [A rejected `resume --cluster` was stored in the directory](bug-rejected-cluster-is-stored.md)
+- [A relative data directory broke the transfer of a snapshot](bug-relative-data-path-breaks-snapshot-transfer.md)
 - [A repeated header in another order could be excluded](bug-reordered-header.md)
 - [A repeated list of groups was read as one name](bug-repeated-group-list-read-as-name.md)
 - [A repeated `resume` undid an acknowledged `cancel`](bug-repeated-resume-undoes-cancel.md)
