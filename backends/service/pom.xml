@@ -25,13 +25,6 @@
     </dependency>
     <dependency>
       <groupId>io.roundpack</groupId>
-      <artifactId>roundpack-store-replicated</artifactId>
-      <version>${project.version}</version>
-      <type>test-jar</type>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>io.roundpack</groupId>
       <artifactId>roundpack-simulation</artifactId>
       <scope>test</scope>
     </dependency>
@@ -57,4 +50,25 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- The launcher skips the tests, and so builds no test jar. -->
+    <profile>
+      <id>tests</id>
+      <activation>
+        <property>
+          <name>!maven.test.skip</name>
+        </property>
+      </activation>
+      <dependencies>
+        <dependency>
+          <groupId>io.roundpack</groupId>
+          <artifactId>roundpack-store-replicated</artifactId>
+          <version>${project.version}</version>
+          <type>test-jar</type>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+    </profile>
+  </profiles>
 </project>
