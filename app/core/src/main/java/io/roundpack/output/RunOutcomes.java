@@ -63,8 +63,8 @@ final class RunOutcomes {
             case MAX_GAP_EXCEEDED -> result.getGap() > result.maxGap().orElse(Integer.MAX_VALUE);
             case MAX_HOSTS_INSUFFICIENT -> answer.equals(Optional.of(Answer.NO));
             case MAX_HOSTS_UNKNOWN -> answer.equals(Optional.of(Answer.UNKNOWN));
-            case HOSTS_MISSING -> !result.plan().listMissingHosts().isEmpty();
-            case STORAGE_MISSING, RELOCATION_REQUIRED -> result.plan().getRelocationOutcome() == outcome;
+            case HOSTS_MISSING, STORAGE_MISSING, RELOCATION_REQUIRED ->
+                result.plan().getRelocationOutcome() == outcome;
             case CLUSTERS_REFUSED -> false;
             case EXECUTABLE -> true;
         };

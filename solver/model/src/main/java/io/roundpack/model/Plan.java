@@ -271,8 +271,11 @@ public final class Plan {
         return unplannedActions.get();
     }
 
-    /** Returns the outcome as far as the stopped VMs decide it. */
+    /** Returns the outcome as far as the missing hosts and the stopped VMs decide it. */
     public Outcome getRelocationOutcome() {
+        if (!listMissingHosts().isEmpty()) {
+            return Outcome.HOSTS_MISSING;
+        }
         if (listUnplannedActions().stream().anyMatch(UnplannedAction::lacksTarget)) {
             return Outcome.STORAGE_MISSING;
         }

@@ -60,6 +60,7 @@ final class RelocationPlanner {
             List<UnplannedAction> actions =
                     new RelocationPlanner(plan).listActions(Strategy.LATE_ROUND_ROBIN, List.of());
             if (actions.stream().anyMatch(UnplannedAction::lacksTarget)
+                    || !plan.listMissingHosts().isEmpty()
                     || IntStream.range(0, actions.size())
                             .allMatch(index -> Objects.equals(
                                     actions.get(index).targetHost(),

@@ -15,6 +15,18 @@ class StoredRelease050Test extends StoredReleaseTestBase {
         aFinishedRunVerifiesInFullAndResumeKeepsItsPlan("location", 1);
     }
 
+    @Test
+    void aRunThatLacksHostsKeepsItsTargetsAndVerifies() throws IOException {
+        copyDirectory(releaseDirectory.resolve("added-hosts"));
+
+        harness.runCommand("verify", output, "--full");
+        harness.startCommand("resume", output, "--max-gap=5").expectExit(7);
+
+        assertThat(output.directory().resolve("unplanned.csv"))
+                .hasSameBinaryContentAs(releaseDirectory.resolve("added-hosts/unplanned.csv"));
+        harness.runCommand("verify", output);
+    }
+
     /** A new run finds targets for both stopped VMs. */
     @Test
     void aRunThatLacksStorageVerifiesAndKeepsItsOutcome() throws IOException {
