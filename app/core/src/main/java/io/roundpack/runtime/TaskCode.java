@@ -24,7 +24,9 @@ public final class TaskCode {
             "e30491eb69bd6d78",
             "0.4.0",
             "afb05b735b0196ce",
-            "0.5.0");
+            "0.5.0",
+            "7e4eb2963bc73cdc",
+            "0.6.0");
 
     private TaskCode() {}
 
