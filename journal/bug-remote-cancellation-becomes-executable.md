@@ -5,4 +5,5 @@
 - **Cause.** Releases before 0.3.0 stored one stop for every cancellation, and it equals the present one for Ctrl-C.
 - **Fix.** A rewrite takes the stop of such a result from the cluster.
 - **Test.** `ResultRetentionTest.aCancellationWithoutARecordedOriginIsNotRewrittenAsAnOwnOne`.
-- **Cost.** Their results of Ctrl-C also become `cancelled` in a rewrite. No record distinguishes the two, and this error executes no plan.
+- **Second case.** A plain `fetch` kept such a result, and exited with 0. It now writes it again (`aPlainFetchReportsARemoteCancellationOfAnEarlierRelease`, which failed before).
+- **Cost.** Their results of Ctrl-C also become `cancelled` in a `fetch`. No record distinguishes the two, and this error executes no plan.

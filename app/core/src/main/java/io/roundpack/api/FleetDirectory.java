@@ -102,10 +102,21 @@ final class FleetDirectory implements Closeable {
     boolean keepsTotalsAfterFailure() {
         try {
             return Json.readObject(path.resolve(FleetFiles.RESULT_FILE_NAME)).get("outcome") instanceof String name
-                    && Outcome.parseName(name).isKeptAfterFailure();
+                    && Outcome.parseName(name).isKeptAfterFailure()
+                    && (Outcome.parseName(name) != Outcome.CANCELLED
+                            || listRunDirectories().stream().allMatch(FleetDirectory::keepsResultAfterFailure));
         } catch (IOException | IllegalArgumentException e) {
             // The totals are missing or damaged.
             return false;
+        }
+    }
+
+    private static boolean keepsResultAfterFailure(Path runDirectory) {
+        try {
+            return ResultFiles.isKeptAfterFailure(ResultFiles.readDeliveredResult(runDirectory));
+        } catch (IOException | BadInputException e) {
+            // An unreadable result does not show that the totals lack a search.
+            return true;
         }
     }
 

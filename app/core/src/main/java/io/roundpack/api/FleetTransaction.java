@@ -235,7 +235,10 @@ final class FleetTransaction {
     private FleetResult createResult(List<RunResult> results) throws IOException {
         try {
             FleetAudit.checkSources(
-                    directory.getIndex(), results.stream().map(RunResult::plan).toList());
+                    directory.getIndex(),
+                    results.stream()
+                            .map(result -> result.plan().getWorkload().getSource())
+                            .toList());
         } catch (VerificationException e) {
             throw new IOException(
                     directory.getPath().resolve(FleetIndex.RUNS_DIRECTORY_NAME)

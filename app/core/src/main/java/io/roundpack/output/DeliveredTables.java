@@ -5,6 +5,7 @@ import io.roundpack.model.BadInputException;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Workload;
 import io.roundpack.model.files.PlanCsv;
+import io.roundpack.store.AtomicFiles;
 import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.output.MigrationReplay;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -31,6 +33,22 @@ final class DeliveredTables {
                                     .contains(
                                             Hashing.sha256().hashBytes(content).toString())
                     ? Optional.of(PlanCsv.parsePlacement(content, workload))
+                    : Optional.empty();
+        } catch (NoSuchFileException | BadInputException e) {
+            return Optional.empty();
+        }
+    }
+
+    /** Returns the placement of release 0.1.0 without the hash in result.json, or nothing if it is missing, infeasible or has ordered moves. */
+    static Optional<Plan> readUnorderedPlan(Path directory, Workload workload) throws IOException {
+        try {
+            Plan plan = PlanCsv.parsePlacement(
+                    Files.readAllBytes(directory.resolve(PlanCsv.PLACEMENT_FILE_NAME)), workload);
+            return !workload.hasCurrentHosts()
+                            || AtomicFiles.hasContent(
+                                    directory.resolve(PlanCsv.MIGRATIONS_FILE_NAME),
+                                    PlanCsv.formatMigrations(plan, List.of()))
+                    ? Optional.of(plan)
                     : Optional.empty();
         } catch (NoSuchFileException | BadInputException e) {
             return Optional.empty();

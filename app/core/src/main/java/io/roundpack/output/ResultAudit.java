@@ -11,12 +11,14 @@ import io.roundpack.engine.StopReason;
 import io.roundpack.migration.DeliveredPlan;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Outcome;
+import io.roundpack.model.Plan;
 import io.roundpack.model.Workload;
 import io.roundpack.model.files.FleetFiles;
 import io.roundpack.model.files.PlanCsv;
 import io.roundpack.output.proto.ResultRecord;
 import io.roundpack.records.ledger.RunSpec;
 import io.roundpack.service.proto.RunDefinition;
+import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.RunReader;
 import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.ledger.AuditedRun;
@@ -85,8 +87,9 @@ public final class ResultAudit {
                 .toList();
         RunResult result;
         try {
-            result = new ResultDecoder(definition, workload, rounds, run.readRefinement(output.manifest()))
-                    .readResult(directory, record);
+            ResultDecoder decoder =
+                    new ResultDecoder(definition, workload, rounds, run.readRefinement(output.manifest()));
+            result = decoder.createResult(selectStoredTargets(directory, decoder.readPlan(directory, record)), record);
             PlanCheck.checkTradeOffs(new DeliveredPlan(result.plan(), result.moves()), record.getPlans());
         } catch (BadInputException e) {
             throw new VerificationException(e, StoredResult.FILE_NAME);
@@ -114,6 +117,20 @@ public final class ResultAudit {
                     expected.get(name));
         }
         return record.hasBound();
+    }
+
+    /** A run of a release up to 0.5.0 has its targets until a later one writes it again, and absorbed_failures depends on them. */
+    private static DeliveredPlan selectStoredTargets(Path directory, DeliveredPlan delivered) {
+        Workload workload = delivered.plan().getWorkload();
+        if (workload.getSource().searchesRelocations()
+                || workload.getUnplannedVms().isEmpty()) {
+            return delivered;
+        }
+        Plan legacyPlan = delivered.plan().withLegacyTargets();
+        return AtomicFiles.hasContent(
+                        directory.resolve(PlanCsv.UNPLANNED_FILE_NAME), PlanCsv.formatUnplannedVms(legacyPlan))
+                ? new DeliveredPlan(legacyPlan, delivered.moves())
+                : delivered;
     }
 
     /** A release up to 0.3.0 answered --max-hosts for the planned size, which its bound_caveat names. */

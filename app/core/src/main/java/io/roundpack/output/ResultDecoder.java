@@ -100,6 +100,7 @@ record ResultDecoder(RunDefinition definition, Workload workload, List<RoundRepo
                 maxHosts,
                 record.hasMaxGap() ? OptionalInt.of(record.getMaxGap()) : OptionalInt.empty(),
                 isSearchMissing(record),
+                record.getUsableHostSearchMissing(),
                 isMoveSearchMissing,
                 moves,
                 workload.hasCurrentHosts() ? Optional.of(phase) : Optional.empty());

@@ -133,6 +133,16 @@ public final class ResultFiles {
         }
         CommittedRun run = new CommittedRun(directory.getStore());
         ProblemRecord problem = ProblemRecord.parseFrom(definition.getSpec().getProblem());
+        // Only release 0.1.0 stored no parameters. Its tables have no record once result.json is lost.
+        if (earlier.isEmpty()
+                && !problem.hasParameters()
+                && StoredResult.readOrphanedFields(directory.getPath()).isEmpty()) {
+            Optional<Plan> placement = DeliveredTables.readUnorderedPlan(directory.getPath(), workload)
+                    .filter(plan -> plan.getHostCount() == round.incumbentObjective());
+            if (placement.isPresent()) {
+                return checkPlacement(placement.get());
+            }
+        }
         ByteString plans = run.readRefinement(round.round());
         if (round.refinement().getCompletedRoundCount() == 0) {
             long fallbackNanos = fallbackTime.toNanos();
@@ -309,6 +319,9 @@ public final class ResultFiles {
         ResultRecord.Builder record = ResultRecord.newBuilder()
                 .setSearchMissing(!isSearchWaived && RunOutcomes.isSearchMissing(rounds))
                 .setSearchWaived(isSearchWaived)
+                .setUsableHostSearchMissing(countFewestHosts(delivered) > bound.hostCount()
+                        && RunOutcomes.isUsableHostSearchMissing(
+                                directory.getRunFile(), rounds, countFewestHosts(delivered)))
                 .setRound(round.round())
                 .setHostCount(delivered.plan().getHostCount())
                 .setBound(StoredResult.retainProvedBound(directory.getPath(), StoredResult.encodeBound(bound)))
@@ -379,15 +392,25 @@ public final class ResultFiles {
             return OptionalInt.empty();
         }
         int round = stored.get().getRound();
-        return round == rounds.size() - 1
-                        || decodeResult(path, definition, stored).getOutcome().isKeptAfterFailure()
+        return round == rounds.size() - 1 || isKeptAfterFailure(decodeResult(path, definition, stored))
                 ? OptionalInt.of(round)
                 : OptionalInt.empty();
     }
 
-    /** Returns whether writing {@code stored} again for the end of the search, {@code stop}, would keep its stop reason. */
+    /** As {@link Outcome#isKeptAfterFailure}, but false also if a cancellation hides that no search ran. */
+    public static boolean isKeptAfterFailure(RunResult result) {
+        return result.getOutcome().isKeptAfterFailure() && !RunOutcomes.meetsCondition(result, Outcome.NOT_SEARCHED);
+    }
+
+    /** Returns whether writing {@code stored} again for the end of the search, {@code stop}, would keep its stop. */
     public boolean matchesStop(RunResult stored, Stop stop) throws IOException {
         StopReason reason = stored.stop().reason();
+        if (reason == StopReason.CANCELLED
+                && stop.isRemoteCancellation()
+                && readCancellation().isEmpty()) {
+            // A release before 0.3.0 stored the stop of Ctrl-C for every cancellation.
+            return false;
+        }
         ProblemRecord problem = ProblemRecord.parseFrom(definition.getSpec().getProblem());
         return reason == stop.reason()
                 || reason == selectStop(stored.withStop(stop), problem).reason();
@@ -553,13 +576,11 @@ public final class ResultFiles {
                 && hasCurrentOutcome();
     }
 
-    /** The exit status follows from result.pb, so result.json must state the same. Releases before 0.3.0 state nothing. */
+    /** The exit status follows from result.pb, so result.json must state the same. Releases before 0.3.0 state nothing, which reads as executable. */
     private boolean hasCurrentOutcome() throws IOException {
-        Object outcome =
-                Json.readObject(directory.getPath().resolve(RESULT_FILE_NAME)).get("outcome");
-        return outcome == null
-                || outcome.equals(
-                        readDeliveredResult(directory.getPath()).getOutcome().formatName());
+        return Json.readObject(directory.getPath().resolve(RESULT_FILE_NAME))
+                .getOrDefault("outcome", Outcome.EXECUTABLE.formatName())
+                .equals(readDeliveredResult(directory.getPath()).getOutcome().formatName());
     }
 
     /** A release up to 0.3.0 answered --max-hosts for the smallest of unequal hosts, so its result is written again. */

@@ -45,16 +45,29 @@ final class RunOutcomes {
                         .anyMatch(target -> hostCount <= target);
     }
 
-    private static boolean meetsCondition(RunResult result, Outcome outcome) {
+    /** Returns whether no search ran although it had to decide whether the usable hosts suffice, and the best plan exceeds them with {@code hostCount}. */
+    static boolean isUsableHostSearchMissing(RunFile runFile, List<RoundReport> rounds, int hostCount)
+            throws IOException {
+        int lowerBound = rounds.get(rounds.size() - 1).lowerBound();
+        return runFile.getMaxRound() != 0
+                && isSearchMissing(rounds)
+                && PlanningOptions.parseFrom(runFile.getDefinition().getSpec().getPlanningOptions())
+                        .secondObjectiveTarget()
+                        .stream()
+                        .anyMatch(target -> lowerBound <= target && target < hostCount);
+    }
+
+    static boolean meetsCondition(RunResult result, Outcome outcome) {
         Optional<Answer> answer = result.getAnswer();
         StopReason reason = result.stop().reason();
         return switch (outcome) {
             case FAILED -> reason == StopReason.FAILED;
             case CANCELLED -> result.stop().isRemoteCancellation();
             case NOT_SEARCHED ->
-                result.searchMissing()
-                        && !result.lastRound().isOptimal()
-                        && result.getPlannedSizeAnswer().orElse(Answer.UNKNOWN) == Answer.UNKNOWN;
+                result.usableHostSearchMissing()
+                        || (result.searchMissing()
+                                && !result.lastRound().isOptimal()
+                                && result.getPlannedSizeAnswer().orElse(Answer.UNKNOWN) == Answer.UNKNOWN);
             case MOVES_NOT_SEARCHED -> result.moveSearchMissing();
             case MAX_MOVES_EXCEEDED ->
                 result.moves().stream()

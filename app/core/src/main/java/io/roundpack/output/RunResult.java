@@ -22,6 +22,7 @@ import java.util.OptionalInt;
  * @param maxHosts the hosts, spare ones included, of which the run asks whether they suffice
  * @param maxGap the largest gap that the user accepts
  * @param searchMissing whether the limit on rounds allowed a search, and none of its tasks completed
+ * @param usableHostSearchMissing whether no task completed of the search that decides whether the listed hosts suffice, if they are fewer than {@code maxHosts}
  * @param moveSearchMissing whether the plan has no limit on moves and {@link MigrationPhase#needsSearch}
  * @param moves present if the plan has ordered migrations
  * @param migrationPhase present if the input has current hosts
@@ -35,6 +36,7 @@ public record RunResult(
         OptionalInt maxHosts,
         OptionalInt maxGap,
         boolean searchMissing,
+        boolean usableHostSearchMissing,
         boolean moveSearchMissing,
         Optional<MoveSummary> moves,
         Optional<MigrationPhase> migrationPhase) {
@@ -77,6 +79,7 @@ public record RunResult(
                 maxHosts,
                 maxGap,
                 searchMissing,
+                usableHostSearchMissing,
                 moveSearchMissing,
                 moves,
                 migrationPhase);

@@ -10,6 +10,7 @@ import io.roundpack.output.proto.ResultRecord;
 import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.ChecksummedFiles;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -30,10 +31,20 @@ final class StoredResult {
         }
         Path file = directory.resolve(FILE_NAME);
         return Files.exists(file)
-                ? Optional.of(ChecksummedFiles.readMessage(file, ResultRecord.parser()))
-                : Optional.of(Json.readObject(jsonFile))
+                ? Optional.of(readRecordFile(file))
+                : Optional.of(Json.readObjectOrEmpty(jsonFile))
                         .filter(fields -> !requiresRecord(fields))
                         .flatMap(StoredResult::convertJson);
+    }
+
+    private static ResultRecord readRecordFile(Path file) throws IOException {
+        try {
+            return ChecksummedFiles.readMessage(file, ResultRecord.parser());
+        } catch (FileSystemException e) {
+            throw e;
+        } catch (IOException e) {
+            throw new IOException(e.getMessage() + ". To repair " + FILE_NAME + ", delete it, and resume the run.", e);
+        }
     }
 
     /** Returns nothing unless the result files describe {@code lastRound}. */
@@ -69,9 +80,7 @@ final class StoredResult {
     /** Returns the record of the last result that was written, even if a crash has left its files incomplete. */
     static Optional<ResultRecord> readLastRecord(Path directory) throws IOException {
         Path file = directory.resolve(FILE_NAME);
-        return Files.exists(file)
-                ? Optional.of(ChecksummedFiles.readMessage(file, ResultRecord.parser()))
-                : readRecord(directory);
+        return Files.exists(file) ? Optional.of(readRecordFile(file)) : readRecord(directory);
     }
 
     static Optional<CheckedBound> readLastBound(Path directory) throws IOException {
@@ -120,7 +129,7 @@ final class StoredResult {
         if (Files.notExists(jsonFile) || Files.exists(directory.resolve(FILE_NAME))) {
             return Map.of();
         }
-        Map<String, Object> fields = Json.readObject(jsonFile);
+        Map<String, Object> fields = Json.readObjectOrEmpty(jsonFile);
         return requiresRecord(fields) ? fields : Map.of();
     }
 

@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -26,8 +27,7 @@ public final class Plan {
     private final Placement placement;
 
     private final Supplier<HostFailures> hostFailures = Suppliers.memoize(() -> RestartSearch.analyzeFailures(this));
-    private final Supplier<List<UnplannedAction>> unplannedActions =
-            Suppliers.memoize(() -> List.copyOf(UnplannedAction.listActions(this)));
+    private final Supplier<List<UnplannedAction>> unplannedActions;
 
     /** Null if the moves are not ordered. */
     private final @Nullable List<Migration> orderedMigrations;
@@ -35,12 +35,16 @@ public final class Plan {
     /** One move of a VM. Moves of one {@code step} may run at once. Steps count from 1, and are 0 without an order. */
     public record Migration(String vmName, String fromHost, String toHost, int step) {}
 
-    private Plan(Plan plan, List<Migration> orderedMigrations) {
+    private Plan(
+            Plan plan,
+            @Nullable List<Migration> orderedMigrations,
+            Function<Plan, List<UnplannedAction>> actionPlanner) {
+        this.unplannedActions = Suppliers.memoize(() -> List.copyOf(actionPlanner.apply(this)));
         this.workload = plan.workload;
         this.hostByVm = plan.hostByVm;
         this.hostNames = plan.hostNames;
         this.placement = plan.placement;
-        this.orderedMigrations = List.copyOf(orderedMigrations);
+        this.orderedMigrations = orderedMigrations;
     }
 
     /**
@@ -53,6 +57,7 @@ public final class Plan {
         this.hostByVm = List.copyOf(hostByVm);
         this.hostNames = List.copyOf(new LinkedHashSet<>(hostByVm));
         this.orderedMigrations = null;
+        this.unplannedActions = Suppliers.memoize(() -> List.copyOf(UnplannedAction.listActions(this)));
         checkPinsAndHostStates(workload, hostByVm);
         this.placement = createPlacement(workload, hostByVm);
         placement.findViolation(workload.getInstance()).ifPresent(violation -> {
@@ -169,7 +174,12 @@ public final class Plan {
 
     /** Returns this plan with moves in execution order. It does not check them. */
     public Plan withMigrations(List<Migration> migrations) {
-        return new Plan(this, migrations);
+        return new Plan(this, List.copyOf(migrations), UnplannedAction::listActions);
+    }
+
+    /** Returns this plan with the targets of releases up to 0.5.0, to audit their results. Those targets may overfill a host. */
+    public Plan withLegacyTargets() {
+        return new Plan(this, orderedMigrations, RelocationPlanner::listLegacyActions);
     }
 
     /** Returns whether {@link #listMigrations} is an execution order, as in every result after version 0.1.0. */

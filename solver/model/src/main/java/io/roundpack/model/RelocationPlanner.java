@@ -57,8 +57,7 @@ final class RelocationPlanner {
         List<UnplannedAction> firstActions = new RelocationPlanner(plan).listActions(Strategy.ROUND_ROBIN, List.of());
         if (!plan.getWorkload().getSource().searchesRelocations()) {
             // A stored result keeps its actions, unless they may be executed and overfill a host.
-            List<UnplannedAction> actions =
-                    new RelocationPlanner(plan).listActions(Strategy.LATE_ROUND_ROBIN, List.of());
+            List<UnplannedAction> actions = listLegacyActions(plan);
             if (actions.stream().anyMatch(UnplannedAction::lacksTarget)
                     || !plan.listMissingHosts().isEmpty()
                     || IntStream.range(0, actions.size())
@@ -78,6 +77,10 @@ final class RelocationPlanner {
             }
         }
         return bestActions;
+    }
+
+    static List<UnplannedAction> listLegacyActions(Plan plan) {
+        return new RelocationPlanner(plan).listActions(Strategy.LATE_ROUND_ROBIN, List.of());
     }
 
     /** Returns {@link Long#MAX_VALUE} if one of them blocks the plan. */

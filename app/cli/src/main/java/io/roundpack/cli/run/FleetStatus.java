@@ -1,10 +1,15 @@
 package io.roundpack.cli.run;
 
 import com.google.common.collect.Iterables;
+import io.roundpack.model.InputSource;
 import io.roundpack.model.files.FleetFiles;
 import io.roundpack.model.files.FleetIndex;
+import io.roundpack.model.files.InstanceJson;
 import io.roundpack.output.ClaimLimits;
+import io.roundpack.output.Json;
 import io.roundpack.output.OutputDirectory;
+import io.roundpack.verifier.VerificationException;
+import io.roundpack.verifier.output.FleetAudit;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,6 +17,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Combines the states of the runs of an input with several clusters. */
 final class FleetStatus {
@@ -41,6 +47,37 @@ final class FleetStatus {
                     run.nextCommand().get(0).equals("verify") ? List.of("resume") : run.nextCommand()));
         }
         return limited;
+    }
+
+    /** Returns why the runs cannot join the same totals, if all are readable and none is active. */
+    static Optional<String> findMismatch(Path directory, FleetIndex index, List<RunState> runs) throws IOException {
+        if (runs.stream().map(RunState::summary).anyMatch(run -> run.isUnreadable() || run.active())
+                || FleetFiles.matchesClusters(directory, index)) {
+            return Optional.empty();
+        }
+        List<InputSource> sources = new ArrayList<>();
+        for (Path runDirectory : index.listRunDirectories(directory)) {
+            sources.add(InstanceJson.parseWorkload(OutputDirectory.readRunFile(runDirectory)
+                            .getDefinition()
+                            .getAttachment()
+                            .toByteArray())
+                    .getSource());
+        }
+        try {
+            FleetAudit.checkSources(index, sources);
+            for (Path runDirectory : index.listRunDirectories(directory)) {
+                var unused = Json.readObject(runDirectory.resolve(FleetFiles.RESULT_FILE_NAME));
+            }
+            FleetAudit.checkMoveOptions(directory, index);
+            return Optional.empty();
+        } catch (VerificationException e) {
+            return Optional.of(
+                    directory.resolve(FleetIndex.RUNS_DIRECTORY_NAME) + " holds a run of another cluster or input ("
+                            + e.getMessage() + "). Restore the original run, or solve the input again.");
+        } catch (IOException e) {
+            // A missing or damaged result.json states no options.
+            return Optional.empty();
+        }
     }
 
     /** Returns the fields of a single run's status, without those that identify a run or a round. */

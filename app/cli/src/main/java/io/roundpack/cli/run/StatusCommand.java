@@ -86,6 +86,11 @@ public final class StatusCommand implements Callable<Integer> {
             cluster.putAll(state.summary().toFields());
             clusters.add(cluster);
         }
+        Optional<String> mismatch = FleetStatus.findMismatch(directory, index, states);
+        if (mismatch.isPresent()) {
+            // The totals then state only this failure.
+            states = List.of(new RunState(RunSummary.fromReadFailure(mismatch.get()), List.of("verify")));
+        }
         Map<String, Object> fields = FleetStatus.combineStates(directory, index, states);
         if (!index.listRefusedClusters().isEmpty()) {
             fields.replace("status", "feasible");

@@ -27,32 +27,41 @@ public final class FleetAudit {
     private FleetAudit() {}
 
     /**
-     * Checks that {@code plans} are those of the clusters of {@code index}, and of one input.
+     * Checks that {@code sources} are those of the clusters of {@code index}, and of one input.
      *
      * @throws VerificationException if a run is missing or foreign
      */
-    public static void checkSources(FleetIndex index, List<Plan> plans) {
+    public static void checkSources(FleetIndex index, List<InputSource> sources) {
         checkCondition(
-                Set.copyOf(index.clusterNames()).size() == plans.size(), "%s repeats a cluster", FleetIndex.FILE_NAME);
-        InputSource firstSource = plans.get(0).getWorkload().getSource();
+                Set.copyOf(index.clusterNames()).size() == sources.size(),
+                "%s repeats a cluster",
+                FleetIndex.FILE_NAME);
+        InputSource firstSource = sources.get(0);
         checkCondition(
                 index.skippedClusters().equals(firstSource.skippedClusters()),
                 "%s has other skipped_clusters than the runs",
                 FleetIndex.FILE_NAME);
-        int clusterCount = plans.size() + index.listRefusedClusters().size();
-        for (int cluster = 0; cluster < plans.size(); cluster++) {
+        int clusterCount = sources.size() + index.listRefusedClusters().size();
+        for (int cluster = 0; cluster < sources.size(); cluster++) {
             String name = index.clusterNames().get(cluster);
-            InputSource source = plans.get(cluster).getWorkload().getSource();
+            InputSource source = sources.get(cluster);
             checkCondition(
-                    source.equals(firstSource.withCluster(
-                            name, clusterCount, source.reservedHostNames(), source.hostRecords())),
+                    source.equals(
+                            source.withCluster(name, clusterCount, source.reservedHostNames(), source.hostRecords())),
                     "the run of cluster %s is not one of %d clusters of one input",
                     quoteText(name),
                     clusterCount);
+            checkCondition(
+                    source.equals(firstSource.withCluster(
+                            name, clusterCount, source.reservedHostNames(), source.hostRecords())),
+                    "the runs of clusters %s and %s differ in their input or its options",
+                    quoteText(index.clusterNames().get(0)),
+                    quoteText(name));
         }
     }
 
-    private static void checkMoveOptions(Path directory, FleetIndex index) throws IOException {
+    /** Throws {@link VerificationException} if the results of the clusters state different options for moves. */
+    public static void checkMoveOptions(Path directory, FleetIndex index) throws IOException {
         List<JsonRecord> results = new ArrayList<>();
         for (Path runDirectory : index.listRunDirectories(directory)) {
             Path file = runDirectory.resolve(FleetFiles.RESULT_FILE_NAME);
@@ -79,7 +88,9 @@ public final class FleetAudit {
      * @throws VerificationException if a run is missing or foreign, or a file does not follow from the runs
      */
     public static void auditFleet(Path directory, FleetIndex index, List<Plan> plans) throws IOException {
-        checkSources(index, plans);
+        checkSources(
+                index,
+                plans.stream().map(plan -> plan.getWorkload().getSource()).toList());
         checkMoveOptions(directory, index);
         Set<String> hostNames = new HashSet<>();
         for (Plan plan : plans) {

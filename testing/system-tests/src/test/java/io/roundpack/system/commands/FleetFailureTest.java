@@ -124,6 +124,55 @@ class FleetFailureTest extends ApiTestBase {
     }
 
     @Test
+    void aFailedSearchOfOneClusterReplacesCancelledTotalsWithoutASearch() throws Exception {
+        try (FleetRun fleet = createFleet(2, 60, createOptions())) {
+            fleet.submit();
+            for (String runId : fleet.listRunIds()) {
+                cluster.getClient().cancelRun(runId);
+            }
+        }
+        assertThat(FleetRun.fetch(output.directory(), new SolveOptions()).getOutcome())
+                .isEqualTo(Outcome.CANCELLED);
+
+        resumeFleet(new SolveOptions().setBackend(Backend.createDefault()).setMaxRounds(1), "c0");
+
+        assertThat(output.readResult().get("outcome").textValue()).isEqualTo("failed");
+        harness.runCommand("verify", output);
+    }
+
+    @Test
+    void theStatusReportsAFirstRunOfAnotherInput() throws Exception {
+        try (FleetRun fleet = createFleet(2, 3, new SolveOptions().setDeadline(Duration.ofMillis(1)))) {
+            fleet.solve(name -> round -> {});
+        }
+        Path foreignRun = Files.move(getRunDirectory(0), harness.resolvePath("foreign-run"));
+        Files.move(output.directory(), harness.resolvePath("foreign-fleet"));
+        solveFleet(new SolveOptions().setDeadline(Duration.ofMillis(1)));
+        Files.move(getRunDirectory(0), harness.resolvePath("own-run"));
+        Files.move(foreignRun, getRunDirectory(0));
+
+        RoundpackProcess status = harness.startCommand("status", output).expectExit(1);
+
+        assertThat(status.readStderr()).contains("another cluster or input", "\"c0\"");
+        assertThat(status.readStdout()).containsPattern("state: +failed").doesNotContain("hosts:", " resume ");
+        assertThatThrownBy(() -> resumeFleet(new SolveOptions(), "")).hasMessageContaining("\"c0\"");
+    }
+
+    @Test
+    void theErrorForADamagedResultRecordNamesItsRepair() throws Exception {
+        solveFleet(new SolveOptions().setDeadline(Duration.ofMillis(1)));
+        Map<Path, String> tables = hashOutput(".*\\.csv");
+        Path file = Files.writeString(getRunDirectory(0).resolve("result.pb"), "damaged");
+
+        assertThat(harness.startCommand("status", output).expectExit(1).readStderr())
+                .contains(file.toString(), "delete it, and resume");
+
+        Files.delete(file);
+        resumeFleet(new SolveOptions(), "");
+        assertThat(hashOutput(".*\\.csv")).isEqualTo(tables);
+    }
+
+    @Test
     void failedTotalsJoinNoDamagedTableThatAFailedClusterHasKept() throws Exception {
         solveFleet(new SolveOptions().setDeadline(Duration.ofMillis(1)));
         // This cluster fails without a new round, because its master does not accept the credentials.
@@ -275,6 +324,8 @@ class FleetFailureTest extends ApiTestBase {
         assertThatThrownBy(() ->
                         FleetAudit.auditFleet(output.directory(), FleetIndex.readIndex(output.directory()), plans))
                 .hasMessageContaining("differ in max_parallel_moves");
+        assertThat(harness.startCommand("status", output).expectExit(1).readStderr())
+                .contains("differ in max_parallel_moves");
 
         assertThat(hashResultFiles()).isEqualTo(files);
     }

@@ -32,6 +32,7 @@ import io.roundpack.output.proto.ResultRecord;
 import io.roundpack.rpc.Credentials;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.service.master.MasterNode;
+import io.roundpack.service.proto.RunStatus;
 import io.roundpack.store.ChecksummedFiles;
 import io.roundpack.store.DirectoryRunStore;
 import io.roundpack.system.harness.ExpectedFailure;
@@ -47,6 +48,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -240,20 +242,48 @@ class ResultRetentionTest extends ApiTestBase {
     }
 
     @Test
-    @ExpectedFailure("the outcome of a remote cancellation")
     void aPlainFetchReportsARemoteCancellationOfAnEarlierRelease() throws Exception {
         assertThat(fetchCancellationWithoutOrigin(new SolveOptions()))
                 .as("the outcome of a remote cancellation")
                 .isEqualTo(Outcome.CANCELLED);
     }
 
-    @Test
-    @ExpectedFailure("result.json is damaged")
-    void aTruncatedResultOfTheFirstReleaseIsWrittenAgain() throws Exception {
-        copyDirectory(RESOURCES.resolve("format-1/run"));
-        Files.writeString(output.directory().resolve("result.json"), "{");
+    /** A null {@code content} stands for a deleted file. */
+    @ParameterizedTest
+    @CsvSource({"run, {", "run, ''", "run,", "packing-frontier, {"})
+    void aTruncatedResultOfTheFirstReleaseIsWrittenAgain(String name, @Nullable String content) throws Exception {
+        copyDirectory(RESOURCES.resolve("format-1").resolve(name));
+        Map<Path, String> tables = hashOutput(".*\\.csv");
+        Path file = output.directory().resolve("result.json");
+        Files.delete(file);
+        if (content != null) {
+            Files.writeString(file, content);
+        }
 
         assertThatCode(() -> resumeRun(new SolveOptions())).doesNotThrowAnyException();
+
+        assertThat(hashOutput(".*\\.csv")).isEqualTo(tables);
+        auditDirectory(output.directory());
+    }
+
+    @Test
+    void aFailureAfterNewRoundsReplacesACancelledResultWithoutASearch() throws Exception {
+        RunResult first = solveRun(new SolveOptions().setDeadline(Duration.ofMillis(1)));
+        Stop cancellation = Stop.fromStatus(RunStatus.newBuilder()
+                .setStop(RunStop.newBuilder().setReason(StopReason.CANCELLED))
+                .build());
+        assertThat(writeResultAgain(first, cancellation).getOutcome()).isEqualTo(Outcome.CANCELLED);
+
+        try (Run run = Run.open(
+                output.directory(),
+                new SolveOptions().setDeadline(Duration.ofHours(1)).setMaxRounds(1))) {
+            run.solve(round -> {
+                throw new IllegalStateException("The listener is faulty.");
+            });
+        }
+
+        assertThat(output.readResult().get("rounds").intValue()).isOne();
+        auditDirectory(output.directory());
     }
 
     private Outcome fetchCancellationWithoutOrigin(SolveOptions options) throws Exception {
@@ -547,6 +577,18 @@ class ResultRetentionTest extends ApiTestBase {
         assertThat(resumeRun(new SolveOptions()).getOutcome()).isEqualTo(Outcome.EXECUTABLE);
 
         assertThat(output.readResult().get("outcome").textValue()).isEqualTo("executable");
+    }
+
+    @Test
+    void aResumeAddsTheOutcomeToAResultOfAnEarlierReleaseThatIsNotExecutable() throws Exception {
+        copyDirectory(RESOURCES.resolve("release-0.2.0/added-host"));
+        Map<Path, String> tables = hashOutput("(placement|hosts)\\.csv");
+
+        assertThat(resumeRun(new SolveOptions()).getOutcome()).isEqualTo(Outcome.HOSTS_MISSING);
+
+        assertThat(output.readResult().path("outcome").textValue()).isEqualTo("hosts_missing");
+        assertThat(hashFiles(output.directory())).containsAllEntriesOf(tables);
+        auditDirectory(output.directory());
     }
 
     @ParameterizedTest

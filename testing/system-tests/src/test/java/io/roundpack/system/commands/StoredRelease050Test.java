@@ -3,6 +3,7 @@ package io.roundpack.system.commands;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import org.junit.jupiter.api.Test;
 
 class StoredRelease050Test extends StoredReleaseTestBase {
@@ -24,6 +25,17 @@ class StoredRelease050Test extends StoredReleaseTestBase {
 
         assertThat(output.directory().resolve("unplanned.csv"))
                 .hasSameBinaryContentAs(releaseDirectory.resolve("added-hosts/unplanned.csv"));
+        harness.runCommand("verify", output);
+    }
+
+    @Test
+    void aRunThatMissesItsHostLimitVerifiesBeforeAndAfterARewrite() throws IOException {
+        copyDirectory(releaseDirectory.resolve("host-limit"));
+
+        harness.runCommand("verify", output);
+        Files.delete(output.directory().resolve("unplanned.csv"));
+        harness.startCommand("resume", output).expectExit(3);
+
         harness.runCommand("verify", output);
     }
 

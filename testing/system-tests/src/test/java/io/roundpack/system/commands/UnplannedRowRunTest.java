@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -396,6 +397,39 @@ class UnplannedRowRunTest extends CommandTestBase {
         assertThat(output.readResult().get("hosts").intValue()).isEqualTo(2);
         assertThat(output.readResult().get("max_hosts").intValue()).isEqualTo(3);
         harness.runCommand("verify", output, "--full");
+    }
+
+    /** Round 0 needs more hosts than the 20 that suffice. */
+    @Test
+    void maxHostsAboveTheUsableHostsWithoutASearchIsNotSearched() throws IOException {
+        Random random = new Random(1);
+        StringBuilder hosts = new StringBuilder("name,state\n");
+        StringBuilder vms = new StringBuilder("name,cpu,memory,current_host\n");
+        for (int host = 0; host < 20; host++) {
+            hosts.append("h%d,on\n".formatted(host));
+            int[] cuts = random.ints(4, 260, 370).toArray();
+            vms.append("a%d,%d,%d,h%d\n".formatted(host, cuts[0], cuts[1], random.nextInt(20)));
+            vms.append("b%d,%d,%d,\n".formatted(host, cuts[2], cuts[3]));
+            vms.append("c%d,%d,%d,\n".formatted(host, 1000 - cuts[0] - cuts[2], 1000 - cuts[1] - cuts[3]));
+        }
+        Files.writeString(harness.resolvePath("hosts.csv"), hosts);
+        Files.writeString(harness.resolvePath("vms.csv"), vms);
+
+        harness.startCommand(
+                        "solve",
+                        "vms.csv",
+                        "--host=cpu=1000,memory=1000",
+                        "--hosts=hosts.csv",
+                        "--max-hosts=30",
+                        "--deadline=1ms",
+                        "--workers=1",
+                        "--output",
+                        output)
+                .expectExit(5);
+
+        assertThat(output.readResult().get("outcome").textValue()).isEqualTo("not_searched");
+        harness.runCommand("verify", output);
+        harness.startStandaloneChecker(output).expectExit(0);
     }
 
     /** Emptying the nearly full host would save a move. */
