@@ -50,6 +50,21 @@ public final class Pack {
         return new Pack(id, content);
     }
 
+    /** Returns the length of the pack at the start of {@code bytes}, or zero if it is incomplete or damaged. */
+    static int measureIntactPack(BlobId indexHash, ByteString bytes) {
+        // The content of a pack does not depend on its epoch.
+        PackId id = new PackId(/* epoch= */ 1, indexHash);
+        try {
+            var unused = verifyContent(id, bytes, id);
+            return PackIndex.readEntries(id, createReader(bytes, id), id).stream()
+                    .mapToInt(entry -> entry.offset() + entry.length())
+                    .max()
+                    .orElse(0);
+        } catch (IOException e) {
+            return 0;
+        }
+    }
+
     public ByteString readBlob(BlobId blobId) throws IOException {
         PackIndex.RangeReader reader = createReader(content, id);
         for (PackIndex.Entry entry : PackIndex.readEntries(id, reader, id)) {

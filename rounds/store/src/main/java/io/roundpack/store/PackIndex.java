@@ -58,6 +58,19 @@ final class PackIndex {
                 pack.readRange(getEntryOffset(entryIndex), ENTRY_BYTES).asReadOnlyByteBuffer());
     }
 
+    /** Returns the length of the index that may start at {@code offset}, or zero. Its first blob directly follows an index. */
+    static int measureIndex(ByteBuffer bytes, int offset) {
+        int remainingBytes = bytes.limit() - offset;
+        if (remainingBytes < getEntryOffset(1)) {
+            return 0;
+        }
+        int blobCount = bytes.getInt(offset);
+        int firstBlobOffset = bytes.getInt(offset + HEADER_BYTES + BlobId.BYTE_COUNT);
+        return blobCount > 0 && firstBlobOffset == getEntryOffset(blobCount) && firstBlobOffset <= remainingBytes
+                ? firstBlobOffset
+                : 0;
+    }
+
     static void checkRange(long offset, long length, long packBytes, Object source) throws IOException {
         if (offset < 0 || length < 0 || offset + length > packBytes) {
             throw new IOException("%s is truncated or damaged: it has %d bytes, expected %d bytes at offset %d"

@@ -4,7 +4,10 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * The bytes of a file that hold one pack.
@@ -30,6 +33,26 @@ public record PackLocation(Path file, long offset, int maxLength) {
     /** Reads the whole pack without a check. */
     public ByteString readContent() throws IOException {
         return parseContent((pack, packBytes) -> pack.readRange(0, packBytes));
+    }
+
+    /** Searches these bytes for packs, and returns the intact ones by the hash of their index. */
+    public Map<BlobId, PackLocation> findIntactPacks() throws IOException {
+        ByteString content = readContent();
+        ByteBuffer bytes = content.asReadOnlyByteBuffer();
+        Map<BlobId, PackLocation> locationByIndexHash = new HashMap<>();
+        for (int start = 0; start < content.size(); ) {
+            int packBytes = 0;
+            int indexBytes = PackIndex.measureIndex(bytes, start);
+            if (indexBytes > 0) {
+                BlobId indexHash = BlobId.hashContent(content.substring(start, start + indexBytes));
+                packBytes = Pack.measureIntactPack(indexHash, content.substring(start));
+                if (packBytes > 0) {
+                    locationByIndexHash.put(indexHash, new PackLocation(file, offset + start, packBytes));
+                }
+            }
+            start += Math.max(1, packBytes);
+        }
+        return locationByIndexHash;
     }
 
     <T> T parseContent(PackParser<T> parser) throws IOException {

@@ -94,6 +94,9 @@ final class PackMaintenance {
                 }
             }
         }
+        if (store.hasHeaderlessPacks()) {
+            store.recoverHeaderlessPacks(missingPacks);
+        }
         try {
             restoreMissingPacks(node);
         } catch (IOException e) {

@@ -11,6 +11,7 @@ import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.roundpack.store.AtomicFiles;
+import io.roundpack.store.BlobId;
 import io.roundpack.store.BlobIndex;
 import io.roundpack.store.Pack;
 import io.roundpack.store.PackDirectory;
@@ -26,6 +27,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -64,6 +66,9 @@ final class PackStore {
     private final Set<StoredEntry> deferredRepairs = ConcurrentHashMap.newKeySet();
 
     private final Set<Path> unreadableSegments = ConcurrentHashMap.newKeySet();
+    /** The intact packs whose header was damaged at the start, by the hash of their index. Their segments are kept. */
+    private final Map<BlobId, PackLocation> headerlessPacks = new ConcurrentHashMap<>();
+
     private final LoadingCache<Long, BlobIndex> blobsByRun = CacheBuilder.newBuilder()
             .maximumSize(MAX_INDEXED_RUN_COUNT)
             .build(CacheLoader.from(runNumber -> new BlobIndex(new RunSource(runNumber))));
@@ -131,11 +136,14 @@ final class PackStore {
         List<StoredEntry> entries = new ArrayList<>();
         boolean durable = !segment.equals(lastSegmentAtStart);
         try {
-            SegmentFile.readEntries(segment, entries::add);
+            List<PackLocation> skippedRanges = SegmentFile.readEntries(segment, entries::add);
             if (!durable) {
                 // A killed process leaves its last write in the page cache, and every listed pack counts as durable.
                 AtomicFiles.syncPath(segment);
                 durable = true;
+            }
+            for (PackLocation range : skippedRanges) {
+                headerlessPacks.putAll(range.findIntactPacks());
             }
         } catch (IOException e) {
             LOGGER.error("Cannot read {}, so some of its packs may be missing: {}", segment, e.toString());
@@ -219,6 +227,25 @@ final class PackStore {
                 }
             }
         }
+    }
+
+    /**
+     * Lists those of {@code missingPacks} that lack only their header, which the next read rewrites. Only the first call has
+     * an effect, so its argument must result from a complete log.
+     */
+    synchronized void recoverHeaderlessPacks(Set<PackKey> missingPacks) {
+        for (PackKey pack : missingPacks) {
+            PackLocation location = headerlessPacks.get(pack.id().indexHash());
+            if (location != null && !holdsPack(pack.runNumber(), pack.id())) {
+                table.putEntry(new StoredEntry(pack.runNumber(), pack.id(), location));
+                table.markIntact(pack.runNumber(), pack.id());
+            }
+        }
+        headerlessPacks.clear();
+    }
+
+    boolean hasHeaderlessPacks() {
+        return !headerlessPacks.isEmpty();
     }
 
     /** Lets compaction delete them. The caller has checked that no pack is missing. */
@@ -400,7 +427,9 @@ final class PackStore {
 
     /** Returns the bytes that it has moved. */
     private long compactFile(Path file) throws IOException {
-        if (unreadableSegments.contains(file)) {
+        if (unreadableSegments.contains(file)
+                || headerlessPacks.values().stream()
+                        .anyMatch(location -> location.file().equals(file))) {
             return 0;
         }
         closeSegment(file);

@@ -1,6 +1,8 @@
 package io.roundpack.store.replicated;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
+import io.roundpack.rpc.Rpc;
 import io.roundpack.store.BlobId;
 import io.roundpack.store.PackId;
 import io.roundpack.store.PackLocation;
@@ -35,6 +37,8 @@ final class SegmentFile {
 
     private static final int CHECKSUM_OFFSET = HEADER_BYTES - Integer.BYTES;
     private static final int WRITE_BUFFER_BYTES = 64 << 10;
+    /** Holds the largest pack, and bounds the memory for reading a skipped range. */
+    private static final int MAX_RANGE_BYTES = HEADER_BYTES + Rpc.MAX_MESSAGE_BYTES;
 
     /** A pack to append. Its content is not checked, so that compaction can move a damaged one. */
     record NewEntry(long runNumber, PackId id, ByteString content) {}
@@ -83,8 +87,14 @@ final class SegmentFile {
         return storedEntries;
     }
 
-    /** Reads the headers only. A damaged one costs its own pack: the search for the next goes on byte by byte. */
-    static void readEntries(Path file, Consumer<StoredEntry> consumer) throws IOException {
+    /**
+     * Reads the headers only. After a damaged one, the search for the next goes on byte by byte. Returns the ranges that
+     * it has skipped.
+     */
+    @CanIgnoreReturnValue
+    static List<PackLocation> readEntries(Path file, Consumer<StoredEntry> consumer) throws IOException {
+        List<PackLocation> skippedRanges = new ArrayList<>();
+        long entryEndOffset = 0;
         long fileBytes = Files.size(file);
         long skippedBytes = 0;
         byte[] header = new byte[HEADER_BYTES];
@@ -104,12 +114,22 @@ final class SegmentFile {
                 PackId id = new PackId(fields.getLong(), new BlobId(ByteString.copyFrom(fields, BlobId.BYTE_COUNT)));
                 PackLocation location = new PackLocation(file, offset + HEADER_BYTES, fields.getInt());
                 consumer.accept(new StoredEntry(runNumber, id, location));
+                addRange(skippedRanges, file, entryEndOffset, offset);
                 offset = Math.min(fileBytes, location.offset() + location.maxLength());
+                entryEndOffset = offset;
                 input.skipNBytes(offset - location.offset());
             }
         }
         if (skippedBytes > 0) {
             LOGGER.warn("{} has {} bytes that are damaged or were not written completely", file, skippedBytes);
+        }
+        addRange(skippedRanges, file, entryEndOffset, fileBytes);
+        return skippedRanges;
+    }
+
+    private static void addRange(List<PackLocation> ranges, Path file, long startOffset, long endOffset) {
+        if (endOffset - startOffset > HEADER_BYTES) {
+            ranges.add(new PackLocation(file, startOffset, (int) Math.min(MAX_RANGE_BYTES, endOffset - startOffset)));
         }
     }
 

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -101,6 +102,46 @@ class PackStoreTest {
         store.checkChangedFiles();
         store = new PackStore(directory);
         assertThat(listIntactRuns()).containsExactly(1L, 2L, 3L);
+    }
+
+    @Test
+    void packIsRecoveredAfterARestartOnlyIfTheDamagedByteIsInItsHeader() throws IOException {
+        byte[] content = Files.readAllBytes(segment);
+        int entryBytes = content.length / 3;
+        for (int offset = 0; offset < content.length; offset++) {
+            byte[] damagedContent = content.clone();
+            damagedContent[offset - offset % entryBytes] = 0;
+            damagedContent[offset] ^= 1;
+            Files.write(segment, damagedContent);
+            store = new PackStore(directory);
+            long runNumber = offset / entryBytes + 1L;
+
+            store.recoverHeaderlessPacks(
+                    Set.of(new PackKey(runNumber, createPack(runNumber).pack().id())));
+
+            assertThat(store.holdsPack(runNumber, createPack(runNumber).pack().id()))
+                    .as("offset %s", offset)
+                    .isEqualTo(offset % entryBytes < SegmentFile.HEADER_BYTES);
+        }
+    }
+
+    @Test
+    void compactionKeepsAPackWithoutAHeaderUntilTheLogHasNamedIt() throws IOException {
+        byte[] content = Files.readAllBytes(segment);
+        content[0] ^= 1;
+        Files.write(segment, content);
+        store = new PackStore(directory);
+        store.removePacks(2, id -> true);
+        store.compactFiles();
+        store.compactFiles();
+
+        store.recoverHeaderlessPacks(Set.of(new PackKey(1, createPack(1).pack().id())));
+        store.compactFiles();
+        store.compactFiles();
+
+        assertThat(segment).doesNotExist();
+        store = new PackStore(directory);
+        assertThat(listIntactRuns()).containsExactly(1L, 3L);
     }
 
     @Test
