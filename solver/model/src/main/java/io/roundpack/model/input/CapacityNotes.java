@@ -24,6 +24,10 @@ final class CapacityNotes {
     private static final Pattern ABBREVIATED_SIZE = Pattern.compile(
             "(?i)(?:(?<![\\w.,-])|(?<=\\dx))(\\d{1,3})c(?:/?(\\d{1,3})t)?[ /,]{0,3}(\\d{1,4})(?:g|gi?b)(?![\\w-])");
 
+    /** The number of processors, if their model is followed at once by the cores of one, as in "2x Xeon 6338 32C 256GB". */
+    private static final Pattern PROCESSOR_COUNT = Pattern.compile(
+            "(?i)\\b([24]) ?[x\u00D7] ?(intel |amd )?(xeon|epyc) (\\p{L}+ )?[\\w-]*\\d{4}\\w* \\d{1,3}c(/?\\d{1,3}t)?,? \\d");
+
     /** A host's memory is a multiple of this, unlike a link speed such as 10G. */
     private static final int MEMORY_STEP_GIGABYTES = 16;
 
@@ -35,6 +39,8 @@ final class CapacityNotes {
 
     private static final Pattern RESTRICTION = Pattern.compile(
             "(?i)(?<!had |was )\\b(only|just|nur|limited|reduced|capped|down to|at most|usable|instead of)\\b");
+    private static final Pattern LIMIT_PREFIX =
+            Pattern.compile("(?i)\\b(only( has)?|nur|(limited|reduced|down) to|capped at|at most) $");
     private static final Pattern FAULT =
             Pattern.compile("(?i)\\b(fail(ed|ing|ure)|fault|defe[ck]t|degraded|broken|dead\\b|bad\\b)");
     private static final Pattern REPAIR =
@@ -107,10 +113,13 @@ final class CapacityNotes {
 
     /** Returns the numbers of the quantities in {@code cell} that may be of {@code family}. */
     static List<Cell> listQuantities(Cell cell, ResourceFamily family) {
+        Matcher processors = PROCESSOR_COUNT.matcher(cell.text());
+        int socketCount = processors.find() ? Integer.parseInt(processors.group(1)) : 1;
         String text = ABBREVIATED_SIZE
                 .matcher(cell.text())
                 .replaceAll(size -> Integer.parseInt(size.group(3)) % MEMORY_STEP_GIGABYTES == 0
-                        ? requireNonNullElse(size.group(2), size.group(1)) + " cores, $3 GB"
+                        ? socketCount * Integer.parseInt(requireNonNullElse(size.group(2), size.group(1)))
+                                + " cores, $3 GB"
                         : size.group());
         return streamMatches(cell.withText(text), family)
                 .map(match -> cell.withText(match.group(1)))
@@ -134,6 +143,20 @@ final class CapacityNotes {
                 .filter(match -> !isExplained(cell.text(), match.start(), family))
                 .map(match -> cell.withText(
                         findThreadCount(cell.text(), match.start()).orElse(match.group(1))))
+                .toList();
+    }
+
+    /** Returns the quantities of {@code family} that follow a word such as "only" or precede "usable", unless {@code note} explains them otherwise. */
+    static List<Cell> listLimits(String note, ResourceFamily family) {
+        Cell cell = new Cell(0, "", note, /* isNumeric= */ false);
+        return streamMatches(cell, family)
+                .filter(match -> (LIMIT_PREFIX
+                                        .matcher(note)
+                                        .region(Math.max(0, match.start() - MAX_PREFIX_LENGTH), match.start())
+                                        .find()
+                                || match.group().endsWith(" usable"))
+                        && !isExplained(note, match.start(), family))
+                .map(match -> cell.withText(match.group(1)))
                 .toList();
     }
 

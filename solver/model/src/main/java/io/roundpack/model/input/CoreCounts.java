@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntToDoubleFunction;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -35,7 +36,35 @@ final class CoreCounts {
     /** A higher number may be millicores or megahertz. */
     private static final int MAX_CORE_COUNT = 999;
 
+    private static final int MAX_GIGABYTES_PER_CORE = 8;
+
+    /** The group is a unit. Both patterns match normalized text. */
+    private static final Pattern MEMORY_HEADER = Pattern.compile("(?:total)?(?:mem|memory|ram)(?:total)?(gi?b)?");
+
+    private static final Pattern MEMORY_SIZE = Pattern.compile("(\\d{1,4})(?:\\.\\d{1,2})?(gi?b)?");
+
+    /** A higher number without a unit may be megabytes. */
+    private static final int MAX_PLAIN_GIGABYTES = 999;
+
     private CoreCounts() {}
+
+    /** Returns the fewest cores that are usual for the memory of the host at {@code index}, or 0 if that is not given in gigabytes. */
+    static double estimateMinCores(Table table, int index) {
+        List<String> headers = table.getOriginalHeader().fields();
+        for (int column = 0; column < headers.size(); column++) {
+            Matcher header = MEMORY_HEADER.matcher(RuleColumns.normalizeText(headers.get(column)));
+            Matcher size = MEMORY_SIZE.matcher(
+                    OptionValues.normalizeName(table.getRows().get(index).getField(column)));
+            if (header.matches() && size.matches()) {
+                double gigabytes = Double.parseDouble(size.group(1));
+                boolean hasUnit = header.group(1) != null || size.group(2) != null;
+                return hasUnit || (gigabytes > MAX_PERCENTAGE && gigabytes <= MAX_PLAIN_GIGABYTES)
+                        ? gigabytes / MAX_GIGABYTES_PER_CORE
+                        : 0;
+            }
+        }
+        return 0;
+    }
 
     /** Returns whether each of {@code capacities} may count sockets, beside the cores that {@code coreCounts} gives for its index. */
     static boolean mayCountSockets(List<Cell> capacities, IntToDoubleFunction coreCounts) {

@@ -13,8 +13,10 @@ import java.util.stream.Stream;
 
 /** Refuses a planned column that may be only one factor of a VM's cpu, as the cores of Proxmox are beside its sockets. */
 final class CpuFactors {
-    private static final String SOCKETS = "(v?cpu|num)?sockets";
-    private static final Pattern FACTOR_HEADER = Pattern.compile(SOCKETS + "|(num)?cores(per)?socket");
+    private static final String SOCKETS = "(v?cpu|num|numberof)?sockets";
+    private static final String CORES_PER_SOCKET = ".*(cores|cpus)per(virtual)?socket";
+    private static final Pattern TOTAL_HEADER = Pattern.compile("numv?cpus?|vcpus?|cpus");
+    private static final Pattern FACTOR_HEADER = Pattern.compile(SOCKETS + "|socket|(num)?cores(per)?socket");
 
     /** The group is a prefix, as in "cpu.topology.cores", that the header of the sockets must have too. */
     private static final Pattern PREFIXED_CORES_HEADER = Pattern.compile("(?!.*total)(.+)cores");
@@ -27,10 +29,10 @@ final class CpuFactors {
     }
 
     private static final List<Product> PRODUCTS = List.of(
-            new Product("cores(persocket)?", SOCKETS),
-            new Product(".*(cores|cpus)per(virtual)?socket", ".*sockets"),
+            new Product("cores(persocket)?", SOCKETS + "|socket"),
+            new Product(CORES_PER_SOCKET, ".*sockets"),
             new Product(SOCKETS, "cores(persocket)?"),
-            new Product("(num)?v?cpus?", "(num)?corespervcpu"));
+            new Product("(num|numberof)?v?cpus?", "(num|numberof)?corespervcpu"));
 
     private CpuFactors() {}
 
@@ -42,6 +44,7 @@ final class CpuFactors {
                     || isProduct(table, header)) {
                 continue;
             }
+            checkTotals(table, resource, header, options, errors);
             streamFactorHeaders(RuleColumns.normalizeText(header))
                     .flatMap(pattern -> RuleColumns.listCheckedColumns(table, pattern, options).stream())
                     .flatMap(List::stream)
@@ -52,6 +55,27 @@ final class CpuFactors {
                             + " is not used, but " + quoteText(cell.text()) + " may multiply " + quoteText(header)
                             + ". Plan a column with their product or, if " + quoteText(header)
                             + " is the total, pass --ignore-column " + quoteArgument(cell.column()) + "."));
+        }
+    }
+
+    /** Refuses planned cores per socket beside an unused total that exceeds them. */
+    private static void checkTotals(
+            Table table, String resource, String header, ReadOptions options, InputErrors errors) {
+        if (!RuleColumns.normalizeText(header).matches(CORES_PER_SOCKET)) {
+            return;
+        }
+        List<Cell> plannedCells = table.readColumn(header, header);
+        for (List<Cell> totals : RuleColumns.listCheckedColumns(table, TOTAL_HEADER, options)) {
+            IntStream.range(0, totals.size())
+                    .filter(index -> parseCount(totals.get(index)) > parseCount(plannedCells.get(index)))
+                    .mapToObj(totals::get)
+                    .findFirst()
+                    .ifPresent(cell ->
+                            errors.addColumnError("row " + cell.row() + ": the column " + quoteText(cell.column())
+                                    + " is not used, but " + quoteText(cell.text()) + " exceeds " + quoteText(header)
+                                    + ". Pass --column " + quoteArgument(resource + "=" + cell.column())
+                                    + " instead if it is the total, or else --ignore-column "
+                                    + quoteArgument(cell.column()) + "."));
         }
     }
 

@@ -135,6 +135,18 @@ final class HostCapacities {
         }
     }
 
+    /** Returns whether {@code note} restricts the host at {@code index} to less than one of its capacities. */
+    boolean isLoweredByNote(int index, String note) {
+        List<String> names = List.copyOf(largestHost.keySet());
+        return IntStream.range(0, names.size())
+                .anyMatch(dimension -> ResourceFamily.findByMention(names.get(dimension))
+                        .filter(family -> UnusedCapacities.isBelow(
+                                CapacityNotes.listLimits(note, family),
+                                new CapacityPolicy.Capacity(getUsableCapacity(index, dimension), Unit.NONE),
+                                family))
+                        .isPresent());
+    }
+
     /** Returns the capacity that a host has if it accepts VMs. */
     BigDecimal getUsableCapacity(int index, int dimension) {
         BigDecimal capacity = getCapacities(index).get(dimension);

@@ -44,6 +44,9 @@ final class HostDividers {
                     + ".*(rack|chassis|enclosure|model|vendor|manufacturer|version|build|serial|uptime|state|status|ip|address|fqdn).*"
                     + "|.*(host|node|hypervisor|esxi?)(name|id|uuid|ref)?");
 
+    private static final Pattern CPU_MODEL_HEADER =
+            Pattern.compile("(host|node|hypervisor|esxi?)?(cpu|processor)model(name)?");
+
     /** These describe the VM, and follow the hosts wherever a deployment's VMs were placed together. */
     private static final Pattern VM_DETAIL_HEADER = Pattern.compile(
             "(guest)?os(name|type)?|.*(owner|team|app|application|service|flavor|image|namespace|folder|created.*)(name)?");
@@ -112,6 +115,11 @@ final class HostDividers {
             ReadOptions options) {
         boolean namesBoundary = isBoundaryHeader(cells.get(0).column());
         boolean namesDetail = isDetailHeader(cells.get(0).column());
+        if (CPU_MODEL_HEADER
+                .matcher(RuleColumns.normalizeText(cells.get(0).column()))
+                .matches()) {
+            return findVendorDivision(cells, hosts, clusters);
+        }
         // The many columns of RVTools are known, and some, such as the datastore, often follow the host.
         if (options.rvtools() || (namesDetail && !namesBoundary)) {
             return Optional.empty();
@@ -128,6 +136,20 @@ final class HostDividers {
                     }
                     break;
                 }
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static Optional<Division> findVendorDivision(
+            List<Cell> cells, List<Optional<String>> hosts, List<Optional<String>> clusters) {
+        for (List<HostValue> values : groupByCluster(cells, hosts, clusters, /* skipsEmptyCells= */ true)) {
+            Map<String, Cell> cellsByVendor = new LinkedHashMap<>();
+            values.forEach(value -> HostPlatforms.findCpuVendor(value.cell.text())
+                    .ifPresent(vendor -> cellsByVendor.putIfAbsent(vendor, value.cell)));
+            List<Cell> firstCells = List.copyOf(cellsByVendor.values());
+            if (firstCells.size() > 1) {
+                return Optional.of(new Division(firstCells.get(0), firstCells.get(1)));
             }
         }
         return Optional.empty();

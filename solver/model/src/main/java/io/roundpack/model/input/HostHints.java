@@ -25,7 +25,7 @@ final class HostHints {
             "(maint|mant[ei]n|manuten|wartung|onderhoud|underh|konserwac|drain|cordon|evacuat|unschedul|quarant|decom|retired)");
     /** Free text, such as a note, that reserves a host. */
     private static final Pattern RESERVATION_NOTE = Pattern.compile(
-            "(?i)\\b(do(n'| no)t (use|place|schedule)|decommission|out of service|no (new|more) (vms|guests)(?! on (?!this|it))|(in|into|under|entering|(down|offline|drained|closed) for) maintenance"
+            "(?i)\\b(do(n'| no)t (use|place|schedule)|decommission|out of service|no (new|more|further) (vms|guests)(?! on (?!this|it))|(in|into|under|entering|(down|offline|drained|closed) for) maintenance"
                     + "|(do.?n.?t.(disrupt|touch|power|shut)|scale-down-disabled)(?!\\W*false))");
     /** A Kubernetes node with such a role or taint does not take ordinary pods. The master of vSphere HA or of a Xen pool takes VMs. */
     private static final Pattern RESERVATION_HEADER =
@@ -81,10 +81,24 @@ final class HostHints {
     private static final Pattern STATE_AFFIX =
             Pattern.compile("^((host|node|server)(?!maint))?(is)?(currently|being)?|[=:](true|yes)$");
 
+    private static final Pattern CLAUSE_SEPARATOR = Pattern.compile("[,;\\r\\n]|[.!]\\s|\\s\\p{Pd}\\s");
     private static final Pattern CAPITALIZED_WORD = Pattern.compile("\\p{Lu}\\p{Ll}");
 
     private static final Pattern CLOSED_STATE =
             Pattern.compile("down|offline|unreachable|disconnected|notresponding|broken|defective|faulty");
+
+    /** A normalized clause that closes its host. The last is Japanese for "in maintenance". */
+    private static final Pattern CLOSING_CLAUSE = Pattern.compile(
+            "(please)?(do(not|nt)(use|(place|schedule)(new|any)?(vms|guests))|no(new|more|further)(vms|guests))(here|(on)?this(host|node|server))?"
+                    + "|outofservice|decommissioning|(down|offline|drained|closed)formaintenance|\u30E1\u30F3\u30C6\u30CA\u30F3\u30B9\u4E2D");
+
+    /** The group is the word that may be a host. */
+    private static final Pattern NAMED_RESERVATION =
+            Pattern.compile("(?i)\\bno (?:new|more|further) (?:vms|guests) on (\\p{L}[\\w-]*+)");
+
+    /** The normalized roles of a host that runs no ordinary VMs. */
+    private static final Pattern RESERVED_ROLE =
+            Pattern.compile("(vsan)?witness(host|node|appliance)?|dedicatedfailover(host)?|(storage|quorum)only");
 
     private static final Pattern HOST_WORD = Pattern.compile("host|node|hypervisor|esx");
 
@@ -95,16 +109,24 @@ final class HostHints {
         for (List<Cell> column : table.listUnusedColumns(header -> !RuleColumns.isIgnored(header, options))) {
             String header = column.get(0).column();
             String key = normalizeName(header);
-            if (holdsContractDates(key, column)) {
+            if (holdsContractDates(key, column) || holdsContractFlags(key, column)) {
                 continue;
             }
             List<Cell> cells = IntStream.range(0, column.size())
                     .filter(index -> states.get(index).acceptsVms())
                     .mapToObj(column::get)
                     .toList();
+            // A Xen pool has no workers, so this master is that of Kubernetes.
+            String restrictionKey = key.equals("poolrole")
+                            && column.stream().anyMatch(cell -> cell.text().equals("worker"))
+                    ? "role"
+                    : key;
             IntStream.range(0, column.size())
                     .filter(index -> states.get(index).acceptsVms()
-                            && restrictsHost(key, column.get(index).text(), states.get(index)))
+                            && (restrictsHost(restrictionKey, column.get(index).text(), states.get(index))
+                                    || reservesOwnHost(
+                                            column.get(index).text(),
+                                            table.getRows().get(index))))
                     .mapToObj(column::get)
                     .findFirst()
                     .or(() -> FEATURE_HEADER.matcher(key).matches() || HostPlatforms.isMigrationHeader(header)
@@ -122,11 +144,40 @@ final class HostHints {
         }
     }
 
+    private static boolean reservesOwnHost(String note, Row row) {
+        return NAMED_RESERVATION
+                .matcher(note)
+                .results()
+                .anyMatch(match ->
+                        row.fields().stream().map(HostStems::getKey).anyMatch(match.group(1)::equalsIgnoreCase));
+    }
+
+    /** Returns whether a whole clause of {@code note} closes its host, unlike "was in maintenance" and "do not use port 3". */
+    static boolean isClosingNote(String note) {
+        return note.lines().map(String::strip).anyMatch(line -> listsClosedState("notes", line))
+                || hasClosingClause(note);
+    }
+
+    private static boolean hasClosingClause(String note) {
+        return CLAUSE_SEPARATOR
+                .splitAsStream(note)
+                .map(clause ->
+                        RuleColumns.normalizeText(EXPLANATION.matcher(clause).replaceFirst("")))
+                .anyMatch(CLOSING_CLAUSE.asMatchPredicate());
+    }
+
     /** A date on which the maintenance ends is that of a contract if each of several hosts has one. */
     private static boolean holdsContractDates(String headerKey, List<Cell> cells) {
         return headerKey.matches("maintenance(end|until)")
                 && cells.size() > 1
                 && cells.stream().allMatch(cell -> DATE.matcher(cell.text()).matches());
+    }
+
+    private static boolean holdsContractFlags(String headerKey, List<Cell> cells) {
+        return headerKey.matches("(has|under)?maintenance(contract|agreement)|wartungsvertrag")
+                && cells.stream()
+                        .allMatch(cell ->
+                                cell.text().isEmpty() || Flags.isTrue(cell.text()) || Flags.isFalse(cell.text()));
     }
 
     /** Words such as "off" and "disabled" also describe features, so only those that are about a host count. */
@@ -148,11 +199,19 @@ final class HostHints {
                 || (StateColumns.STATE_WORD.matcher(headerKey).find()
                         && FAILOVER_STATE.matcher(word).matches())
                 || listsClosedState(headerKey, text)
+                || (holdsNotes(headerKey) && hasClosingClause(text))
+                || (headerKey.matches(".*roles?|(host|node)?type")
+                        && RESERVED_ROLE.matcher(word).matches())
                 || (headerKey.endsWith("role") && text.contains("control-plane"))
                 || RESERVATION_LABEL.matcher(text).find()
                 || (state == null && RESERVATION_NOTE.matcher(text).find())
                 || (RESERVATION_HEADER.matcher(headerKey).matches()
                         && RESERVATION.matcher(text).find());
+    }
+
+    /** Returns whether the column has notes on the host itself, unlike "iDRAC notes". The last word is Japanese for remarks. */
+    static boolean holdsNotes(String header) {
+        return normalizeName(header).matches("(host|node)?(note|comment|remark)s?|\u5099\u8003");
     }
 
     /** Returns whether a whole tag or clause is such a state, as in "prod;maintenance" and "down - bad PSU". */

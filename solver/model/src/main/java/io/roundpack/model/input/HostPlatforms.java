@@ -148,12 +148,7 @@ final class HostPlatforms {
                 }
             }
             if (dividers.dividesHosts(cells)) {
-                Predicate<String> isPart =
-                        dividers.createPartPredicate(cells.get(0).column());
-                addProperty(new Column(
-                        cells,
-                        text -> Optional.of(text).filter(isPart).map(LabelChecker::computeKey),
-                        /* affectsOnlyMoves= */ false));
+                addProperty(new Column(cells, dividers.createPartFinder(cells), /* affectsOnlyMoves= */ false));
             }
             if (key.endsWith("labels")) {
                 addProperty(new Column(cells, HostPlatforms::findBoundaries, /* affectsOnlyMoves= */ false));
@@ -188,6 +183,11 @@ final class HostPlatforms {
     private void addProperty(Column column) {
         columns.add(column);
         sourceColumns.add(column);
+    }
+
+    /** Returns the same key for all CPU models of one vendor. */
+    static Optional<String> findCpuVendor(String model) {
+        return Property.VENDOR.findKind(model);
     }
 
     static boolean isMigrationHeader(String header) {

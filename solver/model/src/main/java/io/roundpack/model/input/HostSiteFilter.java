@@ -10,17 +10,19 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Applies a filter on a site to the hosts, whose cell may also have a rack, or be empty. A text that fails {@code isPart} counts as empty. */
+/** Applies a filter on a site to the hosts, whose cell may also have a rack, or be empty. A text that fails {@code isPart} counts as empty, and {@code partResolver} gives the values of the VMs that a text stands for. */
 record HostSiteFilter(
         RowFilter filter,
         Table table,
         String nameHeader,
         @Nullable String clusterHeader,
-        Predicate<String> isPart) {
+        Predicate<String> isPart,
+        Function<String, List<String>> partResolver) {
 
     /** A host with an empty cell is in the site of its VMs, or else in that of its cluster. */
     void removeRows(VmColumns vmColumns, InputErrors errors) {
@@ -84,6 +86,8 @@ record HostSiteFilter(
     private boolean isMarked(String text) {
         String site = HostZones.isLocationHeader(filter.header()) ? RackPositions.removePosition(text) : "";
         Stream<String> texts = site.isEmpty() ? Stream.of(text) : Stream.of(text, site);
-        return isInclusion() ? texts.allMatch(filter::marksRow) : texts.anyMatch(filter::marksRow);
+        return isInclusion()
+                ? Stream.concat(texts, partResolver.apply(text).stream()).allMatch(filter::marksRow)
+                : texts.anyMatch(filter::marksRow);
     }
 }

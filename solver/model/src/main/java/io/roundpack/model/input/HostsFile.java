@@ -25,6 +25,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -192,6 +194,22 @@ record HostsFile(
         }
         HostCapacities capacities =
                 new HostCapacities(table, options.withReading(strictReading), states, vmFile, vmOptions, errors);
+        if (match.source() instanceof SheetRows sheet) {
+            int nameColumn = table.getColumnIndex(nameHeader);
+            IntPredicate describesHost = column -> column == nameColumn
+                    || HostStates.isStateHeader(table.getHeaderText(column))
+                    || table.getHeaderText(column).equalsIgnoreCase(mappedHeaders.findValue(HostStates.STATE))
+                    || HostHints.holdsNotes(table.getHeaderText(column));
+            IntStream.range(0, states.size())
+                    .filter(index -> states.get(index).acceptsVms())
+                    .forEach(index -> sheet.comments()
+                            .checkHost(
+                                    nameCells.get(index),
+                                    describesHost,
+                                    note -> capacities.isLoweredByNote(index, note),
+                                    reading,
+                                    errors));
+        }
         List<HostVmCounts.Count> vmCounts = HostVmCounts.readCounts(
                 table, states, ConsolePorts.ignorePorts(table, nameCells, vmColumns, strictReading), errors);
         ReportedLoads loads = new ReportedLoads(table, names, reading, errors);
@@ -417,11 +435,13 @@ record HostsFile(
                             ? HostZones.isSiteHeader(filter.header())
                             : SharedDividers.isDivider(
                                     table, nameHeader, filter.header(), vmColumns, options.reading()))) {
-                Predicate<String> isPart = HostZones.isSiteHeader(filter.header())
-                        ? text -> true
-                        : new SharedDividers(List.of(), vmColumns, options.reading())
-                                .createPartPredicate(filter.header());
-                new HostSiteFilter(filter, table, nameHeader, clusterHeader, isPart).removeRows(vmColumns, errors);
+                SharedDividers dividers = new SharedDividers(List.of(), vmColumns, options.reading());
+                boolean isSite = HostZones.isSiteHeader(filter.header());
+                Predicate<String> isPart = isSite ? text -> true : dividers.createPartPredicate(filter.header());
+                Function<String, List<String>> partResolver =
+                        isSite ? List::of : dividers.createPartResolver(filter.header());
+                new HostSiteFilter(filter, table, nameHeader, clusterHeader, isPart, partResolver)
+                        .removeRows(vmColumns, errors);
                 continue;
             }
             if (filter.getRole() == RowRoles.Role.EXCLUDED && header != null && table.hasColumn(header)) {

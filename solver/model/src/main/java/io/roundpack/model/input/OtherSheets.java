@@ -64,7 +64,7 @@ final class OtherSheets {
                         return Optional.empty();
                     }
                     return findOtherVm(sheetName, rows, Sets.union(vmKeys, hostKeys))
-                            .or(() -> rulesSheet.findRule(rows))
+                            .or(() -> rulesSheet.findRule(sheetName, rows))
                             .or(() -> hostsSheet.findContradiction(sheetName, rows, file))
                             .map(problem -> "the sheet " + quoteText(sheetName) + " is not read, but " + problem
                                     + ", pass --empty-value " + quoteArgument(optionValue) + ".");

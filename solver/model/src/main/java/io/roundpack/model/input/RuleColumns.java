@@ -161,6 +161,7 @@ final class RuleColumns {
         List<String> texts =
                 cells.stream().map(Cell::text).filter(text -> !text.isEmpty()).toList();
         return texts.size() > HostDividers.MAX_SINGLE_HOST_PART_COUNT
+                && !normalizeText(cells.get(0).column()).matches("(datacent(er|re)|availabilityzone)name")
                 && Set.copyOf(texts).size() == texts.size();
     }
 

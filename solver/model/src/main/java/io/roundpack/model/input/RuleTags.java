@@ -108,10 +108,19 @@ final class RuleTags {
             "pin/",
             "plb_");
 
+    /** "Do not move" in German and Japanese. */
+    private static final List<String> TRANSLATED_PHRASES = List.of(
+            "nicht verschieben",
+            "Nicht verschieben",
+            "NICHT verschieben",
+            "NICHT VERSCHIEBEN",
+            "\u79FB\u52D5\u7981\u6B62");
+
     private RuleTags() {}
 
     static boolean mentionsRule(String text) {
         return (hasKeyword(text) && RULE_PHRASE.matcher(text).find())
+                || TRANSLATED_PHRASES.stream().anyMatch(text::contains)
                 || (text.contains(" ") && HOST_PHRASE.matcher(text).find());
     }
 

@@ -8,6 +8,7 @@ import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Ints;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -35,6 +36,7 @@ final class SharedAttributes {
         List<String> hostTexts = Lists.transform(cells, Cell::text);
         List<String> vmTexts = vmColumns.readTexts(header);
         return (holdsRowNumbers(vmTexts) && isConsecutive(parseIntegers(hostTexts)))
+                || (holdsRowNumbers(hostTexts) && holdsSerialNumbers(vmTexts, hostTexts.size()))
                 || contradictsCurrentHosts(hostTexts, vmTexts, vmColumns.readCurrentHosts());
     }
 
@@ -42,6 +44,14 @@ final class SharedAttributes {
     static boolean holdsRowNumbers(List<String> texts) {
         List<Integer> numbers = parseIntegers(texts);
         return numbers.size() >= MIN_NUMBERED_ROW_COUNT && isConsecutive(numbers);
+    }
+
+    /** Returns whether more VMs than {@code hostCount} each have a number of their own, as after rows were deleted from a numbered list. */
+    private static boolean holdsSerialNumbers(List<String> texts, int hostCount) {
+        List<Integer> numbers = parseIntegers(texts);
+        return numbers.size() > hostCount
+                && numbers.get(0) > 0
+                && Set.copyOf(numbers).size() == numbers.size();
     }
 
     private static List<Integer> parseIntegers(List<String> texts) {

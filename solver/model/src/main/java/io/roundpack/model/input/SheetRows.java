@@ -4,10 +4,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 
-/** The non-empty rows of a sheet, in memory, and the addresses of its cells that are struck through. */
-record SheetRows(String name, List<Row> rows, Set<String> struckCells) implements RowSource {
+/** The non-empty rows of a sheet, in memory, the addresses of its cells that are struck through, and its comments. */
+record SheetRows(String name, List<Row> rows, Set<String> struckCells, CellComments comments) implements RowSource {
     SheetRows(String name, List<Row> rows) {
-        this(name, rows, Set.of());
+        this(name, rows, Set.of(), CellComments.NONE);
     }
 
     @Override

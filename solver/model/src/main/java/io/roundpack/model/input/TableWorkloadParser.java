@@ -93,6 +93,9 @@ final class TableWorkloadParser {
         List<RuleReader.RowRules> rules = ruleReader.readRules(clusters);
         Optional<List<Cell>> countCells = headers.readOptionalColumn(table, ColumnHeaders.COUNT);
         List<Long> counts = parseCounts(nameCells, countCells);
+        if (countCells.isEmpty() && currentHosts.stream().allMatch(Optional::isEmpty)) {
+            NumberColumns.checkColumns(table, nameCells, reading, errors);
+        }
         checkNames(nameCells);
         if (!hasNames) {
             VmNames.checkNoNameColumn(table, reading, errors);
@@ -162,6 +165,16 @@ final class TableWorkloadParser {
                 errors);
         List<UnplannedVm> unplannedVms = unplannedRows.readVms(columns, nameCells, rules);
         checkUnreadDemands(table, allRows, rules, unplannedVms, roles, hosts);
+        if (match.source() instanceof SheetRows sheet && !sheet.comments().isEmpty()) {
+            sheet.comments().checkVms(nameCells, rules, unplannedVms, roles, reading, errors);
+            sheet.comments()
+                    .checkCurrentHosts(
+                            allRows,
+                            headers.getHeader(ColumnHeaders.CURRENT_HOST),
+                            Set.copyOf(usableHosts),
+                            reading,
+                            errors);
+        }
         if (!errors.isEmpty()) {
             // Alone, such a row refuses only its cluster.
             columns.forEach(column -> column.reportOversizeDemands(errors));

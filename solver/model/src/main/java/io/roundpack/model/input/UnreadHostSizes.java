@@ -57,7 +57,7 @@ final class UnreadHostSizes {
                 new InputErrors());
     }
 
-    /** Returns options that prefer a column of threads, and ignore one of sockets or usage. */
+    /** Returns options that prefer a column of threads, ignore one of sockets or usage, and map a column Mem. */
     private static InputOptions selectCpuColumn(Table table, InputOptions options) {
         List<String> ignoredHeaders = new ArrayList<>(options.reading().ignoredColumns());
         Map<String, String> mappedHeaders = new HashMap<>();
@@ -76,10 +76,33 @@ final class UnreadHostSizes {
                         }
                     }
                 });
+        options.host().keySet().stream()
+                .filter(name -> ResourceFamily.findByName(name).equals(Optional.of(ResourceFamily.MEMORY)))
+                .forEach(resource -> findOnlyMemoryHeader(
+                                table, getLimit(options, resource).amount(), options)
+                        .ifPresent(header -> mappedHeaders.put(resource, header)));
         return options.withReading(options.reading().toBuilder()
                 .setIgnoredColumns(ignoredHeaders)
                 .setHostsColumns(mappedHeaders)
                 .build());
+    }
+
+    /** A column Mem may be a usage, unless it is the only one about memory and its largest value is {@code limit}. */
+    private static Optional<String> findOnlyMemoryHeader(Table table, BigDecimal limit, InputOptions options) {
+        List<List<Cell>> columns = table.listUnusedColumns(
+                header -> ResourceFamily.findByMention(header).equals(Optional.of(ResourceFamily.MEMORY)));
+        return columns.stream()
+                .filter(cells -> columns.size() == 1
+                        && cells.stream()
+                                        .flatMap(cell -> Stream.ofNullable(NumberParser.parseOptionNumber(cell.text())))
+                                        .reduce(BigDecimal.ZERO, BigDecimal::max)
+                                        .compareTo(limit)
+                                == 0)
+                .map(cells -> cells.get(0).column())
+                .filter(header -> RuleColumns.normalizeText(header).matches("mem(gi?b)?")
+                        && !header.contains("%")
+                        && !RuleColumns.isIgnored(header, options.reading()))
+                .findFirst();
     }
 
     private static boolean mayCountSockets(List<Cell> cells, BigDecimal limit) {

@@ -4,7 +4,11 @@ import static io.roundpack.model.BadInputException.quoteText;
 import static io.roundpack.model.ShellArguments.quoteArgument;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Host;
 import io.roundpack.model.Host.State;
@@ -19,7 +23,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Finds where a workbook's own sheet of hosts contradicts a plan without --hosts, for which all hosts are on and have the size of --host, or closes a host that is on in --hosts. */
@@ -32,7 +38,20 @@ final class UnreadHostsSheet {
 
     /** Only in such a sheet, these headers have the hosts' names too. */
     private static final List<String> OTHER_NAME_HEADERS =
-            List.of("ESXi Host", "ESXi", "Server", "Server Name", "FQDN", "Hypervisor");
+            List.of("ESXi Host", "ESXi", "Server", "Server Name", "FQDN", "Hypervisor", ColumnHeaders.CURRENT_HOST);
+
+    /** These three patterns match the normalized name of a sheet. */
+    private static final Pattern UNNAMED_SHEET = Pattern.compile("(sheet|tabelle|feuil|hoja)\\d+");
+
+    private static final Pattern FREE_CAPACITY_SHEET = Pattern.compile(
+            "(free|remaining|headroom)(capacity|resources)?|(available|unused|spare)(capacity|resources)");
+    private static final Pattern TARGET_SHEET =
+            Pattern.compile("(target|plan(ned)?|proposed|desired|after|result)(state)?");
+
+    private static final Pattern VM_COUNT_HEADER = Pattern.compile("(running)?vms|vmcount");
+
+    /** vSphere runs up to three cluster service VMs, which a list may omit. */
+    private static final int MAX_SYSTEM_VM_COUNT = 3;
 
     private static final Pattern BOUNDARY_HEADER =
             Pattern.compile(HostDividers.CLUSTER_HEADER + "|datacent(er|re)|site");
@@ -99,14 +118,76 @@ final class UnreadHostsSheet {
                                     match.header(),
                                     List.of())),
                             new InputErrors());
+                    List<String> hosts = List.copyOf(rowsByHost.keySet());
+                    if (hosts.size() == hostsByName.size() && holdsContractFlags(match)) {
+                        table.markUsed(table.getHeaderText(HostStates.MAINTENANCE));
+                    }
+                    Optional<String> closedHost = isNamedAsHosts || listsOnlyStates(sheetName, match.header())
+                            ? findClosedHost(table, hosts)
+                            : Optional.empty();
                     try {
-                        return compareHosts(table, List.copyOf(rowsByHost.keySet()), sheetName, isNamedAsHosts, file);
+                        return compareHosts(table, hosts, sheetName, isNamedAsHosts, file)
+                                .or(() -> closedHost);
                     } catch (BadInputException e) {
-                        // A sheet with ambiguous headers cannot serve as --hosts.
-                        return Optional.empty();
+                        // Under ambiguous headers, only the words that close a host have a certain meaning.
+                        return closedHost;
                     }
                 })
                 .map(problem -> problem + ". " + remedy + " or, only if that sheet does not apply");
+    }
+
+    /** All hosts cannot be in maintenance at once, so a column Maintenance with yes for each is about a service contract. */
+    private static boolean holdsContractFlags(HeaderMatch match) {
+        List<Integer> columns = match.header().findColumns(HostStates.MAINTENANCE);
+        if (columns.size() != 1) {
+            return false;
+        }
+        List<Row> rows = new Table(match, new InputErrors()).getRows();
+        return rows.size() > 1 && rows.stream().allMatch(row -> Flags.isTrue(row.getField(columns.get(0))));
+    }
+
+    /** Beside a further column, a state may be that of a port or a backup. */
+    private static boolean listsOnlyStates(String sheetName, Row header) {
+        return UNNAMED_SHEET.matcher(RuleColumns.normalizeText(sheetName)).matches()
+                && header.fields().stream()
+                                .filter(text -> !text.isEmpty() && !holdsStatesOrNotes(text))
+                                .count()
+                        == 1;
+    }
+
+    private static boolean holdsStatesOrNotes(String header) {
+        return RuleColumns.normalizeText(header).matches("(host|node|connection)?(state|status)")
+                || HostHints.holdsNotes(header);
+    }
+
+    private Optional<String> findClosedHost(Table table, List<String> hosts) {
+        return table
+                .listUnusedColumns(
+                        header -> holdsStatesOrNotes(header) && !RuleColumns.isIgnored(header, options.reading()))
+                .stream()
+                .flatMap(cells -> IntStream.range(0, cells.size())
+                        .filter(index -> !LabelChecker.isEmpty(cells.get(index).text(), options.reading())
+                                && HostHints.isClosingNote(cells.get(index).text()))
+                        .mapToObj(index -> "has " + quoteText(cells.get(index).text()) + " for host "
+                                + quoteText(hosts.get(index))))
+                .findFirst();
+    }
+
+    /** A count may include stopped VMs, templates and system VMs, so only one of over twice the rows shows that VMs are missing. */
+    private Optional<String> findUnlistedVms(Table table, List<String> hosts, InputFile file) {
+        VmColumns vmColumns = new VmColumns(file, options);
+        Supplier<Multiset<String>> rowCounts = Suppliers.memoize(
+                () -> HashMultiset.create(Lists.transform(vmColumns.readCurrentHosts(), HostStems::getKey)));
+        return RuleColumns.listCheckedColumns(table, VM_COUNT_HEADER, options.reading()).stream()
+                .filter(cells -> !cells.get(0).column().contains("%")
+                        && !vmColumns.hasColumn(new ColumnHeaders(options).getHeader(ColumnHeaders.COUNT)))
+                .flatMap(cells -> IntStream.range(0, cells.size())
+                        .filter(index -> HostVmCounts.parseCount(
+                                        cells.get(index).text())
+                                > 2 * rowCounts.get().count(HostStems.getKey(hosts.get(index))) + MAX_SYSTEM_VM_COUNT)
+                        .mapToObj(index -> "gives host " + quoteText(hosts.get(index)) + " more VMs ("
+                                + cells.get(index).text() + ") than the VM table"))
+                .findFirst();
     }
 
     /** Returns the row of each usable host, or none if the sheet lists other objects. */
@@ -116,8 +197,18 @@ final class UnreadHostsSheet {
                 .findFirst()
                 .orElseThrow();
         Map<String, Row> rowsByHost = new LinkedHashMap<>();
+        List<Row> laterHeaders = new ArrayList<>();
         match.source().visitRows(row -> {
             Optional<String> host = findHost(row.getField(nameColumn));
+            if (row.number() > match.header().number()
+                    && row.getField(nameColumn).equals(match.header().getField(nameColumn))
+                    && !row.fields().equals(match.header().fields())) {
+                laterHeaders.add(row);
+            }
+            // A further table lists the same hosts under other headers.
+            if (!laterHeaders.isEmpty() && host.filter(rowsByHost::containsKey).isPresent()) {
+                return false;
+            }
             if (row.number() > match.header().number() && host.isPresent() && rowsByHost.put(host.get(), row) != null) {
                 rowsByHost.clear();
                 return false;
@@ -146,14 +237,17 @@ final class UnreadHostsSheet {
                 new OptionValues(HostsFile.COLUMN_OPTION, Map.of()),
                 options.reading(),
                 ignoredErrors);
-        Optional<UnreadHostSizes> sizes = hasHostsFile || hosts.isEmpty()
-                ? Optional.empty()
-                : Optional.of(new UnreadHostSizes(table, hosts, file, options));
+        Optional<UnreadHostSizes> sizes =
+                hasHostsFile || hosts.isEmpty() ? Optional.empty() : readSizes(table, hosts, file);
+        String sheetKey = RuleColumns.normalizeText(sheetName);
         boolean describesHosts =
                 isNamedAsHosts || sizes.filter(UnreadHostSizes::hasPlannedSize).isPresent();
         List<String> problems = new ArrayList<>();
         for (int index = 0; index < hosts.size(); index++) {
             State state = states.get(index);
+            if (state == State.OFF && TARGET_SHEET.matcher(sheetKey).matches()) {
+                continue;
+            }
             if (describesHosts
                     ? state != State.ON && !(hasHostsFile && state.acceptsVms())
                     : state == State.MAINTENANCE && showsOpenMaintenance(sheetName, table, index)) {
@@ -161,11 +255,25 @@ final class UnreadHostsSheet {
                         + state.name().toLowerCase(Locale.ROOT));
             }
         }
-        if (describesHosts && sizes.isPresent()) {
-            sizes.get().findSmallerHost().ifPresent(problems::add);
+        if (describesHosts && !hasHostsFile) {
+            sizes.filter(unused -> !FREE_CAPACITY_SHEET.matcher(sheetKey).matches())
+                    .flatMap(UnreadHostSizes::findSmallerHost)
+                    .ifPresent(problems::add);
             findSeparateHosts(table, hosts).ifPresent(problems::add);
         }
+        if (isNamedAsHosts && !hasHostsFile) {
+            findUnlistedVms(table, hosts, file).ifPresent(problems::add);
+        }
         return problems.stream().findFirst();
+    }
+
+    private Optional<UnreadHostSizes> readSizes(Table table, List<String> hosts, InputFile file) {
+        try {
+            return Optional.of(new UnreadHostSizes(table, hosts, file, options));
+        } catch (BadInputException e) {
+            // Of two columns with one header, either may be the usage.
+            return Optional.empty();
+        }
     }
 
     /** Returns whether the row at {@code index} is about a maintenance that is neither completed nor a service contract. */
@@ -181,17 +289,33 @@ final class UnreadHostsSheet {
                         .anyMatch(MAINTENANCE.asPredicate());
     }
 
+    /** Where each member repeats its cluster's name, an empty cell is a standalone host, and not merged with the one above. */
+    private static boolean repeatsCluster(List<Cell> cells) {
+        List<String> names =
+                cells.stream().map(Cell::text).filter(text -> !text.isEmpty()).toList();
+        return HostDividers.CLUSTER_HEADER
+                        .matcher(RuleColumns.normalizeText(cells.get(0).column()))
+                        .matches()
+                && Set.copyOf(names).size() < names.size();
+    }
+
     private Optional<String> findSeparateHosts(Table table, List<String> hosts) {
-        // With --column, the user has chosen what divides the hosts.
-        if (RuleColumns.isIgnored(ColumnHeaders.CLUSTER, options.reading())
-                || OptionValues.containsName(List.copyOf(options.columns().keySet()), ColumnHeaders.CLUSTER)) {
+        if (RuleColumns.isIgnored(ColumnHeaders.CLUSTER, options.reading())) {
             return Optional.empty();
         }
-        for (List<Cell> cells : RuleColumns.listCheckedColumns(table, BOUNDARY_HEADER, options.reading())) {
+        // The clusters that the user has chosen with --column may span sites.
+        Pattern headerPattern =
+                OptionValues.containsName(List.copyOf(options.columns().keySet()), ColumnHeaders.CLUSTER)
+                        ? HostDividers.CLUSTER_HEADER
+                        : BOUNDARY_HEADER;
+        for (List<Cell> cells : RuleColumns.listCheckedColumns(table, headerPattern, options.reading())) {
+            boolean comparesEmptyCells = repeatsCluster(cells);
             Map<Optional<String>, Integer> firstIndexByCluster = new HashMap<>();
             for (int index = 0; index < hosts.size(); index++) {
                 String text = cells.get(index).text();
-                Integer firstIndex = LabelChecker.isEmpty(text, options.reading()) || LabelChecker.isPlaceholder(text)
+                Integer firstIndex = (text.isEmpty()
+                                ? !comparesEmptyCells
+                                : LabelChecker.isEmpty(text, options.reading()) || LabelChecker.isPlaceholder(text))
                         ? null
                         : firstIndexByCluster.putIfAbsent(clusters.getHostCluster(hosts.get(index)), index);
                 if (firstIndex != null

@@ -112,6 +112,9 @@ final class UnusedCapacities {
     /** A column of unknown meaning is no capacity if its values are further below --host than this factor. */
     private static final double MAX_SIZE_RATIO = 16;
 
+    /** Linux reports a total of 251 GB for a nominal 256. */
+    private static final BigDecimal MIN_REPORTED_MEMORY_FRACTION = new BigDecimal("0.968");
+
     private final List<List<Cell>> columns;
     private final List<List<Cell>> textColumns;
     private final Map<String, List<Cell>> usageTotals;
@@ -219,8 +222,14 @@ final class UnusedCapacities {
                 refuseColumn(header, name);
             }
         }
-        usageTotals.forEach((header, cells) -> family.filter(
-                        value -> mayBelongTo(value, cells, limit.unit()) && isBelow(cells, limit, value))
+        usageTotals.forEach((header, cells) -> family.filter(value -> mayBelongTo(value, cells, limit.unit())
+                        && isBelow(
+                                cells,
+                                value == ResourceFamily.MEMORY
+                                        ? new Capacity(
+                                                limit.amount().multiply(MIN_REPORTED_MEMORY_FRACTION), limit.unit())
+                                        : limit,
+                                value))
                 .ifPresent(value -> refuseColumn(header, name)));
         family.ifPresent(value -> streamDescriptions(value)
                 .filter(cells -> cells.stream()
@@ -419,6 +428,14 @@ final class UnusedCapacities {
                 && !table.hasColumn(NextHostsCsv.ACTION_HEADER)
                 && CoreCounts.mayCountSockets(capacities, index -> limitAmount)) {
             refuseSockets(header, name);
+        } else if (limit == null
+                && coreColumns.isEmpty()
+                && !capacities.isEmpty()
+                && !table.hasColumn(NextHostsCsv.ACTION_HEADER)
+                && CoreCounts.mayCountSockets(capacities, index -> CoreCounts.estimateMinCores(table, index))) {
+            errors.addColumnError("the column " + quoteText(header)
+                    + " may count sockets instead of cores, given the hosts' memory. Write the cores in it, or pass --hosts-column "
+                    + quoteArgument(name + "=" + header) + " if it has them.");
         }
     }
 
@@ -504,7 +521,7 @@ final class UnusedCapacities {
                     && options.host().keySet().stream().noneMatch(planned -> mentionsSameResource(header, planned));
             vmColumns.listOtherHeaders().stream()
                     .filter(isSameColumn.or(isSameFamily).or(isSameResource))
-                    .filter(this::hasDemands)
+                    .filter(vmHeader -> hasDemands(vmHeader) || mayHoldGigabits(vmHeader, cells))
                     .min(Comparator.comparing(vmHeader ->
                             !ResourceFamily.findByMention(vmHeader).equals(ResourceFamily.findByDemand(vmHeader))))
                     .ifPresent(vmHeader -> refuseResource(header, vmHeader));
@@ -528,6 +545,18 @@ final class UnusedCapacities {
         boolean countsDevices = DEVICE_HEADER.matcher(normalizeName(vmHeader)).matches()
                 && 2 * quantities.stream().filter(text -> text.matches("[1-9]")).count() > quantities.size();
         return !quantities.isEmpty() && !countsDevices;
+    }
+
+    /** Most VMs have one or two adapters, or all the same number. Other numbers may be demands if {@code hostCells} are speeds. */
+    private boolean mayHoldGigabits(String vmHeader, List<Cell> hostCells) {
+        List<String> digits = vmColumns.readTexts(vmHeader).stream()
+                .filter(text -> text.matches("[1-9]"))
+                .toList();
+        return normalizeName(vmHeader).equals("nic")
+                && (!findUnit(hostCells).isNone()
+                        || !DeviceDescriptions.listAmounts(hostCells).isEmpty())
+                && Set.copyOf(digits).size() > 1
+                && 2 * digits.stream().filter(text -> text.matches("[12]")).count() < digits.size();
     }
 
     /** PowerShell prints a type name for every list, so that may be a quantity only under the header of a resource. */
@@ -575,7 +604,7 @@ final class UnusedCapacities {
     }
 
     /** Returns whether a value, in the unit of {@code limit} or in an adjacent one, would make its host smaller. */
-    private static boolean isBelow(List<Cell> cells, Capacity limit, ResourceFamily family) {
+    static boolean isBelow(List<Cell> cells, Capacity limit, ResourceFamily family) {
         return cells.stream()
                 .flatMap(cell -> parseQuantity(cell.text()).stream())
                 .mapToDouble(quantity ->

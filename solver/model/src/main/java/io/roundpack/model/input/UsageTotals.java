@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
 final class UsageTotals {
     /** Matches normalized text. With any other word, the two numbers may be statistics or count devices. */
     private static final Pattern HEADER = Pattern.compile(
-            "(?=.{0,60}$)(?!.*cpu.*(ram|mem)|.*used.*free)(?=.*(us(ed|age)|free|allocated))(v?cpus?|cores|mem(ory)?|ram|us(ed|age)|free|allocated|of|total|installed|capacity|[mgt]i?b)+");
+            "(?=.{0,60}$)(?!.*cpu.*(ram|mem)|.*used.*free|.*free.*used)(?=.*(us(ed|age)|free|allocated))(v?cpus?|cores|mem(ory)?|ram|us(ed|age)|free|allocated|of|total|installed|capacity|[mgt]i?b)+");
 
     private static final Pattern PART_AND_TOTAL =
             Pattern.compile("\\d[\\d.,]*+ ?\\p{L}{0,5}(?: ?/ ?| of )(\\d[\\d.,]*+ ?\\p{L}{0,5})");

@@ -45,11 +45,19 @@ final class VmLimits {
 
     private static final Pattern REMARK = Pattern.compile("\\(([^()%]*)\\)$");
 
+    /** The highest number that was observed, as in "Max VMs (peak)". */
+    private static final Pattern STATISTIC_HEADER = Pattern.compile(
+            "(?i)max(imum|\\.)? \\w+ ?\\((peak|observed|seen|measured|(last|past) (\\d+ ?)?(h|d|hours?|days?|weeks?|months?|years?))\\)");
+
     private VmLimits() {}
 
     /** Such a column is planned or refused only if a host can exceed it, so next-hosts.csv repeats it. */
     static boolean isLimitHeader(String header) {
         return isPodLimitHeader(header) || isVmLimitHeader(header);
+    }
+
+    private static boolean isEnforcedLimitHeader(String header) {
+        return isLimitHeader(header) && !STATISTIC_HEADER.matcher(header).matches();
     }
 
     private static boolean isVmLimitHeader(String header) {
@@ -75,8 +83,8 @@ final class VmLimits {
     /** Refuses the limits that {@link #addPodResource} cannot compare: different ones under one header, and those on VMs that are no plain numbers. */
     static void checkColumns(Table table, ReadOptions options, InputErrors errors) {
         Map<String, List<Cell>> columnsByHeader = new HashMap<>();
-        for (List<Cell> cells :
-                table.listUnusedColumns(header -> !RuleColumns.isIgnored(header, options) && isLimitHeader(header))) {
+        for (List<Cell> cells : table.listUnusedColumns(
+                header -> !RuleColumns.isIgnored(header, options) && isEnforcedLimitHeader(header))) {
             if (cells.isEmpty()) {
                 continue;
             }
@@ -165,7 +173,9 @@ final class VmLimits {
             host.sites().forEach((header, cellText) -> {
                 // "4/10" is the current number and the limit.
                 String text = cellText.replaceFirst("^\\d+ ?/ ?", "");
-                if (isLimitHeader(header) && QuantityText.isQuantity(text) && usableHosts.contains(host.name())) {
+                if (isEnforcedLimitHeader(header)
+                        && QuantityText.isQuantity(text)
+                        && usableHosts.contains(host.name())) {
                     int limit = HostVmCounts.parseCount(text);
                     limitsByHeader.put(header, limit);
                     // A limit on VMs may count the stopped ones.

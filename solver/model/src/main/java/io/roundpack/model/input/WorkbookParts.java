@@ -5,18 +5,20 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Streams;
 import io.roundpack.model.input.XlsxCells.SavedValues;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.Deflater;
@@ -27,6 +29,7 @@ import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
 import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
 import org.apache.commons.compress.archivers.zip.ZipFile;
+import org.dhatim.fastexcel.reader.CellAddress;
 import org.dhatim.fastexcel.reader.CellRangeAddress;
 import org.dhatim.fastexcel.reader.ReadableWorkbook;
 import org.dhatim.fastexcel.reader.ReadingOptions;
@@ -40,6 +43,7 @@ final class WorkbookParts {
     private static final String STYLES_PART = "xl/styles.xml";
     private static final Pattern ISO_DATE_TYPE = Pattern.compile("\\st=[\"']d[\"'](?=[^<>]*>)");
 
+    private static final Pattern THREAD_NOTICE = Pattern.compile("(?s)^\\[.{0,600}linkid=870924");
     private static final Pattern PHONETIC_RUN = Pattern.compile("(?s)<((?:\\w+:)?rPh)\\b[^<>]*(?<!/)>.{0,2000}?</\\1>");
 
     /**
@@ -52,7 +56,8 @@ final class WorkbookParts {
             List<CellRangeAddress> mergedRanges,
             SavedValues savedValues,
             boolean hasPhoneticRuns,
-            Set<String> struckCells) {}
+            Set<String> struckCells,
+            CellComments comments) {}
 
     /** Bounds the memory of a conversion. A sheet's XML is several times as long as its text. */
     private static final int MAX_PART_BYTES = 4 * SizeLimits.MAX_FILE_BYTES;
@@ -149,7 +154,46 @@ final class WorkbookParts {
                         .toList(),
                 classifySavedValues(elements.get("sheetCalcPr")),
                 elements.containsKey("rPh"),
-                listStruckCells(part));
+                listStruckCells(part),
+                readComments(part));
+    }
+
+    /** Excel also saves each threaded comment as a plain one, after a notice. */
+    private CellComments readComments(String sheetPart) throws IOException, XMLStreamException {
+        String relationshipsPart = sheetPart.replaceFirst("[^/]+$", "_rels/$0.rels");
+        if (archive.getEntry(relationshipsPart) == null) {
+            return CellComments.NONE;
+        }
+        Optional<String> part = listElements(relationshipsPart, Set.of("Relationship")).values().stream()
+                .filter(element -> element.getOrDefault("Type", "").endsWith("/comments"))
+                .map(element -> URI.create("/" + sheetPart)
+                        .resolve(element.getOrDefault("Target", ""))
+                        .getPath()
+                        .substring(1))
+                .filter(name -> archive.getEntry(name) != null)
+                .findFirst();
+        if (part.isEmpty()) {
+            return CellComments.NONE;
+        }
+        List<CellAddress> addresses = new ArrayList<>();
+        List<StringBuilder> texts = new ArrayList<>();
+        visitElements(part.get(), reader -> {
+            if (reader.getLocalName().equals("comment")) {
+                CellRangeAddress range = CellRangeAddress.valueOf(reader.getAttributeValue(null, "ref"));
+                addresses.add(new CellAddress(range.getFirstRow(), range.getFirstColumn()));
+                texts.add(new StringBuilder());
+            } else if (reader.getLocalName().equals("t") && !texts.isEmpty()) {
+                texts.get(texts.size() - 1).append(reader.getElementText());
+            }
+        });
+        return new CellComments(Streams.zip(
+                        addresses.stream(),
+                        texts.stream(),
+                        (address, text) -> new CellComments.Comment(
+                                address.getRow() + 1,
+                                address.getColumn(),
+                                THREAD_NOTICE.matcher(text).replaceFirst("").strip()))
+                .toList());
     }
 
     private Set<String> listStruckCells(String sheetPart) throws IOException, XMLStreamException {
@@ -179,8 +223,12 @@ final class WorkbookParts {
         return elements;
     }
 
+    private interface ElementVisitor {
+        void visitElement(XMLStreamReader reader) throws XMLStreamException;
+    }
+
     /** Calls {@code visitor} at the start of each element in the archive entry {@code part}. */
-    private void visitElements(String part, Consumer<XMLStreamReader> visitor) throws IOException, XMLStreamException {
+    private void visitElements(String part, ElementVisitor visitor) throws IOException, XMLStreamException {
         XMLInputFactory factory = XMLInputFactory.newFactory();
         factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
         if (archive.getEntry(part) == null) {
@@ -189,7 +237,7 @@ final class WorkbookParts {
         try (InputStream stream = archive.getInputStream(archive.getEntry(part))) {
             for (XMLStreamReader reader = factory.createXMLStreamReader(stream); reader.hasNext(); ) {
                 if (reader.next() == XMLStreamReader.START_ELEMENT) {
-                    visitor.accept(reader);
+                    visitor.visitElement(reader);
                 }
             }
         }

@@ -113,7 +113,8 @@ record XlsxRows(Sheet sheet, XlsxCells cells) implements RowSource {
                 new SheetRows(
                         bestSheet.getName(),
                         mergedCells.markCoveredCells(rows, match.header()),
-                        settings.struckCells()),
+                        settings.struckCells(),
+                        settings.comments()),
                 match.header(),
                 match.missingColumns());
     }

@@ -105,6 +105,17 @@ class OtherSheetsTest {
         "pinned,true,Rules,VM;Movable/a;no/c;yes",
         "pinned,false,Old,name;pinned/a;true",
         "Owner,Ann,Decommissioned,VM Name;Host;vCPU/old;h1;2",
+        "anti_affinity_group,x,Anti-affinity,VM;Group/a;y/b;y/c;-",
+        "anti_affinity_group,x,Affinity,VM;Group;Type/a;y;anti-affinity/b;y;anti-affinity",
+        "anti_affinity_group,x,Affinity rules,VM;Group/a;y/b;y",
+        "anti_affinity_group,x,DRS,'Name;KeepTogether;VM/r1;False;a,b'",
+        "Owner,Ann,DRS,'Name;Enabled;KeepTogether;VM/r1;False;False;a,b'",
+        "Owner,Ann,DRS,VM;KeepTogether/a;False",
+        "Owner,Ann,CPU affinity,VM;Group/a;x",
+        "pinned,true,Rules,VM;Notes/a;do not move/c;allow 443",
+        "Owner,Ann,Cloud,VM;Notes/a;do not migrate",
+        "Owner,Ann,Notes,VM;Notes/a;cannot migrate to Azure",
+        "Owner,Ann,Tags,VM;Tags/a;prod/b;pinned=false",
         "Owner,Ann,Hosts,Name;Host;cpu/left;h1;8/right;h2;8"
     })
     void copiedRulesAndLabelsOfHostsAreAccepted(String header, String value, String sheetName, String otherRows)
@@ -118,6 +129,13 @@ class OtherSheetsTest {
         "anti_affinity_group,x,Rules,VM;Anti-affinity/a;x/c;x",
         "affinity_group,x,Rules,VM;Anti-affinity/a;x/b;x",
         "pinned,true,Rules,VM;Movable/c;no",
+        "Owner,Ann,Anti-affinity,VM;Group/a;x/b;x",
+        "Owner,Ann,Keep apart,First;Second/a;b",
+        "Owner,Ann,DRS,'Name;KeepTogether;VM/r1;False;a,b'",
+        "anti_affinity_group,x,DRS,'Name;KeepTogether;VM/r1;True;a,b'",
+        "Owner,Ann,Rules,VM;Notes/a;do not move",
+        "Owner,Ann,Tags,VM;Tags/a;anti_affinity_x",
+        "Owner,Ann,Rules,VM;pinned/a.corp.local;yes",
         "Owner,Ann,Nodes,name;cpu;current_host/k8s;1;h1"
     })
     void uncopiedRulesAndVmsNamedAsNodesAreRefused(String header, String value, String sheetName, String otherRows) {

@@ -84,6 +84,14 @@ class SharedDividersTest {
         "Env=prod,,-,test,2",
         ",Env=test,spare,test,2",
         "Env=prod,,shared,shared,1",
+        "Env=prod,,Production,test,2",
+        "Env=prod,,prod;test,test,2",
+        ",Env=test,Production,test,2",
+        ",Env=test,prod;test,test,2",
+        "Env=prod,,Testing,test,1",
+        "Env=prod,,preprod,test,1",
+        "Env=prod,,dev;test,test,1",
+        "Env=prod,,Production,Production,1",
         "Env=prod,,dmz,test,1"
     })
     void idleHostOfNoPartStaysInItsCluster(

@@ -81,6 +81,16 @@ class UnreadHostsSheetTest {
         "nodes,node;cpu;maxcpu/h1;0.12;16/h2;0.31;16",
         "Changes,Host;Status;Closed/h2;Maintenance;2025-03-02",
         "Contracts,Host;Maintenance/h1;Yes/h2;No",
+        "Free,Host;cpu;memory/h1;16;64/h2;11;44",
+        "Target,Host;cpu;memory;State/h1;16;64;on/h2;16;64;off",
+        "Hosts,Host;Maintenance/h1;Yes/h2;Yes",
+        "Hosts,Host;Notes/h1;do not use port 3/h2;was in maintenance",
+        "Hosts,Host;iDRAC notes/h1;/h2;unreachable",
+        "Hosts,Host;Cluster/h1;prod/h2;^",
+        "Hosts,Host;# VMs/h1;1/h2;4",
+        "Hosts,Host;Mem (GB)/h1;40/h2;12",
+        "Sheet2,Host;Port;State/h1;eth0;up/h2;eth1;down",
+        "Sheet2,Host;Status/h1;Failed/h2;Disabled",
         "Totals,Host;cpu;memory/h1;1;2/h2;2;3",
         "Backup,Host;Status/h1;Failed/h2;Disabled",
         "Events,Host;State/h1;maintenance/h1;on",
@@ -88,6 +98,61 @@ class UnreadHostsSheetTest {
     })
     void sheetThatAgreesOrDescribesOtherObjectsIsAccepted(String sheetName, String rows) throws IOException {
         assertThat(readVms(writeWorkbook(sheetName, rows), reading -> reading)).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "Hosts,Host;Status/h1;Active/h2;do not use,do not use",
+        "Hosts,Host;Status/h1;Active/h2;Decommissioning,Decommissioning",
+        "Hosts,Host;Notes/h1;/h2;in maintenance,in maintenance",
+        "Sheet2,Host;State/h1;up/h2;down,down",
+        "Hosts,current_host;State/h1;up/h2;down,the state unavailable",
+        "Hosts,Host;State;memory;memory/h1;on;64;2/h2;maintenance;64;3,the state maintenance",
+        "Hosts,Host;Status;Status/h1;on;OK/h2;maintenance;OK,maintenance",
+        "Hosts,Host;State/h1;on/h2;maintenance//Host;IPMI/h1;ipmi1,the state maintenance",
+        "Hosts,Host;Maintenance/h1;Yes/h2;Yes/h3;No,the state maintenance",
+        "Hosts,Host;Maintenance/h2;Yes/h3;Yes,the state maintenance",
+        "Hosts,Host;# VMs/h1;1/h2;12,more VMs (12)",
+        "Hosts,Host;Mem (GB)/h1;64/h2;32,less memory",
+        "Target,Host;cpu;memory/h1;16;64/h2;16;32,less memory",
+        "Target,Host;cpu;memory;State/h1;16;64;on/h2;16;64;down,the state unavailable"
+    })
+    void restrictionInAnIrregularSheetIsRefused(String sheetName, String rows, String expectedMessage)
+            throws IOException {
+        Path workbook = writeWorkbook(sheetName, rows);
+
+        assertThatThrownBy(() -> readVms(workbook, reading -> reading))
+                .hasMessageContainingAll(expectedMessage, "sheet " + sheetName);
+    }
+
+    @Test
+    void hostWithoutAClusterBesideMembersIsRefused() throws IOException {
+        Path workbook = WorkbookFixture.writeWorkbook(
+                directory,
+                Map.of(
+                        "VMs",
+                        "name;cpu;memory;current_host\na;1;2;h1\nb;2;3;h2\nc;4;1;h3",
+                        "Hosts",
+                        "Host;Cluster\nh1;prod\nh2;prod\nh3"));
+
+        assertThatThrownBy(() -> readVms(workbook, reading -> reading)).hasMessageContaining("in different clusters");
+    }
+
+    @Test
+    void mappedClusterDoesNotHideTheClustersOfTheSheet() throws IOException {
+        Path workbook = WorkbookFixture.writeWorkbook(
+                directory,
+                Map.of(
+                        "VMs",
+                        "name;cpu;current_host;Site\na;1;h1;x\nb;2;h2;x",
+                        "Hosts",
+                        "Host;Cluster\nh1;prod\nh2;dmz"));
+
+        assertThatThrownBy(() -> WorkloadReader.readWorkloads(
+                        workbook,
+                        createOptions("cpu=16", reading -> reading.setSheet("VMs"))
+                                .withColumns(Map.of("cluster", "Site"))))
+                .hasMessageContaining("in different clusters");
     }
 
     @Test

@@ -18,11 +18,13 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.dhatim.fastexcel.ConditionalFormattingExpressionRule;
 import org.dhatim.fastexcel.Workbook;
 import org.dhatim.fastexcel.Worksheet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.aggregator.ArgumentsAccessor;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,8 +49,8 @@ class KnownInputIssueTest {
                 "name,cpu,current_host,notes/web,4,h1,/db,2,h2,bleibt auf diesem Blech",
                 "bleibt auf diesem Blech",
                 "Datenbank der Buchhaltung"),
-        /** In the twin, the numbers are no counts of VMs. */
-        COUNT_UNDER_A_VAGUE_HEADER("name,cpu,Number/web,4,3/db,2,2", "Number", "Tier"),
+        /** In the twin, the numbers are no counts of VMs, but the ascending serial numbers of a filtered list. */
+        COUNT_UNDER_A_VAGUE_HEADER("name,cpu,Number/web,4,2/db,2,3", "Number", "Tier"),
         /** The export went on with "6/mail,3". In the twin, it is complete. */
         TRUNCATED_FILE("name,cpu/web,4/db,1");
 
@@ -152,9 +154,8 @@ class KnownInputIssueTest {
                 .isNull();
     }
 
-    /** The numbers are gigabits per second. The same files are clean if they count adapters. */
+    /** The numbers are gigabits per second. */
     @Test
-    @ExpectedFailure("the file is accepted")
     void bandwidthUnderNicIsPlannedOrRefused() throws IOException {
         Path hosts = Files.writeString(directory.resolve("hosts.csv"), "name,cpu,NIC\nh1,16,10 Gbps\nh2,16,10 Gbps");
         InputOptions options = InputOptions.forHost(Map.of("cpu", "16"))
@@ -267,6 +268,113 @@ class KnownInputIssueTest {
                 new ReadOptions.Builder().setHostsFile(hosts.toString()).build());
     }
 
+    @Test
+    void unorderedCountsUnderNumberAreRefused() {
+        assertThat(catchThrowable(() -> readRows("name,cpu,Number/web,4,3/db,2,2")))
+                .isInstanceOf(BadInputException.class);
+    }
+
+    /** The same files are clean if they have counts of adapters, a storage host that runs VMs, a contract, or web sites. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "name,NIC/h1,2.5 Gbps/h2,2.5 Gbps|name,cpu,current_host,NIC/web,4,h1,2/db,2,h2,1",
+                "name,Pool role/h1,compute/h2,storage|name,cpu,current_host/web,4,h1",
+                "name,Notes/h1,/h2,Server maintenance|name,cpu,current_host/web,4,h1",
+                "name/h1|name,cpu,Site name/a,4,Tokyo/b,2,Osaka/c,1,Paris/d,2,Rome"
+            })
+    @ExpectedFailure("the files are accepted")
+    void restrictionThatLooksLikeAnAttributeIsRefused(String hostRows, String vmRows) throws IOException {
+        InputOptions options = addHostsFile(InputOptions.forHost(Map.of("cpu", "16")), hostRows);
+
+        assertThat(catchThrowable(() -> readRows(vmRows, options)))
+                .as("the files are accepted")
+                .isInstanceOf(BadInputException.class);
+    }
+
+    /** The same files are clean if vCPUs sums a host's VMs, and Max memory only limits what can be added to a running VM. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "name,Cores,vCPUs/h1,32,80|name,cpu,memory/web,4,8",
+                "name/h1|name,cpu,memory,Max memory/web,4,8,64"
+            })
+    @ExpectedFailure("the files are accepted")
+    void secondColumnOfAPlannedResourceIsRefused(String hostRows, String vmRows) throws IOException {
+        InputOptions options = addHostsFile(InputOptions.forHost(Map.of("cpu", "80", "memory", "256")), hostRows);
+
+        assertThat(catchThrowable(() -> readRows(vmRows, options)))
+                .as("the files are accepted")
+                .isInstanceOf(BadInputException.class);
+    }
+
+    /** The same files are unsafe if the column closes, shrinks or separates hosts, or is a resource or a number of copies. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "Notes|''|no new VMs since March|Owner|Ann|Bob",
+                "Notes|''|iDRAC; is unreachable|Owner|Ann|Bob",
+                "Notes|x86|cable management arm|Owner|Ann|Bob",
+                "Spec|8C 256G|8C 256G|Owner|Ann|Bob",
+                "Status|Installed|Deployed|Owner|Ann|Bob",
+                "Reboot Required|No|Yes|Owner|Ann|Bob",
+                "Fault Domain|rack1|rack2|Owner|Ann|Bob",
+                "Hostgroup|base|hardened|Owner|Ann|Bob",
+                "Datacenter|DC1|dc1|Owner|Ann|Bob",
+                "Switch|left|right|Switch|left|right",
+                "OS|Linux|Windows|OS|Linux|Windows",
+                "Storage|SSD 4TB|SSD 4TB|Storage|SSD 40GB|SSD 80GB",
+                "Port speed|25000|25000|Port speed|1000|10000",
+                "Owner|Ann|Bob|Number of Instances|1|3"
+            })
+    @ExpectedFailure("ignore-column")
+    void attributeThatLooksLikeARestrictionIsAccepted(ArgumentsAccessor texts) throws IOException {
+        InputOptions options = addHostsFile(
+                InputOptions.forHost(Map.of("cpu", "16")), "name,%s/h1,%s/h2,%s".formatted(texts.toArray()));
+        String vmRows = "name,cpu,current_host,%4$s/web,4,h1,%5$s/db,2,h2,%6$s".formatted(texts.toArray());
+
+        assertThat(catchThrowable(() -> readRows(vmRows, options))).isNull();
+    }
+
+    @Test
+    @ExpectedFailure("restricts a VM's host")
+    void twoColumnsOfPinsAreCombined() {
+        InputOptions options = InputOptions.forHost(Map.of("cpu", "16")).withColumns(Map.of("pinned", "Do not move"));
+
+        assertThat(catchThrowable(
+                        () -> readRows("name,cpu,current_host,Do not move,Locked/web,4,h1,yes,/db,2,h2,,yes", options)))
+                .isNull();
+    }
+
+    /** Without the option, the message advises it. */
+    @Test
+    @ExpectedFailure("is not a valid number")
+    void advisedMappingReadsADescription() throws IOException {
+        InputOptions options = addHostsFile(InputOptions.forHost(Map.of("cpu", "32")), "name,Spec/h1,16C 64G");
+        ReadOptions reading = options.reading().toBuilder()
+                .setHostsColumns(Map.of("cpu", "Spec"))
+                .build();
+
+        assertThat(catchThrowable(() -> readRows("name,cpu/web,4", options.withReading(reading))))
+                .isNull();
+    }
+
+    /** Without the option, the message advises it. */
+    @Test
+    @ExpectedFailure("has no VMs after the filters")
+    void advisedFilterMatchesALiteralAsterisk() {
+        InputOptions options = InputOptions.forHost(Map.of("cpu", "32"))
+                .withReading(new ReadOptions.Builder()
+                        .setStopped(List.of("Run state=*"))
+                        .build());
+
+        assertThat(catchThrowable(() -> readRows("name,cpu,Run state/web,4,running/db,2,*", options)))
+                .isNull();
+    }
+
     /** The same file is clean if the hosts have two cores. */
     @Test
     @ExpectedFailure("the file is accepted")
@@ -297,7 +405,6 @@ class KnownInputIssueTest {
             value = {
                 "name,cpu,Snapshots/h1,16,5/h2,16,3|name,cpu,current_host,Snapshots/web,4,h1,2/db,2,h2,1",
                 "name,cpu,Location/h1,16,Tokyo DC 3F/h2,16,Tokyo DC 4F|name,cpu,current_host/web,4,h1/db,2,h2",
-                "name,cpu,Env/h1,16,prod/h2,16,prod/h3,16,prod;test|name,cpu,current_host,Env/web,4,h1,prod/db,2,h2,prod",
                 "name,cpu/h1,16|name,cpu,current_host,Notes/web,4,h1,cannot move to Windows 2022"
             })
     @ExpectedFailure("the files are refused")
@@ -307,6 +414,15 @@ class KnownInputIssueTest {
         assertThat(catchThrowable(() -> readRows(vmRows, options)))
                 .as("the files are refused")
                 .isNull();
+    }
+
+    @Test
+    void idleHostOfSeveralEnvironmentsIsAccepted() throws IOException {
+        InputOptions options = addHostsFile(InputOptions.NONE, "name,cpu,Env/h1,16,prod/h2,16,prod/h3,16,prod;test");
+
+        assertThat(readRows("name,cpu,current_host,Env/web,4,h1,prod/db,2,h2,prod", options)
+                        .getInventory())
+                .hasSize(3);
     }
 
     /** Reads the sheet VMs of a workbook that has one more sheet. {@code editor} changes the former. */
@@ -335,8 +451,55 @@ class KnownInputIssueTest {
         return sheet;
     }
 
-    @Test
+    /** The clean twins have a comment on the VM's purpose, a formula for a link, and a format that strikes no cell. */
+    @ParameterizedTest
+    @ValueSource(strings = {"comment", "formula", "format"})
     @ExpectedFailure("the workbook is accepted")
+    void restrictionThatNeedsInterpretationIsRefused(String kind) throws IOException {
+        Path file = directory.resolve("hosts.xlsx");
+        try (OutputStream stream = Files.newOutputStream(file);
+                Workbook workbook = new Workbook(stream, "test", "1.0")) {
+            Worksheet vms = addSheet(workbook, "VMs", "name,cpu,current_host,Notes/web,4,h1/db,2,h2");
+            Worksheet hosts = addSheet(workbook, "Hosts", "name,cpu/h1,32/h2,32");
+            switch (kind) {
+                case "comment" -> vms.comment(1, 0, "bleibt auf diesem Blech");
+                case "formula" -> vms.formula(1, 3, "IF(B2=4,\"do not move\")");
+                default ->
+                    hosts.style(2, 0)
+                            .strikethrough()
+                            .set(new ConditionalFormattingExpressionRule("B3=32", /* stopIfTrue= */ true));
+            }
+        }
+        InputOptions options = InputOptions.NONE.withReading(new ReadOptions.Builder()
+                .setSheet("VMs")
+                .setHostsFile(file.toString())
+                .build());
+
+        assertThat(catchThrowable(() -> WorkloadReader.readWorkload(file, options)))
+                .as("the workbook is accepted")
+                .isInstanceOf(BadInputException.class);
+    }
+
+    /** The same sheets are clean if they are about a project or a console, or have overcommitted cores, templates, merged cells or a usage. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "Sheet2|VM,Notes/web,do not move",
+                "Sheet2|Host,Address,State/h1,10.0.0.1,up/h2,10.0.0.2,down",
+                "Hosts|Host,cpu/h1,8/h2,8",
+                "Hosts|Host,# VMs/h1,1/h2,4",
+                "Hosts|Host,Cluster/h1,prod/h2,",
+                "Hosts|Host,cpu,cpu/h1,32,32/h2,16,32"
+            })
+    @ExpectedFailure("the workbook is accepted")
+    void ambiguousRestrictionInAnUnreadSheetIsRefused(String sheetName, String rows) {
+        assertThat(catchThrowable(() -> readWorkbook(sheetName, rows, sheet -> {})))
+                .as("the workbook is accepted")
+                .isInstanceOf(BadInputException.class);
+    }
+
+    @Test
     void ruleInACellCommentIsRefused() {
         assertThat(catchThrowable(
                         () -> readWorkbook("About", "Inventory", sheet -> sheet.comment(1, 0, "do not move"))))
@@ -354,7 +517,6 @@ class KnownInputIssueTest {
                 "Anti-affinity|VM,Group/web,a/db,a",
                 "Rules|VM,Notes/web,do not move"
             })
-    @ExpectedFailure("the workbook is accepted")
     void restrictionInAnUnreadSheetIsRefused(String sheetName, String rows) {
         assertThat(catchThrowable(() -> readWorkbook(sheetName, rows, sheet -> {})))
                 .as("the workbook is accepted")
