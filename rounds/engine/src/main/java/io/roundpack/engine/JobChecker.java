@@ -7,7 +7,7 @@ import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Rejects the jobs whose results must not be merged, and counts the rounds in which every task failed. */
+/** Rejects the jobs whose results must not be merged, and counts the rounds that failed tasks keep from advancing the run. */
 final class JobChecker {
     private static final Logger LOGGER = LoggerFactory.getLogger(JobChecker.class);
     /** Each round retries its tasks on several workers, so this many in a row indicate a deterministic error. */
@@ -16,6 +16,9 @@ final class JobChecker {
     private final String runId;
     private final long epoch;
     private int failedRoundCount;
+    /** The refinement's rounds that have lost some of their tasks since its last complete one. */
+    private int partialRoundCount;
+
     private String lastTaskError = "";
 
     JobChecker(String runId, long epoch) {
@@ -24,7 +27,19 @@ final class JobChecker {
     }
 
     boolean hasPersistentFailure() {
-        return failedRoundCount >= MAX_FAILED_ROUND_COUNT;
+        return Math.max(failedRoundCount, partialRoundCount) >= MAX_FAILED_ROUND_COUNT;
+    }
+
+    /** A refinement repeats each partial round, so one task that never completes would occupy the run until its deadline. */
+    void recordRefinementJob(JobResult result) {
+        if (result.status() == JobResult.Status.COMPLETE) {
+            partialRoundCount = 0;
+        } else if (result.results().stream().anyMatch(Optional::isPresent)) {
+            partialRoundCount++;
+        }
+        if (partialRoundCount >= MAX_FAILED_ROUND_COUNT && lastTaskError.isEmpty()) {
+            lastTaskError = "Some tasks lost their workers or exceeded the round's time limit.";
+        }
     }
 
     String getLastTaskError() {

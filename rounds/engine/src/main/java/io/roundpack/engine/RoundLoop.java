@@ -44,9 +44,6 @@ public final class RoundLoop implements Closeable {
     /** A limit is near unless round 1 could afford its follow-ups this many times. */
     private static final int AMPLE_FOLLOW_UP_FACTOR = 4;
 
-    /** A task that never completes must not keep the refinement from ending. */
-    private static final int MAX_REPETITION_COUNT = 3;
-
     private final DriverEnvironment environment;
     private final RunOptions options;
     private final int maxRound;
@@ -65,8 +62,6 @@ public final class RoundLoop implements Closeable {
 
     private RoundState state;
     private @Nullable RunningRound runningRound;
-    /** The refinement's rounds that have lost some of their tasks since its last complete one. */
-    private int partialRoundCount;
 
     /** Fences the run's earlier drivers, and starts the commit of round 0 unless the store holds it. See {@link RunDriver#startRun}. */
     public RoundLoop(
@@ -308,11 +303,8 @@ public final class RoundLoop implements Closeable {
 
     /** Returns whether the refinement repeats the round of {@code result}. No resume could add lost tasks to a finished refinement. */
     private boolean requestRepetition(JobResult result) {
-        if (result.status() == JobResult.Status.COMPLETE) {
-            partialRoundCount = 0;
-            return false;
-        }
-        return result.results().stream().allMatch(Optional::isEmpty) || ++partialRoundCount <= MAX_REPETITION_COUNT;
+        jobChecker.recordRefinementJob(result);
+        return result.status() != JobResult.Status.COMPLETE;
     }
 
     /**

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -163,24 +164,53 @@ class RefinementTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 3", "1, 4", "1000, 6"})
-    void roundThatLosesATaskIsRepeatedUpToThreeTimes(int faultyRoundCount, int expectedRoundCount) throws Exception {
+    @ValueSource(ints = {0, 1, 4, 9})
+    void roundThatLosesATaskIsRepeated(int faultyRoundCount) throws Exception {
         TestRun run = createRun(1L << 50);
+
+        RunOutcome outcome = runWithLostTasks(run, index -> index < faultyRoundCount);
+
+        assertThat(outcome.lastRound().round()).isEqualTo(faultyRoundCount + ROUND_COUNT);
+        assertThat(outcome.lastRound().refinement().getFinished()).isTrue();
+    }
+
+    @Test
+    void taskThatNeverCompletesStopsTheRunAndLeavesTheRefinementToAResume() throws Exception {
+        TestRun run = createRun(1L << 50);
+
+        RunOutcome stopped = runWithLostTasks(run, index -> true);
+        RunOutcome resumed = runWithLostTasks(run, index -> false);
+
+        assertThat(stopped.stopReason()).isEqualTo(StopReason.TASKS_FAILED);
+        assertThat(stopped.lastTaskError()).isNotEmpty();
+        assertThat(run.committed.readRefinement(stopped.lastRound().round()).size())
+                .isEqualTo(10);
+        assertThat(resumed.lastRound().round()).isEqualTo(10 + ROUND_COUNT);
+        assertThat(resumed.lastRound().refinement().getFinished()).isTrue();
+    }
+
+    @Test
+    void completeRoundRestartsTheCountOfPartialOnes() throws Exception {
+        RunOutcome outcome = runWithLostTasks(createRun(1L << 50), index -> index % 6 != 5);
+
+        assertThat(outcome.lastRound().refinement().getFinished()).isTrue();
+    }
+
+    /** Runs only the refinement. {@code losesTask} gets the index of each of this driver's jobs. */
+    private static RunOutcome runWithLostTasks(TestRun run, IntPredicate losesTask) throws Exception {
         InProcessBackend backend = new InProcessBackend(run.function, SLOT_COUNT, InProcessBackend.Faults.NONE);
         DriverEnvironment environment = new DriverEnvironment(
                 "test", run.store, () -> SLOT_COUNT, run.function, backend.getTicker(), Runnable::run);
-        int roundCount = 0;
-
         try (RoundLoop loop =
                 new RoundLoop(environment, run.options, new RunLimits(Duration.ofHours(1), 0), report -> {})) {
-            while (loop.planStep() instanceof DriverStep.RunJob step) {
-                JobResult result = backend.runJob(step.job());
-                loop.finishRound(roundCount++ < faultyRoundCount ? removeSecondResult(result) : result);
+            DriverStep step = loop.planStep();
+            for (int index = 0; step instanceof DriverStep.RunJob runJob; index++) {
+                JobResult result = backend.runJob(runJob.job());
+                loop.finishRound(losesTask.test(index) ? removeSecondResult(result) : result);
+                step = loop.planStep();
             }
+            return ((DriverStep.Stop) step).outcome();
         }
-
-        assertThat(roundCount).isEqualTo(expectedRoundCount);
-        assertThat(run.readReports().get(roundCount).refinement().getFinished()).isTrue();
     }
 
     private static JobResult removeSecondResult(JobResult result) {

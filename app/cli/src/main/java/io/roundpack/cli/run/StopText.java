@@ -27,7 +27,7 @@ final class StopText {
             case CANCELLED ->
                 (stop.isRemoteCancellation() ? stop.cause() : "The run was cancelled.")
                         + " This is the best result so far.";
-            case TASKS_FAILED -> "Every task failed in several consecutive rounds: " + stop.cause();
+            case TASKS_FAILED -> "Tasks failed in several consecutive rounds: " + stop.cause();
             case FAILED -> "The search failed: " + stop.cause();
             case CLUSTER_UNREACHABLE ->
                 "The cluster is unreachable. This is the best result on this machine; the cluster may hold a better one.";
