@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -174,6 +175,14 @@ final class AttemptTracker {
         return (int) streamAttempts()
                 .filter(attempt -> attempt.element != null && attempt.outcome == null)
                 .count();
+    }
+
+    /** Returns the elements that run an attempt. */
+    Set<ElementId> listBusyElements() {
+        return streamAttempts()
+                .filter(attempt -> attempt.element != null && attempt.outcome == null)
+                .map(attempt -> requireNonNull(attempt.element))
+                .collect(Collectors.toSet());
     }
 
     boolean hasOutput(Claim claim) {

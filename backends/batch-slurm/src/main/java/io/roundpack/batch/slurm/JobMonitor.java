@@ -125,7 +125,7 @@ final class JobMonitor {
     private void readProgress() throws IOException {
         for (Claim claim : directory.listClaims()) {
             if (tracker.recordClaim(claim, stopwatch.elapsed())) {
-                unusedArrays.resetCount();
+                unusedArrays.recordClaim(claim.element());
             }
         }
         for (Claim claim : directory.listFinishedClaims()) {
@@ -295,8 +295,20 @@ final class JobMonitor {
     }
 
     private int countMissingElements() {
+        // While an array waits for the other nodes, a replacement of an idle element would only start beside it.
+        int restrictedCount = countRestrictedElements();
+        int unavailableCount = restrictedCount > 0 ? restrictedCount : countIdleElementsBesideStragglers();
         return tracker.countMissingElements(
-                countActiveElements() - countRestrictedElements(), client.getMaxArraySize(), stopwatch.elapsed());
+                countActiveElements() - unavailableCount, client.getMaxArraySize(), stopwatch.elapsed());
+    }
+
+    /** Counts the elements without an attempt on the nodes of stragglers. If such a node hangs, they never claim one. */
+    private int countIdleElementsBesideStragglers() {
+        Set<String> stragglerNodes = Set.copyOf(listStragglerNodes());
+        Set<ElementId> busyElements = tracker.listBusyElements();
+        return (int) Maps.filterKeys(elements, element -> !busyElements.contains(element)).values().stream()
+                .filter(status -> status.isActive() && stragglerNodes.contains(status.nodes()))
+                .count();
     }
 
     /** Counts the active elements that wait for a node without a straggler. */

@@ -11,7 +11,10 @@ import io.roundpack.store.AtomicFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -35,6 +38,9 @@ public final class SlurmBackend implements BatchBackend, Closeable {
 
     /** Each job holds the read lock until it has passed its removal to {@link #cleaner}. */
     private final ReadWriteLock jobLock = new ReentrantReadWriteLock();
+
+    /** The jobs whose files {@link #cleaner} has not begun to delete. Its lock keeps a deletion from overlapping a withdrawal. */
+    private final Set<JobDirectory> undeletedJobs = Collections.synchronizedSet(new HashSet<>());
 
     private volatile boolean closed;
 
@@ -80,6 +86,7 @@ public final class SlurmBackend implements BatchBackend, Closeable {
             }
         }
         JobDirectory directory = files.createJobDirectory();
+        undeletedJobs.add(directory);
         JobMonitor monitor = new JobMonitor(job, files, directory, client, capacity, config.queryInterval());
         ownerByRunningJob.put(monitor, job.owner());
         if (closed) {
@@ -146,14 +153,27 @@ public final class SlurmBackend implements BatchBackend, Closeable {
                 client.cancelElements(directory, hasBusyElements, timeout);
             } catch (IOException e) {
                 LOGGER.warn("Cannot cancel Slurm job {}: {}", directory.getJobName(), e.getMessage());
+                undeletedJobs.remove(directory);
                 directory.deleteContents();
                 return;
             }
+            undeletedJobs.remove(directory);
             directory.deleteFiles();
         } catch (IOException e) {
             LOGGER.warn("Cannot remove Slurm job {}: {}", directory.getJobName(), e.toString());
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
+        }
+    }
+
+    /** Needs no controller. The process may exit while scancel hangs, and the elements that start later must find no task. */
+    private static void withdrawAttempts(JobDirectory directory) {
+        try {
+            for (AttemptId attempt : directory.listQueuedAttempts()) {
+                var unused = directory.withdrawAttempt(attempt);
+            }
+        } catch (IOException e) {
+            LOGGER.debug("Cannot withdraw the tasks of Slurm job {}", directory.getJobName(), e);
         }
     }
 
@@ -176,6 +196,7 @@ public final class SlurmBackend implements BatchBackend, Closeable {
     public void close() {
         closed = true;
         ownerByRunningJob.keySet().forEach(JobMonitor::cancelJob);
+        undeletedJobs.forEach(SlurmBackend::withdrawAttempts);
         if (Uninterruptibles.tryLockUninterruptibly(jobLock.writeLock(), SlurmClient.COMMAND_TIMEOUT)) {
             jobLock.writeLock().unlock();
         }

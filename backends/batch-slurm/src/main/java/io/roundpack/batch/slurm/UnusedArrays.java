@@ -26,6 +26,12 @@ final class UnusedArrays {
         interruptedArrayIds.addAll(findArrayIds(ElementStatus::isInterrupted));
     }
 
+    /** The claim may precede the first query that lists the array of {@code element}. */
+    void recordClaim(ElementId element) {
+        earlierArrayIds.add(element.getArrayId());
+        resetCount();
+    }
+
     /** Starts a new count, as after a claim. */
     void resetCount() {
         earlierArrayIds.addAll(findArrayIds(status -> true));

@@ -425,6 +425,26 @@ class SlurmBackendTest {
         }
     }
 
+    /** The second and third elements hang before a claim, like those that Slurm starts on a hung node. */
+    @Test
+    void elementThatHangsBesideAStragglerIsReplaced() throws Exception {
+        List<String> command = new ArrayList<>(List.of(
+                "sh",
+                "-c",
+                "mkdir \"$0/1\" || { { mkdir \"$0/2\" || mkdir \"$0/3\"; } && exec sleep 600; }; exec \"$@\"",
+                sharedDirectory.toString()));
+        command.addAll(ECHO_COMMAND);
+        try (SlurmBackend backend = createBackend(command)) {
+            Future<JobResult> result =
+                    startJob(backend, createJob(Duration.ofMillis(1), 0, List.of("block:" + signalDirectory)));
+
+            waitUntil(() -> MoreFiles.listFiles(signalDirectory).size() >= 2);
+            Files.createFile(signalDirectory.resolve(EchoElement.RELEASE_FILE));
+
+            assertThat(result.get().status()).isEqualTo(Status.COMPLETE);
+        }
+    }
+
     @Test
     void batchScriptRecordsTheNodeOfAnElement() throws Exception {
         JobDirectory directory = new JobDirectory(sharedDirectory);

@@ -7,6 +7,7 @@ import io.roundpack.batch.slurm.PrivateSlurmCluster;
 import io.roundpack.cli.Main;
 import io.roundpack.runtime.JavaCommand;
 import io.roundpack.runtime.Logging;
+import io.roundpack.system.harness.ExpectedFailure;
 import io.roundpack.system.harness.ProcessHarness;
 import io.roundpack.system.harness.RoundpackProcess;
 import io.roundpack.system.harness.RunOutput;
@@ -21,6 +22,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -274,6 +276,45 @@ class SlurmRunTest {
                         "--max-rounds=1",
                         "--sbatch-option=--export=NONE")
                 .expectExit(0);
+    }
+
+    @Test
+    void anArrayThatCannotBeCancelledHasNoTaskLeft() throws Exception {
+        // Like a call to a paused controller, it outlasts the command.
+        stopRunWithScancel("while kill -0 $PPID; do sleep 0.1; done");
+        try (Stream<Path> files = Files.walk(output.directory().resolve("slurm"))) {
+            assertThat(files).noneMatch(file -> file.toString().contains("/queued/"));
+        } finally {
+            startOnSubmitHost("resume", output, "--backend=local", "--max-rounds=0")
+                    .expectExit(0);
+        }
+
+        assertThat(cluster.listElements("PENDING")).isEmpty();
+        assertThat(output.directory().resolve("slurm")).isDirectoryNotContaining(Files::isDirectory);
+    }
+
+    @Test
+    @ExpectedFailure("the pending elements")
+    void anArrayLeavesTheQueueAfterAnOutageAtTheEndOfItsCommand() throws Exception {
+        stopRunWithScancel("echo 'Unable to contact slurm controller'; exit 1");
+        List<String> elements = cluster.listElements("PENDING");
+        cluster.runCommand("scancel", "--me");
+        cluster.waitUntilQueueIsEmpty();
+
+        assertThat(elements).as("the pending elements").isEmpty();
+    }
+
+    /** Ends a run whose array is pending, with the shell's {@code script} in place of scancel. */
+    private void stopRunWithScancel(String script) throws IOException {
+        Path wrappers = Files.createDirectory(harness.resolvePath("bin"));
+        Path wrapper = Files.writeString(wrappers.resolve("scancel"), "#!/bin/sh\n" + script + "\n");
+        assertThat(wrapper.toFile().setExecutable(true)).isTrue();
+        RoundpackProcess solve =
+                startOnSubmitHost("solve", input, "--output", output, "--backend=slurm", "--sbatch-option=--hold");
+        PrivateSlurmCluster.waitUntil(() -> !cluster.listElements("PENDING").isEmpty());
+        solve.sendSignal("TERM");
+        solve.expectExit(5);
+        Files.delete(wrapper);
     }
 
     @Test
