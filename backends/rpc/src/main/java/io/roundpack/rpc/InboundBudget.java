@@ -82,11 +82,16 @@ public final class InboundBudget extends ServerStreamTracer.Factory implements S
         }
         upload.byteCount += byteCount;
         totalByteCount += byteCount;
-        while (totalByteCount > maxByteCount && uploads.size() > 1) {
+        while (uploads.size() > 1 && countChargedBytes() > maxByteCount) {
             Upload newest = uploads.getLast();
             var unused = removeUpload(newest);
             newest.rejection.run();
         }
+    }
+
+    /** The oldest upload may have any size and may stall, so it takes at most half of the budget from the others. */
+    private synchronized long countChargedBytes() {
+        return totalByteCount - Math.max(0, uploads.getFirst().byteCount - maxByteCount / 2);
     }
 
     /** Returns false if {@code upload} has been removed before, as by its rejection. */

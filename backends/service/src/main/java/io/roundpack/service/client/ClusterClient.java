@@ -129,6 +129,7 @@ public final class ClusterClient implements AutoCloseable {
         RunDefinition compressed = RunDefinitions.compressAttachment(definition);
         connection.monitor.uploadLimiter.runUpload(
                 compressed.getSerializedSize(),
+                runDeadline,
                 timeout,
                 deadline -> callWithDeadline(
                         deadline,

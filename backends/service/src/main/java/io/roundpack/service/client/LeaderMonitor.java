@@ -54,7 +54,7 @@ final class LeaderMonitor {
     /** @param calls is cancelled when another master takes over */
     record Leader(HostAndPort address, long term, ManagedChannel channel, Context.CancellableContext calls) {}
 
-    final UploadLimiter uploadLimiter = new UploadLimiter();
+    final UploadLimiter uploadLimiter = new UploadLimiter(this::isLeaderReachable);
 
     private final Key key;
     private final Credentials credentials;

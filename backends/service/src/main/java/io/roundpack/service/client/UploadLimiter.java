@@ -8,7 +8,13 @@ import io.grpc.Status;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
-import java.util.concurrent.Semaphore;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 
 /**
  * Limits the bytes of the submissions that this process sends to one cluster at once. They share a link, so without a limit all of them
@@ -18,37 +24,85 @@ final class UploadLimiter {
     /** A link of 2 Mbit/s carries this within the default timeout. */
     static final int MAX_BYTES = 4 << 20;
 
-    private final Semaphore freeBytes = new Semaphore(MAX_BYTES, /* fair= */ true);
+    private final BooleanSupplier isLeaderReachable;
+    private final Lock lock = new ReentrantLock();
+
+    // Guarded by lock.
+    private final Queue<Waiter> waiters = new PriorityQueue<>(Comparator.comparing(Waiter::runDeadline));
+    private int freeByteCount = MAX_BYTES;
+
     private volatile Deadline lastSuccessTime = Deadline.after(0, NANOSECONDS);
 
     interface Upload {
         void sendRequest(Deadline deadline) throws IOException;
     }
 
-    /** While {@code upload} waits, the success of another restarts its {@code timeout}. An outage thus ends all within one timeout. */
-    void runUpload(int byteCount, Duration timeout, Upload upload) throws IOException {
+    private record Waiter(Deadline runDeadline, Condition mayStart) {}
+
+    UploadLimiter(BooleanSupplier isLeaderReachable) {
+        this.isLeaderReachable = isLeaderReachable;
+    }
+
+    /**
+     * While {@code upload} waits, the success of another restarts its {@code timeout}. An outage thus ends all within one timeout.
+     *
+     * @param runDeadline of the uploads that wait, that with the earliest starts first
+     */
+    void runUpload(int byteCount, Deadline runDeadline, Duration timeout, Upload upload) throws IOException {
         Deadline startTime = Deadline.after(0, NANOSECONDS);
         // One large upload that stalls must not block all others.
-        int permitCount = Math.min(byteCount, MAX_BYTES / 2);
+        int chargedByteCount = Math.min(byteCount, MAX_BYTES / 2);
+        acquireBytes(chargedByteCount, runDeadline, startTime, timeout);
         try {
-            while (!freeBytes.tryAcquire(
-                    permitCount, computeDeadline(startTime, timeout).timeRemaining(NANOSECONDS), NANOSECONDS)) {
-                if (computeDeadline(startTime, timeout).isExpired()) {
+            // With only the rest of its timeout, each upload that follows a failed one would fail too.
+            Deadline timeoutStart = isLeaderReachable.getAsBoolean() ? Deadline.after(0, NANOSECONDS) : startTime;
+            upload.sendRequest(computeDeadline(timeoutStart, timeout));
+            lastSuccessTime = Deadline.after(0, NANOSECONDS);
+        } finally {
+            releaseBytes(chargedByteCount);
+        }
+    }
+
+    private void acquireBytes(int byteCount, Deadline runDeadline, Deadline startTime, Duration timeout)
+            throws IOException {
+        Waiter waiter = new Waiter(runDeadline, lock.newCondition());
+        lock.lock();
+        try {
+            waiters.add(waiter);
+            while (!waiter.equals(waiters.peek()) || freeByteCount < byteCount) {
+                long remainingNanos = computeDeadline(startTime, timeout).timeRemaining(NANOSECONDS);
+                if (remainingNanos <= 0) {
                     throw new ClusterUnreachableException(
                             "The cluster is unreachable or has no leader: it has acknowledged no submission for "
                                     + timeout.toSeconds() + " s.",
                             Status.DEADLINE_EXCEEDED.asException());
                 }
+                var unused = waiter.mayStart().awaitNanos(remainingNanos);
             }
+            freeByteCount -= byteCount;
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("A call to the cluster was interrupted.");
-        }
-        try {
-            upload.sendRequest(computeDeadline(startTime, timeout));
-            lastSuccessTime = Deadline.after(0, NANOSECONDS);
         } finally {
-            freeBytes.release(permitCount);
+            waiters.remove(waiter);
+            signalFirstWaiter();
+            lock.unlock();
+        }
+    }
+
+    private void releaseBytes(int byteCount) {
+        lock.lock();
+        try {
+            freeByteCount += byteCount;
+            signalFirstWaiter();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private void signalFirstWaiter() {
+        if (!waiters.isEmpty()) {
+            waiters.element().mayStart().signal();
         }
     }
 

@@ -12,6 +12,7 @@ import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.roundpack.service.proto.JobRequest;
+import io.roundpack.service.proto.JobResponse;
 import io.roundpack.service.proto.RunServiceGrpc;
 import io.roundpack.service.proto.RunServiceGrpc.RunServiceFutureStub;
 import io.roundpack.service.proto.SubmitRunRequest;
@@ -103,6 +104,25 @@ class PendingCallTest extends MasterFixture {
 
         uploads.forEach(ClientCall::halfClose);
         await().atMost(TIMEOUT).until(() -> codes.contains(Status.Code.OK));
+    }
+
+    @Test
+    void stalledJobAboveTheInboundBudgetBlocksNoSubmission() throws IOException {
+        ClientCall<JobRequest, JobResponse> upload =
+                channel.newCall(RunServiceGrpc.getRunJobMethod(), CallOptions.DEFAULT);
+        upload.start(new ClientCall.Listener<>() {}, new Metadata());
+        upload.sendMessage(JobRequest.newBuilder()
+                .addTaskInputs(ByteString.copyFrom(new byte[24 << 20]))
+                .build());
+        // Each call also flushes the connection. Flow control leaves at most 8 MiB in transit.
+        await().atMost(TIMEOUT).until(() -> {
+            var unused = stub.getMasterStatus(Empty.getDefaultInstance()).get();
+            return upload.isReady();
+        });
+
+        submitRun("small", 0);
+
+        waitForStop("small");
     }
 
     /** Starts jobs that wait, because no worker has their code version. */
