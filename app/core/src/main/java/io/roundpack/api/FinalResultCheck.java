@@ -16,7 +16,9 @@ record FinalResultCheck(RunSetup setup, RunDeadlines deadlines, ProgressListener
     boolean confirmResult(RunResult result) throws IOException {
         return switch (result.stop().reason()) {
             case OPTIMAL, TARGET_DECIDED, MAX_MOVES -> {
-                if (!result.isOptimal() || setup.runFile().hasUnsentMaxGapChange()) {
+                if (!result.isOptimal()
+                        || setup.runFile().hasUnsentMaxGapChange()
+                        || !applyBackend(setup.runFile()).equals(setup.runFile())) {
                     var unused = synchronizeRun("another --max-gap");
                 }
                 yield true;
@@ -50,12 +52,16 @@ record FinalResultCheck(RunSetup setup, RunDeadlines deadlines, ProgressListener
             return Optional.empty();
         }
         RunFile stored = setup.directory().getRunFile();
-        RunFile runFile = setup.backend().writeSettings(stored.toBuilder()).build();
+        RunFile runFile = applyBackend(stored);
         if (!runFile.equals(stored)) {
             setup.directory().writeRunFile(runFile);
         }
         MaxGapSynchronizer.synchronizeLimit(client, setup.directory(), status, selectTimeout(window));
         return Optional.of(status);
+    }
+
+    private RunFile applyBackend(RunFile runFile) {
+        return setup.backend().writeSettings(runFile.toBuilder()).build();
     }
 
     private RunStatus readStatus(ClusterClient client, AttachWindow window) throws IOException {

@@ -8,6 +8,7 @@ import io.roundpack.service.client.GapChanges;
 import io.roundpack.service.proto.GapChange;
 import io.roundpack.service.proto.RunStatus;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.util.List;
 import java.util.OptionalInt;
 import org.slf4j.Logger;
@@ -27,9 +28,14 @@ final class MaxGapSynchronizer {
         runFile.setMaxGapChangeDelayed(maxGap.isEmpty() && runFile.hasUnsentMaxGapChange());
         maxGap.ifPresent(runFile::setMaxGap);
         if (maxGap.isPresent() && runFile.hasCluster()) {
+            // A change that only lowers the other directories does not lift an unsent limit from them.
+            int sharedMaxGap = lowersOnly && runFile.hasUnsentMaxGapChange()
+                    ? Math.min(
+                            maxGap.getAsInt(), runFile.getUnsentMaxGapChange().getMaxGap())
+                    : maxGap.getAsInt();
             runFile.setUnsentMaxGapChange(GapChange.newBuilder()
                     .setChangeId(ClusterResumption.createResumeId())
-                    .setMaxGap(maxGap.getAsInt())
+                    .setMaxGap(sharedMaxGap)
                     .setLowersOnly(lowersOnly));
         }
     }
@@ -42,6 +48,12 @@ final class MaxGapSynchronizer {
             storeLimit(client, directory, status, deadline);
         } catch (IOException e) {
             logUnsentLimit(directory, e);
+            // An attached command goes on to see changes that are later than its own. An interrupted one has ended.
+            RunFile stored = directory.getRunFile();
+            if (!(e instanceof InterruptedIOException) && !stored.getMaxGapChangeDelayed()) {
+                directory.writeRunFile(
+                        stored.toBuilder().setMaxGapChangeDelayed(true).build());
+            }
         }
     }
 
@@ -54,8 +66,8 @@ final class MaxGapSynchronizer {
             return;
         }
         // A cluster that was restored from a backup has changes from before the lost one.
-        boolean hasLostChange =
-                firstIndex == 0 && stored.getMaxGapChangeId() != 0 && changes.size() < GapChanges.MAX_CHANGE_COUNT;
+        // A change that a full log has merged looks the same.
+        boolean hasLostChange = firstIndex == 0 && stored.getMaxGapChangeId() != 0;
         RunFile.Builder runFile = stored.toBuilder();
         int maxGap = directory.getMaxGap().orElse(Integer.MAX_VALUE);
         // A release up to 0.5.0 stores its limit without an id.

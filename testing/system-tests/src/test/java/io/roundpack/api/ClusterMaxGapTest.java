@@ -5,19 +5,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.Status;
 import io.roundpack.model.Outcome;
+import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.RunResult;
 import io.roundpack.output.proto.RunFile;
+import io.roundpack.service.client.GapChanges;
 import io.roundpack.service.proto.GapChange;
+import io.roundpack.service.proto.RunStatus;
 import io.roundpack.system.harness.ExpectedFailure;
 import io.roundpack.system.harness.RunServiceProxy;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No directory of a cluster's run accepts a gap above the last limit that any of them was given. */
 class ClusterMaxGapTest extends SingleMasterTestBase {
@@ -161,6 +167,28 @@ class ClusterMaxGapTest extends SingleMasterTestBase {
         assertThat(fetchRun("run", new SolveOptions()).maxGap()).hasValue(0);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, GapChanges.MAX_CHANGE_COUNT})
+    void aRestoredBackupRaisesNoLimitAndAcceptsANewOne(int earlierChangeCount) throws Exception {
+        finishRun(new SolveOptions().setMaxHosts(4).setMaxGap(50));
+        storeFetchLimits(earlierChangeCount, 50);
+        assertThat(resumeRun(new SolveOptions().setMaxGap(9)).maxGap()).hasValue(9);
+        backUpMaster();
+        assertThat(fetchRun("run", new SolveOptions().setMaxGap(0)).maxGap()).hasValue(0);
+        assertThat(fetchRun("copy", new SolveOptions()).maxGap()).hasValue(0);
+
+        restoreMaster();
+
+        assertThat(fetchRun("new", new SolveOptions()).maxGap()).hasValue(9);
+        for (String name : List.of("run", "copy", "run")) {
+            assertThat(fetchRun(name, new SolveOptions()).getOutcome()).isEqualTo(Outcome.MAX_GAP_EXCEEDED);
+        }
+        assertThat(resumeRun(new SolveOptions().setMaxGap(7)).maxGap()).hasValue(7);
+        for (String name : List.of("run", "copy", "new")) {
+            assertThat(fetchRun(name, new SolveOptions()).maxGap()).hasValue(7);
+        }
+    }
+
     @Test
     void anAttachedClientAdoptsANewLimit() throws Exception {
         try (Run run = createRun(new SolveOptions().setMaxGap(9))) {
@@ -202,6 +230,83 @@ class ClusterMaxGapTest extends SingleMasterTestBase {
         assertThat(fetchRun("copy", new SolveOptions()).maxGap())
                 .as("the limit of the new directory")
                 .hasValue(0);
+    }
+
+    @Test
+    @ExpectedFailure("the lifted limit")
+    void aLimitThatAFetchHasLiftedOutlastsAFullLog() throws Exception {
+        finishRun(new SolveOptions().setMaxHosts(4));
+        assertThat(resumeRun(new SolveOptions().setMaxGap(0)).maxGap()).hasValue(0);
+        assertThat(fetchRun("run", new SolveOptions().setMaxGap(9)).maxGap()).hasValue(9);
+
+        storeFetchLimits(GapChanges.MAX_CHANGE_COUNT, 9);
+
+        assertThat(fetchRun("run", new SolveOptions()).maxGap())
+                .as("the lifted limit")
+                .hasValue(9);
+    }
+
+    @Test
+    void aFetchWithAHigherLimitStillSendsAnUnsentLowerOne() throws Exception {
+        finishRun(new SolveOptions().setMaxHosts(4).setMaxGap(5));
+        resumeWithUnsentLimit(0);
+
+        assertThat(fetchRun("run", new SolveOptions().setMaxGap(9)).maxGap()).hasValue(9);
+
+        assertThat(fetchRun("copy", new SolveOptions()).maxGap()).hasValue(0);
+        assertThat(fetchRun("run", new SolveOptions()).maxGap()).hasValue(9);
+    }
+
+    @Test
+    void anAttachedClientWithAnUnsentLimitAdoptsALaterLowerOne() throws Exception {
+        try (Run run = createRun(new SolveOptions().setMaxGap(5))) {
+            run.submit();
+            runId = run.getId();
+        }
+        proxy.setRequestHook("SetMaxGap", () -> {
+            throw Status.UNIMPLEMENTED.asRuntimeException();
+        });
+        try (Run run = Run.open(directory, new SolveOptions().setMaxGap(9))) {
+            FutureTask<RunResult> result = new FutureTask<>(() -> run.solve(round -> {}));
+            new Thread(result).start();
+            waitUntil("round 0", () -> run.getDirectory().getStore().countCommits() > 0);
+
+            storeFetchLimits(1, 0);
+            var unused = client.cancelRun(runId);
+
+            assertThat(result.get().maxGap()).hasValue(0);
+        }
+    }
+
+    @Test
+    void theResumeOfAnOptimalResultStoresANewCluster() throws Exception {
+        Path input = Files.writeString(harness.resolvePath("vms.csv"), "name,cpu\na,6\n");
+        try (Run run = Run.create(
+                WorkloadReader.readWorkload(input, HOST),
+                directory,
+                new SolveOptions().setBackend(proxy.getBackend()))) {
+            assertThat(run.solve(round -> {}).isOptimal()).isTrue();
+        }
+
+        try (RunServiceProxy moved = new RunServiceProxy(proxy.getBackend())) {
+            var unused = resumeRun(new SolveOptions().setBackend(moved.getBackend()));
+
+            assertThat(Backend.readSettings(OutputDirectory.readRunFile(directory)))
+                    .isEqualTo(moved.getBackend());
+        }
+    }
+
+    /** Stores what {@code count} fetches with {@code maxGap} would. */
+    private void storeFetchLimits(int count, int maxGap) throws IOException {
+        RunStatus status = client.getRunStatus(runId);
+        for (int changeId = 1; changeId <= count; changeId++) {
+            GapChange change = GapChange.newBuilder()
+                    .setChangeId(changeId)
+                    .setMaxGap(maxGap)
+                    .setLowersOnly(true)
+                    .build();
+            status = client.setMaxGap(status, change, client.createDeadline());
+        }
     }
 
     private void resumeWithUnsentLimit(int maxGap) throws IOException {

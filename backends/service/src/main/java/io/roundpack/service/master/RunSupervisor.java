@@ -212,6 +212,7 @@ final class RunSupervisor implements LeadershipListener, Closeable {
             } else {
                 update.run();
             }
+            watches.signalStatusChange(runId);
         }
     }
 

@@ -14,6 +14,7 @@ import io.roundpack.batch.cluster.scheduler.SchedulerOptions;
 import io.roundpack.engine.StopReason;
 import io.roundpack.rpc.Credentials;
 import io.roundpack.rpc.DaemonThreads;
+import io.roundpack.service.proto.CancelRunRequest;
 import io.roundpack.service.proto.GapChange;
 import io.roundpack.service.proto.ResumeRunRequest;
 import io.roundpack.service.proto.RunMetadata;
@@ -39,6 +40,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** A call that reads its run as open while the run's driver is closing it. */
 class ConcurrentCloseTest {
+    private final RunWatches watches = new RunWatches();
     private final CountDownLatch closeStarted = new CountDownLatch(1);
     private final CountDownLatch closeAllowed = new CountDownLatch(1);
     private final Closer resources = Closer.create();
@@ -90,6 +92,20 @@ class ConcurrentCloseTest {
                 .isEqualTo(7);
     }
 
+    @Test
+    void aNewLimitOnTheGapEndsTheWatchesOfItsRun() throws Exception {
+        RunSupervisor supervisor = startSupervisor(StopReason.OPTIMAL);
+        var unused = changeClosingRun(
+                supervisor,
+                () -> supervisor.cancelRun(
+                        CancelRunRequest.newBuilder().setRunId("run").build()));
+        RunWatches.Watch watch = watches.addWatch("run", TimeUnit.HOURS.toMillis(1), 0);
+
+        supervisor.setMaxGap(SetMaxGapRequest.newBuilder().setRunId("run").build());
+
+        assertThat(watch.end()).isCompletedWithValue(true);
+    }
+
     /** Returns the run after {@code change}, which starts during its closing. */
     private RunInfo changeClosingRun(RunSupervisor supervisor, RunService.Action change) throws Exception {
         supervisor.submitRun(
@@ -119,7 +135,6 @@ class ConcurrentCloseTest {
                 Credentials.createEphemeral()));
         BatchMaster batchMaster = new BatchMaster(SchedulerOptions.DEFAULT);
         resources.register(batchMaster::close);
-        RunWatches watches = new RunWatches();
         DriverHost leaderHost = new LeaderHost(
                 replica.getCatalog(),
                 batchMaster,
