@@ -4,11 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.roundpack.batch.JobResult;
 import io.roundpack.check.PlanCheck;
 import io.roundpack.engine.CommittedRun;
+import io.roundpack.engine.DriverEnvironment;
+import io.roundpack.engine.DriverStep;
+import io.roundpack.engine.RoundLoop;
+import io.roundpack.engine.RoundReport;
 import io.roundpack.engine.RunLimits;
 import io.roundpack.engine.RunOptions;
 import io.roundpack.engine.RunOutcome;
+import io.roundpack.engine.SearchTaskFunction;
 import io.roundpack.engine.plan.PlanningOptions;
 import io.roundpack.engine.testing.InProcessBackend;
 import io.roundpack.migration.DeliveredPlan;
@@ -22,9 +28,11 @@ import io.roundpack.model.Plan;
 import io.roundpack.model.Workload;
 import io.roundpack.model.files.PlanCsv;
 import io.roundpack.model.input.WorkloadReader;
+import io.roundpack.planning.MigrationPhase;
 import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.store.InMemoryRunStore;
+import io.roundpack.system.harness.ExpectedFailure;
 import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.ledger.LedgerAudit;
 import io.roundpack.verifier.output.MigrationReplay;
@@ -36,6 +44,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -103,6 +112,42 @@ class MigrationPhaseTest {
                 .isEqualTo(moves.headroomMoveCount());
         assertThat(moves.lowerBound()).isLessThanOrEqualTo(delivered.plan().countMovedVms());
         return delivered;
+    }
+
+    @Test
+    @ExpectedFailure("the phase after the resume")
+    void resumeCompletesAPhaseInWhichAnEarlierReleaseCountedPartialRounds() throws Exception {
+        Workload workload = readWorkload(generateRows(new Random(1), 40, 12), OPTIONS);
+        RunOptions options = new RunOptions(
+                MigrationRecords.createProblemRecord(workload, MoveLimits.DEFAULT)
+                        .toByteString(),
+                1,
+                4,
+                PlanningOptions.DEFAULT.withBudgetRange(1_000_000, 1_000_000));
+        InMemoryRunStore store = new InMemoryRunStore();
+        SearchTaskFunction function = TaskCode.createTaskFunction();
+        InProcessBackend backend = new InProcessBackend(function, 4, InProcessBackend.Faults.NONE);
+        RunLimits limits = RunLimits.NONE.withMaxRound(0);
+        List<RoundReport> rounds = new ArrayList<>();
+        DriverEnvironment environment =
+                new DriverEnvironment("test", store, () -> 4, function, backend.getTicker(), Runnable::run);
+        try (RoundLoop loop = new RoundLoop(environment, options, limits, rounds::add)) {
+            while (loop.planStep() instanceof DriverStep.RunJob step) {
+                JobResult result = backend.runJob(step.job());
+                List<Optional<ByteString>> results = new ArrayList<>(result.results());
+                results.set(results.size() - 1, results.size() > 1 ? Optional.empty() : results.get(0));
+                // With this status, the driver counts the round as those releases did.
+                loop.finishRound(new JobResult(
+                        JobResult.Status.COMPLETE, results, Map.of(), result.attempts(), result.elapsed()));
+            }
+        }
+        assertThat(MigrationPhase.fromRounds(rounds)).isEqualTo(MigrationPhase.INCOMPLETE);
+
+        backend.createDriver(store).startRun(options, limits, rounds::add);
+
+        assertThat(MigrationPhase.fromRounds(rounds))
+                .as("the phase after the resume")
+                .isEqualTo(MigrationPhase.COMPLETE);
     }
 
     /** Returns rows with overloads, split affinity groups, violated anti-affinity groups, new VMs and one pin. */
