@@ -30,7 +30,7 @@ final class CoreCounts {
     private static final int MAX_PERCENTAGE = 100;
 
     private static final Pattern SOCKETS_HEADER = Pattern.compile("(#|num)?(cpu|processor)s?(count)?");
-    private static final Pattern SOCKET_COUNT = Pattern.compile("[124](\\.0)?");
+    private static final Pattern SOCKET_COUNT = Pattern.compile("[124](\\.00?)?");
     private static final int MIN_CORES_PER_SOCKET = 8;
 
     /** A higher number may be millicores or megahertz. */

@@ -33,6 +33,7 @@ final class HostDividers {
 
     static final Pattern CLUSTER_HEADER = Pattern.compile(
             "(parent|k8s|kubernetes|vmware|vsphere|vcenter|host|node|compute|esxi?|drs|hyperv|failover)*cluster(name|id)?");
+    static final Pattern VCENTER_HEADER = Pattern.compile("vcenter(server|fqdn|instance)|viserver");
     private static final Pattern BOUNDARY_HEADER = Pattern.compile(
             ".*(cluster|(?<!time)zone|region|datacent(er|re)|vcenter|aggregate|(node|host)(pool|group)|faultdomain)s?(name|id)?"
                     + "|(parent)?(pool|cell|site|location)(name|id)?");
@@ -113,7 +114,8 @@ final class HostDividers {
             List<Optional<String>> clusters,
             Supplier<List<List<String>>> deployments,
             ReadOptions options) {
-        boolean namesBoundary = isBoundaryHeader(cells.get(0).column());
+        boolean namesBoundary = isBoundaryHeader(cells.get(0).column())
+                || HeaderKeys.matchesHeader(VCENTER_HEADER, cells.get(0).column());
         boolean namesDetail = isDetailHeader(cells.get(0).column());
         if (CPU_MODEL_HEADER
                 .matcher(RuleColumns.normalizeText(cells.get(0).column()))

@@ -81,6 +81,10 @@ final class HostHints {
     private static final Pattern STATE_AFFIX =
             Pattern.compile("^((host|node|server)(?!maint))?(is)?(currently|being)?|[=:](true|yes)$");
 
+    /** The quotes of a list, and a key or an environment before a state, as in "Status/Maintenance" and "Prod Maintenance". */
+    private static final Pattern TAG_AFFIX =
+            Pattern.compile("(?i)^[\\['\"]*+((state|status) ?[:=/]|(prod(uction)?|test|dev) )?|[]'\"]{1,3}$");
+
     private static final Pattern CLAUSE_SEPARATOR = Pattern.compile("[,;\\r\\n]|[.!]\\s|\\s\\p{Pd}\\s");
     private static final Pattern CAPITALIZED_WORD = Pattern.compile("\\p{Lu}\\p{Ll}");
 
@@ -198,6 +202,8 @@ final class HostHints {
                 || (ADMISSION_HEADER.matcher(headerKey).matches() && LabelChecker.isFailure(text))
                 || (StateColumns.STATE_WORD.matcher(headerKey).find()
                         && FAILOVER_STATE.matcher(word).matches())
+                || (headerKey.matches("decommissioned|retired")
+                        && (DATE.matcher(text).lookingAt() || text.matches("\\d{5}")))
                 || listsClosedState(headerKey, text)
                 || (holdsNotes(headerKey) && hasClosingClause(text))
                 || (headerKey.matches(".*roles?|(host|node)?type")
@@ -226,6 +232,7 @@ final class HostHints {
                 && !CAPITALIZED_WORD.matcher(text).lookingAt();
         return LabelReader.LIST_SPLITTER
                 .splitToStream(splitsAtSpaces ? text.replace(' ', ',') : text)
+                .map(entry -> holdsTags ? TAG_AFFIX.matcher(entry).replaceAll("") : entry)
                 .map(entry -> STATE_AFFIX
                         .matcher(normalizeName(EXPLANATION.matcher(entry).replaceFirst("")))
                         .replaceAll(""))

@@ -46,6 +46,8 @@ final class HostPlatforms {
     private static final Pattern REQUIREMENT_HEADER = Pattern.compile(
             "(?:has|needs|requires)?v?(gpu|accelerator|fpga|sriov|nodeclass|hostclass)s?(?:model|type|name|required)?");
 
+    private static final Pattern JAPANESE_CLUSTER_HEADER = Pattern.compile("\u30AF\u30E9\u30B9\u30BF\u30FC?\u540D?");
+
     private static final Pattern BOUNDARY_LABEL =
             Pattern.compile("(?i)((?<!time)zone|region|node-?(pool|group)|agentpool)=[\\w.-]+");
 
@@ -67,7 +69,7 @@ final class HostPlatforms {
                 "((?:genuine)?intel|xeon)|((?:authentic)?amd|epyc|opteron|ryzen)|(ampere|graviton\\d?|neoverse)"),
         HYPERVISOR(
                 ".*(hypervisor|virtuali|platform|labels).*|type|os(image|type|name)?|operatingsystem",
-                "(esxi?|vmware|vsphere)|(kvm|qemu|ahv|proxmox|linux|ubuntu|debian|rhel)|(hyper-?v|windows)|(xen|xenserver|xcp-ng)|(ironic)");
+                "((?:vmware)?esxi?|vmware|vsphere)|(kvm|qemu|ahv|proxmox|linux|ubuntu|debian|rhel)|(hyper-?v|windows)|(xen|xenserver|xcp-ng)|(ironic)");
 
         private final Pattern header;
         private final Pattern values;
@@ -147,7 +149,9 @@ final class HostPlatforms {
                     addProperty(new Column(cells, property::findKind, property == Property.VENDOR));
                 }
             }
-            if (dividers.dividesHosts(cells)) {
+            if (dividers.dividesHosts(cells)
+                    || (JAPANESE_CLUSTER_HEADER.matcher(key).matches()
+                            && !vmColumns.hasColumn(cells.get(0).column()))) {
                 addProperty(new Column(cells, dividers.createPartFinder(cells), /* affectsOnlyMoves= */ false));
             }
             if (key.endsWith("labels")) {

@@ -35,7 +35,7 @@ final class InputFile {
     private final @Nullable String encoding;
 
     InputFile(Path path, byte[] content, @Nullable String encoding) {
-        this.extension = Ascii.toLowerCase(Files.getFileExtension(path.toString()));
+        this.extension = getExtension(path);
         this.content = content;
         this.encoding = encoding;
     }
@@ -67,6 +67,14 @@ final class InputFile {
 
     boolean isVbp() {
         return extension.equals("vbp");
+    }
+
+    static boolean isWorkbook(Path path) {
+        return WORKBOOK_EXTENSIONS.contains(getExtension(path));
+    }
+
+    private static String getExtension(Path path) {
+        return Ascii.toLowerCase(Files.getFileExtension(path.toString()));
     }
 
     boolean isWorkbook() {

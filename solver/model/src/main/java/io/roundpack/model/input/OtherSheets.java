@@ -4,9 +4,11 @@ import static io.roundpack.model.BadInputException.quoteText;
 import static io.roundpack.model.ShellArguments.quoteArgument;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import io.roundpack.model.InputOptions;
+import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -20,11 +22,14 @@ import java.util.stream.Stream;
 final class OtherSheets {
     private static final List<String> NAME_HEADERS = List.of(ColumnHeaders.NAME, "VM", "VM Name");
     private static final List<String> HOST_HEADERS =
-            List.of(ColumnHeaders.CURRENT_HOST, "Host", "VMHost", "ESX Host", "Node");
+            List.of(ColumnHeaders.CURRENT_HOST, "Host", "VMHost", "ESX Host", "Node", "ESXi Host");
+
+    /** Beside a host, these headers may also have its model or asset name. */
+    private static final List<String> SERVER_HEADERS = List.of("Virtual Machine", "Server", "Server Name");
 
     /** Such a sheet lists no running VMs, although it may have Name beside Host, unless it has the headers of the sheet that is read. */
-    private static final Pattern OTHER_OBJECTS_SHEET =
-            Pattern.compile(HostsFile.HOSTS_SHEET + "|(vm )?templates|(decommissioned|retired|deleted)( vms)?");
+    private static final Pattern OTHER_OBJECTS_SHEET = Pattern.compile(
+            HostsFile.HOSTS_SHEET + "|(vm )?templates|(decommissioned|decom|retired|deleted|removed)( vms)?");
 
     private final Table allRows;
     private final InputOptions options;
@@ -49,6 +54,7 @@ final class OtherSheets {
             List<RuleReader.RowRules> rules,
             UnreadHostsSheet hostsSheet,
             InputErrors errors) {
+        checkHostsWorkbook(file, hostsSheet, errors);
         if (!(source instanceof SheetRows sheet)) {
             return;
         }
@@ -57,19 +63,49 @@ final class OtherSheets {
         Set<String> vmKeys = collectKeys(allRows.readFilterColumn(headers.getHeader(ColumnHeaders.NAME)));
         UnreadRulesSheet rulesSheet = new UnreadRulesSheet(allRows, nameHeaders, placedNames, rules, options);
         file.checkOtherSheets(sheet.name(), (sheetName, rows) -> {
-                    String optionValue = "sheet " + sheetName;
-                    if (options.reading().emptyValues().contains(optionValue)
+                    if (isConfirmed(sheetName)
                             || (isRvTools
                                     && RvTools.DETAIL_SHEET.matcher(sheetName).matches())) {
                         return Optional.empty();
                     }
-                    return findOtherVm(sheetName, rows, Sets.union(vmKeys, hostKeys))
+                    return findOtherVm(sheetName, rows, nameHeaders, Sets.union(vmKeys, hostKeys))
+                            .or(() -> listsServersWithVcpus(rows)
+                                    ? findOtherVm(sheetName, rows, SERVER_HEADERS, Sets.union(vmKeys, hostKeys))
+                                    : Optional.empty())
                             .or(() -> rulesSheet.findRule(sheetName, rows))
                             .or(() -> hostsSheet.findContradiction(sheetName, rows, file))
-                            .map(problem -> "the sheet " + quoteText(sheetName) + " is not read, but " + problem
-                                    + ", pass --empty-value " + quoteArgument(optionValue) + ".");
+                            .map(problem -> describeSheet(sheetName, problem));
                 })
                 .forEach(errors::addColumnError);
+    }
+
+    /** Checks the sheets about maintenance in a separate workbook of --hosts. Its other sheets may be other inventories. */
+    private void checkHostsWorkbook(InputFile vmFile, UnreadHostsSheet hostsSheet, InputErrors errors) {
+        String path = options.reading().hostsFile();
+        if (path == null || !InputFile.isWorkbook(Path.of(path))) {
+            return;
+        }
+        InputFile file = InputFile.readFile(Path.of(path), /* encoding= */ null);
+        if (!file.computeSha256().equals(vmFile.computeSha256())) {
+            file.checkOtherSheets(
+                            Strings.nullToEmpty(options.reading().hostsSheet()),
+                            (sheetName, rows) ->
+                                    UnreadHostsSheet.isMaintenanceSheet(sheetName) && !isConfirmed(sheetName)
+                                            ? hostsSheet
+                                                    .findContradiction(sheetName, rows, vmFile)
+                                                    .map(problem -> "in --hosts, " + describeSheet(sheetName, problem))
+                                            : Optional.empty())
+                    .forEach(errors::addColumnError);
+        }
+    }
+
+    private boolean isConfirmed(String sheetName) {
+        return options.reading().emptyValues().contains("sheet " + sheetName);
+    }
+
+    private static String describeSheet(String sheetName, String problem) {
+        return "the sheet " + quoteText(sheetName) + " is not read, but " + problem + ", pass --empty-value "
+                + quoteArgument("sheet " + sheetName) + ".";
     }
 
     private List<String> listHeaders(String column, List<String> synonyms) {
@@ -77,8 +113,15 @@ final class OtherSheets {
                 .toList();
     }
 
+    private boolean listsServersWithVcpus(RowSource rows) {
+        return findCompleteHeader(rows, List.of(SERVER_HEADERS, List.of("vCPU", "vCPUs", "Virtual Machine")))
+                .filter(match -> nameHeaders.stream().noneMatch(match.header()::hasColumn))
+                .isPresent();
+    }
+
     /** A sheet that mostly repeats the known names is another snapshot of the same VMs. */
-    private Optional<String> findOtherVm(String sheetName, RowSource rows, Set<String> knownKeys) {
+    private Optional<String> findOtherVm(
+            String sheetName, RowSource rows, List<String> nameHeaders, Set<String> knownKeys) {
         List<String> hostHeaders = listHeaders(ColumnHeaders.CURRENT_HOST, HOST_HEADERS);
         List<String> resourceHeaders = headers.listResources().stream()
                 .flatMap(

@@ -74,7 +74,7 @@ enum ResourceFamily {
     /** As {@link #findByMention}, but also for the words that name a resource only in a table of VMs. */
     static Optional<ResourceFamily> findByDemand(String header) {
         String key = normalizeName(header);
-        if (key.matches("(provisioned|used|allocated)space.*")) {
+        if (key.matches("(provisioned|used|allocated)space.*|(root|provisioned)\\W?[gt]i?b\\W?")) {
             return Optional.of(STORAGE);
         }
         return key.startsWith("vram") ? Optional.of(MEMORY) : findByMention(header);

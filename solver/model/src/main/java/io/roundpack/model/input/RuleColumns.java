@@ -34,7 +34,8 @@ final class RuleColumns {
     /** Further headers that may divide the hosts of a hosts file. */
     private static final Pattern HOST_GROUP_HEADER = Pattern.compile(
             "(.*(cluster|(?<!time)zone|region|datacent(er|re)|vcenter|aggregate|(node|host|agent)(pool|group))|(parent)?(pool|cell))"
-                    + "s?(name|id|uuid)?|dc|computeresource");
+                    + "s?(name|id|uuid)?|dc|computeresource|"
+                    + HostDividers.VCENTER_HEADER);
 
     private static final Pattern PERMISSION_HEADER = Pattern.compile(RuleTags.MOBILITY + "|.*allowed");
 

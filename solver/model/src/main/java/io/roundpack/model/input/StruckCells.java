@@ -7,6 +7,7 @@ import io.roundpack.model.Host;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
 import org.dhatim.fastexcel.reader.CellAddress;
 
@@ -15,7 +16,11 @@ final class StruckCells {
     private final Set<String> fontIds = new HashSet<>();
     private final Set<String> styleIds = new HashSet<>();
     private final Set<String> addresses = new HashSet<>();
+    private final Set<String> stringIds = new HashSet<>();
     private String section = "";
+    private String cellAddress = "";
+    private String cellType = "";
+    private int stringIndex = -1;
     private int fontIndex = -1;
     private int styleIndex = -1;
 
@@ -24,13 +29,16 @@ final class StruckCells {
             SheetRows sheet, int columnIndex, List<Cell> names, List<Host.State> states, InputErrors errors) {
         for (int index = 0; index < names.size(); index++) {
             Cell name = names.get(index);
-            if (states.get(index).acceptsVms()
-                    && sheet.struckCells().contains(new CellAddress(name.row() - 1, columnIndex).toString())) {
+            if (states.get(index).acceptsVms() && isStruck(sheet, name.row(), columnIndex)) {
                 errors.addError(name.createError(
                         "is struck through, but the host would get VMs. Delete its row, give it the state"
                                 + " maintenance, or remove that format."));
             }
         }
+    }
+
+    static boolean isStruck(SheetRows sheet, int row, int columnIndex) {
+        return sheet.struckCells().contains(new CellAddress(row - 1, columnIndex).toString());
     }
 
     /** Conditional formats and named styles have elements with the same names, in other sections. */
@@ -42,7 +50,7 @@ final class StruckCells {
         switch (section + "/" + name) {
             case "fonts/font" -> fontIndex++;
             case "fonts/strike" -> {
-                if (!readAttribute(element, "val").matches("0|false")) {
+                if (enablesStrike(element)) {
                     fontIds.add(Integer.toString(fontIndex));
                 }
             }
@@ -56,14 +64,38 @@ final class StruckCells {
         }
     }
 
-    void visitSheetElement(XMLStreamReader element) {
-        if (element.getLocalName().equals("c") && styleIds.contains(readAttribute(element, "s"))) {
-            addresses.add(readAttribute(element, "r"));
+    /** A run of rich text has a font of its own. */
+    void visitStringElement(XMLStreamReader element) {
+        if (element.getLocalName().equals("si")) {
+            stringIndex++;
+        } else if (enablesStrike(element)) {
+            stringIds.add(Integer.toString(stringIndex));
         }
     }
 
+    void visitSheetElement(XMLStreamReader element) throws XMLStreamException {
+        String name = element.getLocalName();
+        if (name.equals("c")) {
+            cellAddress = readAttribute(element, "r");
+            cellType = readAttribute(element, "t");
+        } else if (name.equals("extLst")) {
+            // An extension may have the font of a conditional format.
+            cellType = "";
+        }
+        if ((name.equals("c") && styleIds.contains(readAttribute(element, "s")))
+                || (name.equals("v") && cellType.equals("s") && stringIds.contains(element.getElementText()))
+                || (cellType.equals("inlineStr") && enablesStrike(element))) {
+            addresses.add(cellAddress);
+        }
+    }
+
+    private static boolean enablesStrike(XMLStreamReader element) {
+        return element.getLocalName().equals("strike")
+                && !readAttribute(element, "val").matches("0|false");
+    }
+
     boolean hasStyles() {
-        return !styleIds.isEmpty();
+        return !styleIds.isEmpty() || !stringIds.isEmpty();
     }
 
     Set<String> listAddresses() {

@@ -2,7 +2,6 @@ package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Streams;
 import io.roundpack.model.Host.State;
@@ -167,15 +166,19 @@ final class UnreadHostSizes {
                 vmColumns.readTexts(new ColumnHeaders(options).getHeader(resource)).stream(),
                 (host, text) -> loadByHost.merge(
                         host,
-                        requireNonNullElse(NumberParser.parseOptionNumber(text), BigDecimal.ZERO),
+                        Optional.ofNullable(NumberParser.parseOptionNumber(text))
+                                .or(() -> UnusedCapacities.parseQuantity(text).map(CapacityPolicy.Capacity::amount))
+                                .orElse(BigDecimal.ZERO),
                         BigDecimal::add));
-        // Hosts of one size may all be full.
+        List<Integer> signs = IntStream.range(0, hosts.size())
+                .mapToObj(index ->
+                        amounts.get(index).compareTo(loadByHost.getOrDefault(hosts.get(index), BigDecimal.ZERO)))
+                .toList();
+        // Hosts of one size may all be full. A sum may omit the stopped VMs, so a third of them may be lower.
         return Collections.min(amounts).compareTo(Collections.max(amounts)) < 0
                 && isSmaller(Collections.max(amounts), limit)
-                && IntStream.range(0, hosts.size())
-                        .allMatch(index ->
-                                amounts.get(index).compareTo(loadByHost.getOrDefault(hosts.get(index), BigDecimal.ZERO))
-                                        == 0);
+                && !signs.contains(1)
+                && 3 * Collections.frequency(signs, -1) <= signs.size();
     }
 
     /** Only memory is compared with --host, which may count threads for cores, or shared storage. Other resources are compared between the hosts. */

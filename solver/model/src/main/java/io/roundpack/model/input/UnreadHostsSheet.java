@@ -30,7 +30,7 @@ import java.util.stream.Stream;
 
 /** Finds where a workbook's own sheet of hosts contradicts a plan without --hosts, for which all hosts are on and have the size of --host, or closes a host that is on in --hosts. */
 final class UnreadHostsSheet {
-    private static final Pattern MAINTENANCE = Pattern.compile("(?i)maint");
+    private static final Pattern MAINTENANCE = Pattern.compile("(?i)maint(?!\\w*.?window)");
 
     /** The normalized names of a sheet of hosts. The last word is Japanese for host. */
     private static final Pattern INVENTORY_SHEET = Pattern.compile(
@@ -111,7 +111,7 @@ final class UnreadHostsSheet {
                         !(match.header().hasColumn("VM") || match.header().hasColumn("VM Name"))
                                 || HostsFile.HOSTS_SHEET.matcher(sheetName).matches())
                 .flatMap(match -> {
-                    Map<String, Row> rowsByHost = readHostRows(match, nameHeaders);
+                    Map<String, Row> rowsByHost = readHostRows(match, nameHeaders, isMaintenanceSheet(sheetName));
                     Table table = new Table(
                             RvTools.translateHeader(new HeaderMatch(
                                     new SheetRows(sheetName, List.copyOf(rowsByHost.values())),
@@ -127,7 +127,10 @@ final class UnreadHostsSheet {
                             : Optional.empty();
                     try {
                         return compareHosts(table, hosts, sheetName, isNamedAsHosts, file)
-                                .or(() -> closedHost);
+                                .or(() -> closedHost)
+                                .or(() -> isNamedAsHosts && !hasHostsFile && !hosts.isEmpty()
+                                        ? findStruckHost(file, sheetName, nameHeaders, rowsByHost)
+                                        : Optional.empty());
                     } catch (BadInputException e) {
                         // Under ambiguous headers, only the words that close a host have a certain meaning.
                         return closedHost;
@@ -191,7 +194,7 @@ final class UnreadHostsSheet {
     }
 
     /** Returns the row of each usable host, or none if the sheet lists other objects. */
-    private Map<String, Row> readHostRows(HeaderMatch match, List<String> nameHeaders) {
+    private Map<String, Row> readHostRows(HeaderMatch match, List<String> nameHeaders, boolean skipsCompletedRows) {
         int nameColumn = nameHeaders.stream()
                 .flatMap(header -> match.header().findColumns(header).stream())
                 .findFirst()
@@ -199,7 +202,8 @@ final class UnreadHostsSheet {
         Map<String, Row> rowsByHost = new LinkedHashMap<>();
         List<Row> laterHeaders = new ArrayList<>();
         match.source().visitRows(row -> {
-            Optional<String> host = findHost(row.getField(nameColumn));
+            Optional<String> host = findHost(row.getField(nameColumn))
+                    .filter(name -> !(skipsCompletedRows && isCompleted(match.header(), row)));
             if (row.number() > match.header().number()
                     && row.getField(nameColumn).equals(match.header().getField(nameColumn))
                     && !row.fields().equals(match.header().fields())) {
@@ -278,15 +282,41 @@ final class UnreadHostsSheet {
 
     /** Returns whether the row at {@code index} is about a maintenance that is neither completed nor a service contract. */
     private boolean showsOpenMaintenance(String sheetName, Table table, int index) {
-        boolean isCompleted = RuleColumns.listCheckedColumns(table, COMPLETION_HEADER, options.reading()).stream()
-                .map(cells -> cells.get(index).text())
-                .anyMatch(text -> Flags.isTrue(text) || DATE.matcher(text).matches());
         boolean listsContracts = CONTRACT.matcher(sheetName).find();
         Stream<String> headers = table.getOriginalHeader().fields().stream()
                 .filter(header -> !(listsContracts && header.equalsIgnoreCase(HostStates.MAINTENANCE)));
-        return !isCompleted
+        return !isCompleted(table.getOriginalHeader(), table.getRows().get(index))
                 && Stream.concat(headers, table.getRows().get(index).fields().stream())
                         .anyMatch(MAINTENANCE.asPredicate());
+    }
+
+    static boolean isMaintenanceSheet(String sheetName) {
+        return RuleColumns.normalizeText(sheetName).matches("(hosts?)?(in)?maint(enance)?(mode|log|list)?");
+    }
+
+    private boolean isCompleted(Row header, Row row) {
+        return IntStream.range(0, header.fields().size())
+                .filter(column -> COMPLETION_HEADER
+                                .matcher(RuleColumns.normalizeText(header.getField(column)))
+                                .matches()
+                        && !RuleColumns.isIgnored(header.getField(column), options.reading()))
+                .mapToObj(row::getField)
+                .anyMatch(text -> Flags.isTrue(text) || DATE.matcher(text).matches());
+    }
+
+    /** Reads the sheet again, with its fonts. */
+    private static Optional<String> findStruckHost(
+            InputFile file, String sheetName, List<String> nameHeaders, Map<String, Row> rowsByHost) {
+        HeaderMatch match = file.findHeader(sheetName, HostsFile.HOSTS_SHEET, List.of(nameHeaders));
+        return rowsByHost.entrySet().stream()
+                .filter(entry -> match.source() instanceof SheetRows sheet
+                        && nameHeaders.stream()
+                                .flatMap(header -> match.header().findColumns(header).stream())
+                                .limit(1)
+                                .anyMatch(column -> StruckCells.isStruck(
+                                        sheet, entry.getValue().number(), column)))
+                .map(entry -> "has host " + quoteText(entry.getKey()) + " struck through")
+                .findFirst();
     }
 
     /** Where each member repeats its cluster's name, an empty cell is a standalone host, and not merged with the one above. */

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.ReadOptions;
@@ -30,6 +31,7 @@ final class UnreadRulesSheet {
     private static final String KEEP_TOGETHER = "KeepTogether";
 
     private static final List<String> TYPE_HEADERS = List.of("Type", "Rule", "Rule type", "Kind", KEEP_TOGETHER);
+    private static final List<String> MEMBER_HEADERS = List.of("Members", "VMs", "Virtual Machines");
     private static final List<String> GROUP_HEADERS = List.of("Group", "Group name", "Rule name");
 
     /** The normalized names of the sheets whose notes are about this plan, and not about a project such as a move to a cloud. */
@@ -55,7 +57,8 @@ final class UnreadRulesSheet {
             List<RuleReader.RowRules> rules,
             InputOptions options) {
         this.allRows = allRows;
-        this.nameHeaders = Stream.concat(nameHeaders.stream(), Stream.of("Server", "Virtual Machine"))
+        this.nameHeaders = Stream.concat(
+                        nameHeaders.stream(), Stream.of("Server", "Virtual Machine", "Server Name", "Hostname"))
                 .toList();
         this.options = options.reading();
         Streams.forEachPair(placedNames.stream().map(name -> getKey(name.text())), rules.stream(), rulesByVm::put);
@@ -66,6 +69,7 @@ final class UnreadRulesSheet {
     Optional<String> findRule(String sheetName, RowSource rows) {
         return findRuleByHeader(rows)
                 .or(() -> findRuleByType(rows))
+                .or(() -> findRuleByMembers(rows))
                 .or(() -> findRuleBySheetName(sheetName, rows))
                 .or(() -> findRuleInNotes(sheetName, rows))
                 .map(cell -> "its column " + quoteText(cell.column()) + " may be a placement rule, as "
@@ -247,11 +251,42 @@ final class UnreadRulesSheet {
         return rulesByVm.containsKey(getKey(name)) ? getKey(name) : HostStems.getKey(name);
     }
 
+    /** Checks a sheet with one row for each group. */
+    private Optional<Cell> findRuleByMembers(RowSource rows) {
+        return OtherSheets.findCompleteHeader(rows, List.of(MEMBER_HEADERS))
+                .filter(match -> match.header().fields().stream().anyMatch(this::isUnreadRuleHeader))
+                .flatMap(match -> {
+                    Table table = new Table(match, new InputErrors());
+                    List<Cell> members = OtherSheets.readNames(table, MEMBER_HEADERS, rulesByVm.keySet());
+                    return table
+                            .listUnusedColumns(header -> isUnreadRuleHeader(header)
+                                    && GROUP_HEADER.matcher(header).find())
+                            .stream()
+                            .flatMap(cells -> IntStream.range(0, cells.size())
+                                    .filter(index -> Stream.of(cells.get(index).column(), "apart")
+                                                    .allMatch(kind -> lacksCommonGroup(
+                                                            members.get(index).text(), kind))
+                                            && isEnabled(
+                                                    match.header(),
+                                                    table.getRows().get(index)))
+                                    .mapToObj(cells::get))
+                            .flatMap(cell -> RuleColumns.findRuleCell(List.of(cell), options).stream())
+                            .findFirst();
+                });
+    }
+
     private boolean namesUngroupedVm(Row row, String type) {
-        return row.fields().stream()
-                .flatMap(text -> splitKeys(text).stream())
-                .anyMatch(key ->
-                        rulesByVm.containsKey(key) && collectGroups(key, type).isEmpty());
+        return row.fields().stream().anyMatch(text -> lacksCommonGroup(text, type));
+    }
+
+    /** Returns whether {@code text} lists VMs to place, and no group of that {@code type} has them all. */
+    private boolean lacksCommonGroup(String text, String type) {
+        return splitKeys(text).stream()
+                .filter(rulesByVm::containsKey)
+                .map(key -> collectGroups(key, type))
+                .reduce((first, second) -> Set.copyOf(Sets.intersection(first, second)))
+                .filter(Set::isEmpty)
+                .isPresent();
     }
 
     private static List<String> splitKeys(String text) {

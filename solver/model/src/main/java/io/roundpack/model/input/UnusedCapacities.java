@@ -508,7 +508,9 @@ final class UnusedCapacities {
                                             .replaceAll(""))
                                     .matches()
                             && (family == ResourceFamily.STORAGE
-                                    ? mentioned.isPresent()
+                                    ? (mentioned.isPresent()
+                                                    || RuleColumns.normalizeText(header)
+                                                            .matches("capacity[gt]i?b"))
                                             && !options.reading().rvtools()
                                     : isNamed || !hasHostOption)
                             && mayBelongTo(

@@ -41,6 +41,7 @@ final class WorkbookParts {
     private static final String TRANSITIONAL_RELATIONSHIPS =
             "http://schemas.openxmlformats.org/officeDocument/2006/relationships";
     private static final String STYLES_PART = "xl/styles.xml";
+    private static final String STRINGS_PART = "xl/sharedStrings.xml";
     private static final Pattern ISO_DATE_TYPE = Pattern.compile("\\st=[\"']d[\"'](?=[^<>]*>)");
 
     private static final Pattern THREAD_NOTICE = Pattern.compile("(?s)^\\[.{0,600}linkid=870924");
@@ -147,14 +148,14 @@ final class WorkbookParts {
                 .orElseThrow();
         String part = URI.create("/xl/").resolve(target).getPath().substring(1);
         ListMultimap<String, Map<String, String>> elements =
-                listElements(part, Set.of("mergeCell", "sheetCalcPr", "rPh"));
+                listElements(part, Set.of("mergeCell", "sheetCalcPr", "rPh", "strike"));
         return new SheetSettings(
                 elements.get("mergeCell").stream()
                         .map(element -> CellRangeAddress.valueOf(element.get("ref")))
                         .toList(),
                 classifySavedValues(elements.get("sheetCalcPr")),
                 elements.containsKey("rPh"),
-                listStruckCells(part),
+                listStruckCells(part, elements.containsKey("strike")),
                 readComments(part));
     }
 
@@ -196,12 +197,16 @@ final class WorkbookParts {
                 .toList());
     }
 
-    private Set<String> listStruckCells(String sheetPart) throws IOException, XMLStreamException {
+    private Set<String> listStruckCells(String sheetPart, boolean hasInlineStrike)
+            throws IOException, XMLStreamException {
         StruckCells struckCells = new StruckCells();
         if (archive.getEntry(STYLES_PART) != null) {
             visitElements(STYLES_PART, struckCells::visitStyleElement);
         }
-        if (struckCells.hasStyles()) {
+        if (archive.getEntry(STRINGS_PART) != null) {
+            visitElements(STRINGS_PART, struckCells::visitStringElement);
+        }
+        if (hasInlineStrike || struckCells.hasStyles()) {
             visitElements(sheetPart, struckCells::visitSheetElement);
         }
         return struckCells.listAddresses();

@@ -48,6 +48,7 @@ class AmbiguousColumnsTest {
     @ParameterizedTest
     @CsvSource({
         "NIC;4;2;5,NIC;1;2;4,NIC=NIC",
+        "vCenter FQDN;vc1;vc2;vc2,vCenter FQDN;vc1;vc1;vc1,unable to move",
         "NIC;8;6;1,NIC;4;4;4,NIC=NIC",
         "Host CPU Model;Xeon 6338;EPYC 7543;EPYC 7543,Host CPU Model;Xeon 6338;Intel 6430;Intel 6430,unable to move",
         "CPU Model;Xeon 6338;EPYC 7543;EPYC 7543,CPU Model;kvm64;EPYC;EPYC,unable to move"
@@ -72,6 +73,14 @@ class AmbiguousColumnsTest {
         "Notes;;No further VMs,Notes;;No further action",
         "\u5099\u8003;;\u30E1\u30F3\u30C6\u30CA\u30F3\u30B9\u4E2D,\u5099\u8003;;\u30E1\u30F3\u30C6\u30CA\u30F3\u30B9\u6E08",
         "Maintenance planned;Yes;No,Maintenance Contract;Yes;No",
+        "vCenter Server;vc1;vc2,vCenter Server;vc1;vc1",
+        "VIServer;vc1;vc2,vCenter version;v7;v8",
+        "\u30AF\u30E9\u30B9\u30BF;prod;dmz,\u30AF\u30E9\u30B9\u30BF;prod;prod",
+        "VirtualizationPlatform;VMWareESX;HyperV,VirtualizationPlatform;VMWareESX;ESXi",
+        "Tags;Prod;Prod Maintenance,Tags;Prod;Dell Maintenance",
+        "Tags;;Status/Maintenance,Tags;;Contract/Maintenance",
+        "Tags;[];['maintenance'],Tags;[];['maintenance-window']",
+        "Decommissioned;;2026-12-01,Commissioned;;2026-12-01",
         "Max VMs (licence);1;1,Max VMs (peak);1;1",
         "VM limit (peak);1;1,Max VMs (last month);1;1",
         "Memory Used/Total;20/251 GB;20/236 GB,Memory Used/Total;20/251 GB;20/251 GB",
@@ -121,6 +130,16 @@ class AmbiguousColumnsTest {
 
         assertThatThrownBy(() -> fixture.readFleet(vms + value, options)).hasMessageContaining("--ignore-column");
         assertThat(fixture.readFleet(vms + cleanValue, options)).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"root_gb,local_gb", "Provisioned GB,Storage (GB)", "disk,CapacityGB"})
+    void storageOfBothFilesIsNotIgnored(String vmHeader, String hostHeader) throws IOException {
+        String vms = "name,cpu,memory," + vmHeader + " / web,1,8,900";
+
+        assertThatThrownBy(() -> readFiles(vms, "name,cpu,memory," + hostHeader + " / h1,16,64,2000", ""))
+                .hasMessageContaining("may be the capacity");
+        assertThat(readFiles(vms, "name,cpu,memory / h1,16,64", "").getVms()).hasSize(1);
     }
 
     @ParameterizedTest

@@ -116,6 +116,9 @@ class OtherSheetsTest {
         "Owner,Ann,Cloud,VM;Notes/a;do not migrate",
         "Owner,Ann,Notes,VM;Notes/a;cannot migrate to Azure",
         "Owner,Ann,Tags,VM;Tags/a;prod/b;pinned=false",
+        "Owner,Ann,Assets,Server;cpu;Host/Dell R740;8;h1",
+        "Owner,Ann,Removed VMs,VM;vCPU;Host/old;2;h1",
+        "anti_affinity_group,x,Rules,'Anti-affinity;members/g;a,b'",
         "Owner,Ann,Hosts,Name;Host;cpu/left;h1;8/right;h2;8"
     })
     void copiedRulesAndLabelsOfHostsAreAccepted(String header, String value, String sheetName, String otherRows)
@@ -136,11 +139,29 @@ class OtherSheetsTest {
         "Owner,Ann,Rules,VM;Notes/a;do not move",
         "Owner,Ann,Tags,VM;Tags/a;anti_affinity_x",
         "Owner,Ann,Rules,VM;pinned/a.corp.local;yes",
+        "Owner,Ann,Linux,VM Name;vCPU;ESXi Host/x;8;h1",
+        "Owner,Ann,Linux,Server;vCPU;Host/x;8;h1",
+        "Owner,Ann,Rules,Hostname;pinned/a;yes",
+        "Owner,Ann,Rules,'anti_affinity_group;members/g;a,b'",
         "Owner,Ann,Nodes,name;cpu;current_host/k8s;1;h1"
     })
     void uncopiedRulesAndVmsNamedAsNodesAreRefused(String header, String value, String sheetName, String otherRows) {
         assertThatThrownBy(() -> readWithSheet(header, value, sheetName, otherRows))
                 .hasMessageContaining("sheet " + sheetName);
+    }
+
+    @Test
+    void ruleForMembersOfDifferentGroupsIsRefused() throws IOException {
+        Path workbook = WorkbookFixture.writeWorkbook(
+                directory,
+                Map.of(
+                        "VMs",
+                        "name;cpu;anti_affinity_group\na;1;x\nb;2;y\nc;4;x\nd;1;y",
+                        "DRS",
+                        "Name;Type;VMs\nr;VMAntiAffinity;a,b"));
+
+        assertThatThrownBy(() -> WorkloadReader.readWorkloads(workbook, createOptions("cpu=8")))
+                .hasMessageContaining("sheet DRS");
     }
 
     @Test

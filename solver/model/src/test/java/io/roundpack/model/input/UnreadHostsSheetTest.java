@@ -91,6 +91,8 @@ class UnreadHostsSheetTest {
         "Hosts,Host;Mem (GB)/h1;40/h2;12",
         "Sheet2,Host;Port;State/h1;eth0;up/h2;eth1;down",
         "Sheet2,Host;Status/h1;Failed/h2;Disabled",
+        "Backup,Host;Enabled;Maintenance Window/h1;No;Sun/h2;Yes;Sun",
+        "Maintenance,Host;State;Closed/h1;Done;2026-01-02/h1;Done;2026-05-02/h2;Maintenance;2026-06-01",
         "Totals,Host;cpu;memory/h1;1;2/h2;2;3",
         "Backup,Host;Status/h1;Failed/h2;Disabled",
         "Events,Host;State/h1;maintenance/h1;on",
@@ -112,6 +114,7 @@ class UnreadHostsSheetTest {
         "Hosts,Host;State/h1;on/h2;maintenance//Host;IPMI/h1;ipmi1,the state maintenance",
         "Hosts,Host;Maintenance/h1;Yes/h2;Yes/h3;No,the state maintenance",
         "Hosts,Host;Maintenance/h2;Yes/h3;Yes,the state maintenance",
+        "Maintenance,Host;State;Closed/h1;Done;2026-01-02/h1;Done;2026-05-02/h2;Maintenance,the state maintenance",
         "Hosts,Host;# VMs/h1;1/h2;12,more VMs (12)",
         "Hosts,Host;Mem (GB)/h1;64/h2;32,less memory",
         "Target,Host;cpu;memory/h1;16;64/h2;16;32,less memory",
@@ -153,6 +156,53 @@ class UnreadHostsSheetTest {
                         createOptions("cpu=16", reading -> reading.setSheet("VMs"))
                                 .withColumns(Map.of("cluster", "Site"))))
                 .hasMessageContaining("in different clusters");
+    }
+
+    @Test
+    void maintenanceSheetOfTheHostsWorkbookIsChecked() throws IOException {
+        Path workbook = WorkbookFixture.writeWorkbook(
+                directory, Map.of("Hosts", "name\nh1\nh2", "Maintenance", "Host;State\nh2;Maintenance"));
+        Path vms = Files.writeString(directory.resolve("vms.csv"), "name,cpu\na,1\n");
+
+        assertThatThrownBy(() -> WorkloadReader.readWorkloads(
+                        vms, createOptions("cpu=16", reading -> reading.setHostsFile(workbook.toString()))))
+                .hasMessageContaining("sheet Maintenance");
+        assertThat(WorkloadReader.readWorkloads(
+                        vms,
+                        createOptions(
+                                "cpu=16",
+                                reading -> reading.setHostsFile(workbook.toString())
+                                        .setEmptyValues(List.of("sheet Maintenance")))))
+                .hasSize(1);
+    }
+
+    @Test
+    void sumsOfRunningVmsWithUnitsAreNoCapacities() throws IOException {
+        Path workbook = WorkbookFixture.writeWorkbook(
+                directory,
+                Map.of(
+                        "VMs",
+                        "name;memory;current_host;state\na;2 GiB;h1;running\nb;3 GiB;h2;running\nc;8 GiB;h3;running\nd;4 GiB;h3;stopped",
+                        "Hosts",
+                        "Host;RAM\nh1;2\nh2;3\nh3;8"));
+
+        assertThat(WorkloadReader.readWorkloads(
+                        workbook, createOptions("memory=16GiB", reading -> reading.setSheet("VMs"))))
+                .hasSize(1);
+    }
+
+    @Test
+    void hostInStruckRichTextIsRefused() throws IOException {
+        Path workbook = writeWorkbook("Hosts", "name;cpu/h1;16/h2;16");
+        WorkbookFixture.editPart(
+                workbook, "xl/sharedStrings.xml", "<t[^<>]*>h2</t>", "<r><rPr><strike val=\"0\"/></rPr>$0</r>");
+        assertThat(readVms(workbook, reading -> reading)).hasSize(1);
+
+        WorkbookFixture.editPart(workbook, "xl/sharedStrings.xml", " val=\"0\"", "");
+
+        assertThatThrownBy(() -> readVms(workbook, reading -> reading)).hasMessageContaining("\"h2\" struck through");
+        assertThatThrownBy(() -> readVms(workbook, reading -> reading.setHostsFile(workbook.toString())))
+                .hasMessageContaining("\"h2\" is struck through");
     }
 
     @Test

@@ -375,6 +375,60 @@ class KnownInputIssueTest {
                 .isNull();
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "Datastore,h1-local,san",
+        "DRS,Disabled,''",
+        "SR-IOV,True,False",
+        "Redundancy Group,a,a",
+        "Status,Active,Suspended"
+    })
+    @ExpectedFailure("the file is accepted")
+    void vmColumnOfAnUnknownMeaningIsRefused(String header, String firstText, String secondText) {
+        String rows = "name,cpu,current_host,%s/web,4,h1,%s/db,2,h2,%s".formatted(header, firstText, secondText);
+
+        assertThat(catchThrowable(() -> readRows(rows)))
+                .as("the file is accepted")
+                .isInstanceOf(BadInputException.class);
+    }
+
+    /** The empty column gpu is missing from next-hosts.csv, so a later demand is ignored. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "cpu|16|name,cpu,gpu/h1,16,2|name,cpu,gpu/web,4,",
+                "cpu|''|name,cpu/h1,16|name,cpu,memory/web,4,8",
+                "cpu|''|name,CPU,Threads/h1,2,64|name,cpu/web,2",
+                "network|25Gbps|name,Gbps/h1,10|name,network/web,20Gbps"
+            })
+    @ExpectedFailure("the files are accepted")
+    void resourceThatIsNotMatchedIsRefused(String resource, String capacity, String hostRows, String vmRows)
+            throws IOException {
+        InputOptions options = addHostsFile(
+                capacity.isEmpty() ? InputOptions.NONE : InputOptions.forHost(Map.of(resource, capacity)), hostRows);
+
+        assertThat(catchThrowable(() -> readRows(vmRows, options)))
+                .as("the files are accepted")
+                .isInstanceOf(BadInputException.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "\uFEFFname,cpu/web,4/\uFEFFname,cpu/db,2",
+                "No,name,cpu/1,web,4/2,db,2/3,,",
+                "name,cpu/web,4/db,2/Exported by Ann,",
+                "name,cpu,,,/web,4,,Total,6/db,2,,,",
+                "name,cpu,,name,cpu/web,4,,h1,32/db,2,,,"
+            })
+    @ExpectedFailure("the file is refused")
+    void textAroundTheTableIsAccepted(String rows) {
+        assertThat(catchThrowable(() -> readRows(rows)))
+                .as("the file is refused")
+                .isNull();
+    }
+
     /** The same file is clean if the hosts have two cores. */
     @Test
     @ExpectedFailure("the file is accepted")
@@ -488,6 +542,9 @@ class KnownInputIssueTest {
                 "Sheet2|VM,Notes/web,do not move",
                 "Sheet2|Host,Address,State/h1,10.0.0.1,up/h2,10.0.0.2,down",
                 "Hosts|Host,cpu/h1,8/h2,8",
+                "Hosts|Host,Zone/h1,a/h2,b",
+                "Hosts|Host,Model/h1,Xeon/h2,EPYC",
+                "vUSB|VM,Device/web,dongle",
                 "Hosts|Host,# VMs/h1,1/h2,4",
                 "Hosts|Host,Cluster/h1,prod/h2,",
                 "Hosts|Host,cpu,cpu/h1,32,32/h2,16,32"
@@ -526,7 +583,7 @@ class KnownInputIssueTest {
     @ParameterizedTest
     @CsvSource(
             delimiter = '|',
-            value = {"Hosts 2024|Host,cpu/h1,32/h2,16", "Cloud|VM,Can migrate/web,no"})
+            value = {"Hosts 2024|Host,cpu/h1,32/h2,16", "Cloud|VM,Can migrate/web,no", "Hosts|Host,cpu/h1,20/h2,9"})
     @ExpectedFailure("is not read, but")
     void sheetAboutAnotherTimeOrProjectIsAccepted(String sheetName, String rows) {
         assertThat(catchThrowable(() -> readWorkbook(sheetName, rows, sheet -> {})))
