@@ -4,5 +4,5 @@ Found by a model that tested how results are written again.
 
 - **Symptom.** `resume` exited with 7, and the unchanged `result.json` said only `optimal`.
 - **Cause.** A missing `outcome` counted as equal to every outcome.
-- **Fix.** It counts as `executable`, so any other result is written again, with the same plan.
-- **Test.** `ResultRetentionTest.aResumeAddsTheOutcomeToAResultOfAnEarlierReleaseThatIsNotExecutable`. Release 0.6.0 shows the symptom on its directory.
+- **Fix.** It counts as `executable`, so any other result is written again, with the same plan. Totals that are not executable get theirs by writing every such cluster again.
+- **Test.** `ResultRetentionTest.aResumeAddsTheOutcomeToAResultOfAnEarlierReleaseThatIsNotExecutable` and `aResumeAddsTheOutcomeToTotalsOfAnEarlierReleaseThatAreNotExecutable`. The earlier builds show the symptom on their directories.

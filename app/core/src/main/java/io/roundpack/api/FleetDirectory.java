@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /**
@@ -35,6 +36,9 @@ import java.util.function.UnaryOperator;
  * before that. So a directory without an index can be set up again, and one with an index can be resumed.
  */
 final class FleetDirectory implements Closeable {
+    private static final Set<String> INTERRUPTION_REASONS =
+            Set.of("cancelled", "detached", "cluster_unreachable", "failed", "tasks_failed");
+
     private final Path path;
     private final FleetIndex index;
     /** Whether the directory did not exist before this command. */
@@ -96,6 +100,20 @@ final class FleetDirectory implements Closeable {
             for (Path runDirectory : MoreFiles.listFiles(parent)) {
                 OutputDirectory.deleteIfUnstarted(runDirectory);
             }
+        }
+    }
+
+    /** Returns whether totals exist, and state of no cluster that its search was interrupted. */
+    boolean hasStopped() {
+        try {
+            return Json.readObject(path.resolve(FleetFiles.RESULT_FILE_NAME)).get("clusters")
+                            instanceof List<?> clusters
+                    && clusters.stream()
+                            .noneMatch(cluster -> cluster instanceof Map<?, ?> fields
+                                    && INTERRUPTION_REASONS.contains(String.valueOf(fields.get("stop_reason"))));
+        } catch (IOException e) {
+            // The totals are missing or damaged.
+            return false;
         }
     }
 

@@ -117,7 +117,9 @@ public final class FleetRun implements Closeable {
         FleetRun fleet = new FleetRun(FleetDirectory.openFleet(outputDirectory));
         Map<Integer, RunFile> previousRunFiles = new ConcurrentHashMap<>();
         try {
-            fleet.setUpRuns(options, startNanos, (cluster, runDirectory, runOptions) -> {
+            SolveOptions resumeOptions = options.copyOptions();
+            resumeOptions.keepsReachedLimits = !fleet.directory.hasStopped();
+            fleet.setUpRuns(resumeOptions, startNanos, (cluster, runDirectory, runOptions) -> {
                 try {
                     previousRunFiles.put(cluster, readRunFile(runDirectory));
                     return Optional.of(Run.open(runDirectory, runOptions));

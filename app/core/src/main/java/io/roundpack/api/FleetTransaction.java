@@ -12,6 +12,7 @@ import io.roundpack.engine.StopReason;
 import io.roundpack.migration.MoveSummary;
 import io.roundpack.migration.SitePlans;
 import io.roundpack.model.BadInputException;
+import io.roundpack.model.Outcome;
 import io.roundpack.model.SiteLimits;
 import io.roundpack.model.files.FleetIndex;
 import io.roundpack.output.OutputDirectory;
@@ -192,7 +193,7 @@ final class FleetTransaction {
 
     @CanIgnoreReturnValue
     private FleetResult publishResults(List<RunResult> results) throws IOException {
-        FleetResult fleet = applyLimits(createResult(results));
+        FleetResult fleet = addMissingOutcomes(applyLimits(createResult(results)));
         for (OutputDirectory runDirectory : runDirectories.values()) {
             runDirectory.checkLock();
         }
@@ -205,6 +206,18 @@ final class FleetTransaction {
                 }));
         hasNewTotals = true;
         return fleet;
+    }
+
+    /** The totals state their outcome only if every cluster does, and totals without one read as executable. */
+    private FleetResult addMissingOutcomes(FleetResult fleet) throws IOException {
+        if (fleet.getOutcome() == Outcome.EXECUTABLE || fleet.getOutcome() == Outcome.FAILED) {
+            return fleet;
+        }
+        return createResult(runForEachCluster(
+                directory,
+                cluster -> ResultFiles.addMissingOutcome(
+                        getRunDirectory(runPaths.get(cluster)),
+                        fleet.clusterResults().get(cluster))));
     }
 
     /** Each run has selected the plan that suits it alone. This replaces those that do not suit the limits on the totals. */

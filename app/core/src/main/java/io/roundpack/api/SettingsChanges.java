@@ -22,7 +22,9 @@ final class SettingsChanges {
             DirectoryStatus status, SolveOptions options, Optional<Long> deadlineUnixMillis) {
         SettingsChange.Builder change = SettingsChange.newBuilder();
         RunFile stored = status.runFile();
-        StopReason reason = status.stop().map(Stop::reason).orElse(null);
+        StopReason reason = options.keepsReachedLimits
+                ? null
+                : status.stop().map(Stop::reason).orElse(null);
         // A resume that was killed before it wrote a result may have raised the limit.
         if (reason == StopReason.MAX_ROUNDS && status.lastRound().orElseThrow().round() >= stored.getMaxRound()) {
             change.setReachedMaxRound(stored.getMaxRound());

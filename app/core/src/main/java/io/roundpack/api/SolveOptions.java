@@ -29,6 +29,8 @@ public final class SolveOptions implements Cloneable {
     MoveLimits moveLimits = MoveLimits.DEFAULT;
     /** Whether {@link #maxHosts} and the limit on moves apply to the totals of several runs. */
     boolean sharesLimits;
+    /** Whether a limit at which the run has stopped still applies, because its fleet has not stopped. */
+    boolean keepsReachedLimits;
     /** By how much {@link #deadline} precedes that of the run's fleet. */
     Duration fleetReserve = Duration.ZERO;
 

@@ -6,6 +6,7 @@ import io.roundpack.output.proto.ResultRecord;
 import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.StagedFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -62,14 +63,15 @@ public final class PendingFiles {
             return;
         }
         try (files) {
-            preserveRecord(record);
+            preserveRecord();
             lock.runWrite(files::publishFiles);
         }
     }
 
-    /** If {@code newRecord} keeps the tables of release 0.1.0, they must have a record throughout the replacement. */
-    private void preserveRecord(ResultRecord newRecord) throws IOException {
-        if (newRecord.getPlans().isEmpty()) {
+    /** The placement of release 0.1.0 must have a record throughout the replacement. */
+    private void preserveRecord() throws IOException {
+        if (Files.notExists(directory.resolve(StoredResult.FILE_NAME))
+                && Files.exists(directory.resolve(ResultFiles.RESULT_FILE_NAME))) {
             lock.runWrite(() -> StoredResult.writeConvertedRecord(directory));
         }
     }
@@ -108,7 +110,7 @@ public final class PendingFiles {
     /** Applies the deferred writes, and defers no later one. Call it within {@link StagedFiles#runPublication}. */
     public synchronized void replaceFiles() throws IOException {
         if (stagedResult != null) {
-            preserveRecord(stagedResult.record());
+            preserveRecord();
         }
         if (stagedRunFile != null) {
             lock.runWrite(stagedRunFile::replaceFiles);

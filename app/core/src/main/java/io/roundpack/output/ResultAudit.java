@@ -38,7 +38,7 @@ import java.util.Set;
  */
 public final class ResultAudit {
     /** Release 0.1.0 wrote these about moves without an order, and the verifier has checked them. */
-    static final Set<String> UNORDERED_PLAN_FIELDS = Set.of("migrations", "hosts_to_add");
+    private static final Set<String> UNORDERED_PLAN_FIELDS = Set.of("migrations", "hosts_to_add");
 
     private ResultAudit() {}
 

@@ -3,7 +3,6 @@ package io.roundpack.output;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
-import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.roundpack.check.CheckedBound;
@@ -31,6 +30,7 @@ import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.report.ReportHtml;
 import io.roundpack.report.RunReport;
 import io.roundpack.service.proto.RunDefinition;
+import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.ChecksummedFiles;
 import io.roundpack.store.DirectoryRunStore;
 import io.roundpack.store.StagedFiles;
@@ -101,7 +101,7 @@ public final class ResultFiles {
     /**
      * A plan that the verifier has accepted.
      *
-     * @param content the stored plans from which {@code delivered} was selected; empty if release 0.1.0 delivered it
+     * @param content the stored plans from which {@code delivered} was selected; empty for a placement of release 0.1.0 without current hosts
      */
     public record CheckedPlan(DeliveredPlan delivered, ByteString content) {}
 
@@ -133,10 +133,13 @@ public final class ResultFiles {
         }
         CommittedRun run = new CommittedRun(directory.getStore());
         ProblemRecord problem = ProblemRecord.parseFrom(definition.getSpec().getProblem());
-        // Only release 0.1.0 stored no parameters. Its tables have no record once result.json is lost.
+        // Only release 0.1.0 stored no parameters. Its tables have no record once result.json, or the result.pb of a
+        // rewrite, is lost.
         if (earlier.isEmpty()
                 && !problem.hasParameters()
-                && StoredResult.readOrphanedFields(directory.getPath()).isEmpty()) {
+                && StoredResult.readOrphanedFields(directory.getPath())
+                        .getOrDefault("rounds", round.round())
+                        .equals(round.round())) {
             Optional<Plan> placement = DeliveredTables.readUnorderedPlan(directory.getPath(), workload)
                     .filter(plan -> plan.getHostCount() == round.incumbentObjective());
             if (placement.isPresent()) {
@@ -168,7 +171,16 @@ public final class ResultFiles {
         return recovered.isPresent() ? recovered.get() : checkPlan(workload, plans, OptionalInt.empty());
     }
 
+    /** Keeps a {@code placement} of release 0.1.0. Its moves get an order, since they may overload a host without one. */
     private CheckedPlan checkPlacement(Plan placement) throws IOException {
+        if (placement.getWorkload().hasCurrentHosts()) {
+            return checkPlan(
+                    placement.getWorkload(),
+                    DeliveredPlan.orderMoves(
+                            placement,
+                            ProblemRecord.parseFrom(definition.getSpec().getProblem())),
+                    OptionalInt.empty());
+        }
         try {
             AuditedOutput.checkInstance(
                     placement.getWorkload(), directory.getRoundLog().getAuditedRun());
@@ -263,6 +275,18 @@ public final class ResultFiles {
                         && StoredResult.getStop(record).equals(result.stop()))
                 .orElseThrow(() -> new DirectoryBusyException(
                         "Another command has just changed the result in " + directory + ". Repeat this one."));
+    }
+
+    /** Returns {@code result}, after writing it again if release 0.2.0 stored it, which stated no outcome. */
+    public static RunResult addMissingOutcome(OutputDirectory directory, RunResult result) throws IOException {
+        return directory
+                        .getPendingFiles()
+                        .readRecord()
+                        .filter(record ->
+                                !record.hasBound() && !record.getPlans().isEmpty())
+                        .isPresent()
+                ? deliverPlan(directory, result, result.getHostCount())
+                : result;
     }
 
     /** Replaces {@code result}, which is on disk or deferred, by one that delivers its stored plan on {@code hostCount} hosts. */
@@ -485,23 +509,14 @@ public final class ResultFiles {
         byte[] placement = PlanCsv.formatPlacement(plan);
         Map<String, Object> fields = ResultJson.describeResult(result, definition, directory.getStore(), placement);
         // The tables of release 0.1.0 are the only copy of its plan.
-        boolean isUnordered = record.getPlans().isEmpty();
-        boolean keepsTables = isUnordered && holdsIntactFiles(plan.getWorkload());
-        if (keepsTables) {
-            fields.putAll(Maps.filterKeys(
-                    Json.readObject(path.resolve(RESULT_FILE_NAME)), ResultAudit.UNORDERED_PLAN_FIELDS::contains));
-        } else if (isUnordered && plan.getWorkload().hasCurrentHosts()) {
-            fields.put("migrations", plan.listMigrations().size());
-            fields.put("hosts_to_add", plan.listNewHosts().size());
-        }
+        boolean keepsTables = record.getPlans().isEmpty() && holdsIntactFiles(plan.getWorkload());
         directory
                 .getPendingFiles()
                 .writeResult(record, Json.formatDocument(fields).getBytes(UTF_8), files -> {
                     if (!keepsTables) {
                         stageTables(files, plan, placement);
-                        if (!isUnordered
-                                && hasNextHosts(plan.getWorkload())
-                                && !(isDelivered(record) && NextHostsFile.isUsable(path, List.of(plan)))) {
+                        if (hasNextHosts(plan.getWorkload())
+                                && !(isDelivered(record, plan) && NextHostsFile.isUsable(path, List.of(plan)))) {
                             files.stageFile(NextHostsCsv.FILE_NAME, NextHostsCsv.formatHosts(List.of(plan)));
                         }
                     }
@@ -515,8 +530,16 @@ public final class ResultFiles {
                 });
     }
 
-    /** Returns whether the files already describe the plan of {@code record}. */
-    private boolean isDelivered(ResultRecord record) throws IOException {
+    /** Returns whether the files already describe {@code plan}, which is that of {@code record}. */
+    private boolean isDelivered(ResultRecord record, Plan plan) throws IOException {
+        Path path = directory.getPath();
+        // Without result.json, the tables may stem from different results.
+        if (Files.exists(path.resolve(RESULT_FILE_NAME))
+                && AtomicFiles.hasContent(path.resolve(PlanCsv.PLACEMENT_FILE_NAME), PlanCsv.formatPlacement(plan))
+                && AtomicFiles.hasContent(path.resolve(PlanCsv.MIGRATIONS_FILE_NAME), PlanCsv.formatMigrations(plan))
+                && AtomicFiles.hasContent(path.resolve(PlanCsv.HOSTS_FILE_NAME), PlanCsv.formatHosts(plan))) {
+            return true;
+        }
         return StoredResult.readRecord(directory.getPath())
                 .filter(stored -> stored.getHostCount() == record.getHostCount()
                         && stored.getPlans().equals(record.getPlans()))
@@ -526,10 +549,7 @@ public final class ResultFiles {
     private static void stageTables(StagedFiles files, Plan plan, byte[] placement) throws IOException {
         files.stageFile(PlanCsv.PLACEMENT_FILE_NAME, placement);
         if (plan.getWorkload().hasCurrentHosts()) {
-            // The unordered moves of release 0.1.0 have no sizes.
-            files.stageFile(
-                    PlanCsv.MIGRATIONS_FILE_NAME,
-                    plan.isOrdered() ? PlanCsv.formatMigrations(plan) : PlanCsv.formatMigrations(plan, List.of()));
+            files.stageFile(PlanCsv.MIGRATIONS_FILE_NAME, PlanCsv.formatMigrations(plan));
             files.stageFile(PlanCsv.HOSTS_FILE_NAME, PlanCsv.formatHosts(plan));
         }
         if (!plan.getWorkload().getUnplannedVms().isEmpty()) {
@@ -570,6 +590,8 @@ public final class ResultFiles {
     public boolean holdsCurrentResult(Workload workload) throws IOException {
         return StoredResult.readRecord(directory.getPath())
                         .filter(record -> !ResultDecoder.hasRoundedClaims(record, workload))
+                        // Release 0.1.0 did not order its moves.
+                        .filter(record -> !record.getPlans().isEmpty() || !workload.hasCurrentHosts())
                         .isPresent()
                 && !hasPlannedSizeClaims(workload)
                 && holdsIntactFiles(workload)

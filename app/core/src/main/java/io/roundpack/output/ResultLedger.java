@@ -18,12 +18,19 @@ import java.nio.file.Path;
  * cluster's round 0 replaces the client's own until the next result is written.
  *
  * @param store holds {@code run}
+ * @param roundLineCount later lines of rounds.jsonl were appended by a running command after the store was read
  */
-public record ResultLedger(Path directory, RunReader store, AuditedRun run, AuditedRun current) {
+public record ResultLedger(Path directory, RunReader store, AuditedRun run, AuditedRun current, long roundLineCount) {
     /** Audits the store in {@code directory} without locking or changing it. */
     public static ResultLedger readLedger(Path directory) throws IOException {
+        Path roundsFile = directory.resolve(RoundLog.FILE_NAME);
+        // Read first, because a round is committed before its line is appended.
+        long roundLineCount = Files.exists(roundsFile)
+                ? Files.readAllLines(roundsFile, ISO_8859_1).size()
+                : 0;
         RunReader store = DirectoryRunStore.openReadOnly(directory.resolve(OutputDirectory.STORE_NAME));
-        return selectLedger(directory, store, LedgerAudit.auditRun(store));
+        ResultLedger ledger = selectLedger(directory, store, LedgerAudit.auditRun(store));
+        return new ResultLedger(directory, ledger.store, ledger.run, ledger.current, roundLineCount);
     }
 
     static ResultLedger selectLedger(Path directory, RunReader store, AuditedRun current) throws IOException {
@@ -33,20 +40,20 @@ public record ResultLedger(Path directory, RunReader store, AuditedRun run, Audi
             if (Files.exists(resultFile)
                     && Files.readString(resultFile, ISO_8859_1)
                             .contains(replaced.readCommit(0).manifestId().toString())) {
-                return new ResultLedger(directory, replaced, LedgerAudit.auditRun(replaced), current);
+                return new ResultLedger(directory, replaced, LedgerAudit.auditRun(replaced), current, Long.MAX_VALUE);
             }
         }
-        return new ResultLedger(directory, store, current, current);
+        return new ResultLedger(directory, store, current, current, Long.MAX_VALUE);
     }
 
     /** Audits the result files, and throws {@link VerificationException} if one is missing, damaged or inconsistent. */
     public AuditedOutput auditFiles() throws IOException {
-        return AuditedOutput.auditFiles(directory, run, current);
+        return AuditedOutput.auditFiles(directory, run, current, roundLineCount);
     }
 
     /** As {@link #auditFiles}, without next-hosts.csv, which users edit. */
     @CanIgnoreReturnValue
     public AuditedOutput auditPlanFiles() throws IOException {
-        return AuditedOutput.auditPlanFiles(directory, run, current);
+        return AuditedOutput.auditPlanFiles(directory, run, current, roundLineCount);
     }
 }

@@ -3,6 +3,7 @@ package io.roundpack.migration;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.order.MoveOrder;
 import io.roundpack.migration.proto.MigrationRecord;
 import io.roundpack.migration.proto.MigrationState;
 import io.roundpack.migration.proto.MoveRecord;
@@ -130,6 +131,21 @@ public record DeliveredPlan(Plan plan, Optional<MoveSummary> moves) {
         return PackingRecords.parseMessage(MigrationState.parser(), content).getPlansList().stream()
                 .map(record -> createPlan(workload, record))
                 .toList();
+    }
+
+    /** Returns the content with the placement of {@code unorderedPlan}, which has current hosts, and an order of its moves. */
+    public static ByteString orderMoves(Plan unorderedPlan, ProblemRecord stored) {
+        int[] hosts = Ints.toArray(PackingRecords.parseMessage(MigrationState.parser(), encodePlan(unorderedPlan, 0))
+                .getPlans(0)
+                .getHostsList());
+        return MigrationState.newBuilder()
+                .addPlans(MoveOrder.createPlan(
+                        new Fleet(completeRecord(unorderedPlan.getWorkload(), stored)),
+                        hosts,
+                        new SeededRandom(0),
+                        new WorkBudget(Findings.ORDERING_WORK_PER_ITEM * hosts.length)))
+                .build()
+                .toByteString();
     }
 
     /** Returns the content that holds only {@code plan}, for {@link #fromContent}. */

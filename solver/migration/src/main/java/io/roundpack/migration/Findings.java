@@ -18,7 +18,7 @@ import java.util.function.BooleanSupplier;
 /** The best plans and bounds that one task knows: those of its round's state, and its own. */
 final class Findings {
     /** The most work for the order of one placement, for each item. An order is found however little is left. */
-    private static final long ORDERING_WORK_PER_ITEM = 60_000;
+    static final long ORDERING_WORK_PER_ITEM = 60_000;
 
     final Fleet fleet;
     final SeededRandom random;

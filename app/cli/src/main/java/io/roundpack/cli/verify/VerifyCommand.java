@@ -18,6 +18,7 @@ import io.roundpack.output.ResultAudit;
 import io.roundpack.output.ResultLedger;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.service.client.ClusterClient;
+import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.RunReader;
 import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.ledger.AuditedRun;
@@ -27,6 +28,7 @@ import io.roundpack.verifier.output.FleetAudit;
 import io.roundpack.verifier.output.MoveBoundCheck;
 import io.roundpack.verifier.proto.HostClaims;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -79,6 +81,8 @@ public final class VerifyCommand implements Callable<Integer> {
         for (Path runDirectory : FleetIndex.findRunDirectories(directory)) {
             OutputDirectory.readRunFile(runDirectory);
         }
+        Path resultFile = directory.resolve(FleetFiles.RESULT_FILE_NAME);
+        byte[] result = Files.isRegularFile(resultFile) ? Files.readAllBytes(resultFile) : null;
         try {
             if (FleetIndex.holdsFleet(directory)) {
                 verifyFleet(FleetIndex.readIndex(directory));
@@ -87,6 +91,10 @@ public final class VerifyCommand implements Callable<Integer> {
             }
             return ExitCode.OK;
         } catch (VerificationException e) {
+            if (result != null && !AtomicFiles.hasContent(resultFile, result)) {
+                throw new IOException(
+                        "Another command has just changed the result in " + directory + ". Repeat this one.", e);
+            }
             Console.printError("Verification of " + directory + " failed: " + e.getMessage());
             return ExitCode.SOFTWARE;
         }

@@ -49,12 +49,13 @@ public record AuditedOutput(Plan plan, Manifest manifest, int lowerBound) {
      * @throws VerificationException if a file is missing, damaged or inconsistent with {@code run}
      */
     public static AuditedOutput auditFiles(Path directory, AuditedRun run) throws IOException {
-        return auditFiles(directory, run, run);
+        return auditFiles(directory, run, run, Long.MAX_VALUE);
     }
 
-    /** As {@link #auditFiles(Path, AuditedRun)}, but rounds.jsonl may follow {@code current}, which has replaced {@code run}. */
-    public static AuditedOutput auditFiles(Path directory, AuditedRun run, AuditedRun current) throws IOException {
-        AuditedOutput output = auditPlanFiles(directory, run, current);
+    /** As {@link #auditFiles(Path, AuditedRun)}, but rounds.jsonl may follow {@code current}, which has replaced {@code run}, and only its first {@code roundLineCount} lines are read. */
+    public static AuditedOutput auditFiles(Path directory, AuditedRun run, AuditedRun current, long roundLineCount)
+            throws IOException {
+        AuditedOutput output = auditPlanFiles(directory, run, current, roundLineCount);
         Workload workload = output.plan.getWorkload();
         if (workload.hasCurrentHosts() && workload.getSource().clusterCount() == 1) {
             PlanAudit.checkNextHosts(directory, List.of(output.plan));
@@ -62,8 +63,9 @@ public record AuditedOutput(Plan plan, Manifest manifest, int lowerBound) {
         return output;
     }
 
-    /** As {@link #auditFiles(Path, AuditedRun, AuditedRun)}, without next-hosts.csv, which users edit. */
-    public static AuditedOutput auditPlanFiles(Path directory, AuditedRun run, AuditedRun current) throws IOException {
+    /** As {@link #auditFiles(Path, AuditedRun, AuditedRun, long)}, without next-hosts.csv, which users edit. */
+    public static AuditedOutput auditPlanFiles(Path directory, AuditedRun run, AuditedRun current, long roundLineCount)
+            throws IOException {
         JsonRecord result = JsonRecord.parseObject(RESULT_FILE_NAME, readText(directory, RESULT_FILE_NAME));
         result.checkField("format_version", RESULT_FORMAT_VERSION);
         int round = result.getIndex("rounds", run.manifests().size());
@@ -84,7 +86,10 @@ public record AuditedOutput(Plan plan, Manifest manifest, int lowerBound) {
                 "placement_sha256", Hashing.sha256().hashBytes(placementCsv).toString());
         output.checkResult(result, run);
         output.checkDerivedFiles(directory, run);
-        List<String> roundLines = readText(directory, ROUNDS_FILE_NAME).lines().toList();
+        List<String> roundLines = readText(directory, ROUNDS_FILE_NAME)
+                .lines()
+                .limit(roundLineCount)
+                .toList();
         try {
             checkRoundLog(roundLines, run.manifests(), round);
         } catch (VerificationException e) {

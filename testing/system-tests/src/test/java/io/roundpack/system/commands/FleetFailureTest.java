@@ -11,6 +11,7 @@ import io.roundpack.api.FleetRun;
 import io.roundpack.api.Run;
 import io.roundpack.api.RunDeletedException;
 import io.roundpack.api.SolveOptions;
+import io.roundpack.engine.StopReason;
 import io.roundpack.model.Outcome;
 import io.roundpack.model.Plan;
 import io.roundpack.model.files.FleetIndex;
@@ -22,6 +23,7 @@ import io.roundpack.output.proto.RunFile;
 import io.roundpack.rpc.Credentials;
 import io.roundpack.service.master.MasterNode;
 import io.roundpack.store.ChecksummedFiles;
+import io.roundpack.system.harness.ExpectedFailure;
 import io.roundpack.system.harness.InProcessMaster;
 import io.roundpack.system.harness.RoundpackProcess;
 import io.roundpack.system.harness.RunServiceProxy;
@@ -138,6 +140,42 @@ class FleetFailureTest extends ApiTestBase {
 
         assertThat(output.readResult().get("outcome").textValue()).isEqualTo("failed");
         harness.runCommand("verify", output);
+    }
+
+    @Test
+    void aLimitOnRoundsIsRemovedOnlyAfterAllClustersHaveStopped() throws Exception {
+        createFleet(2, 60, new SolveOptions().setMaxRounds(0)).close();
+        // As a command that is killed after the result of one cluster.
+        try (Run run = Run.open(getRunDirectory(0), new SolveOptions())) {
+            assertThat(run.solve(round -> {}).stop().reason()).isEqualTo(StopReason.MAX_ROUNDS);
+        }
+
+        FleetRun.open(output.directory(), new SolveOptions()).close();
+
+        assertThat(OutputDirectory.readRunFile(getRunDirectory(0)).getMaxRound())
+                .isZero();
+        resumeFleet(new SolveOptions(), "");
+        FleetRun.open(output.directory(), new SolveOptions()).close();
+        assertThat(OutputDirectory.readRunFile(getRunDirectory(0)).getMaxRound())
+                .isEqualTo(Integer.MAX_VALUE);
+    }
+
+    /** Round 0 proves the host count of the first cluster, whose VMs fit one host. */
+    @Test
+    @ExpectedFailure("the stop_reason of the totals")
+    void theTotalsHaveTheStopReasonOfTheStatus() throws Exception {
+        Path input = writeCurrentHosts(2, 60);
+        Files.writeString(input, Files.readString(input).replaceAll("(,[0-9]+){5}(,esx[0-9]+,c0)", ",1,1,1,1,1$2"));
+        try (FleetRun fleet = FleetRun.create(
+                WorkloadReader.readFleet(input, HOST),
+                output.directory(),
+                new SolveOptions().setWorkerCount(1).setDeadline(Duration.ofMillis(1)))) {
+            fleet.solve(name -> round -> {});
+        }
+
+        assertThat(output.readResult().get("stop_reason").textValue())
+                .as("the stop_reason of the totals")
+                .isEqualTo(readStatus(output).get("stop_reason").textValue());
     }
 
     @Test

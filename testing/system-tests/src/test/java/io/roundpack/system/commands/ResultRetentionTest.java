@@ -26,6 +26,7 @@ import io.roundpack.model.files.PlanCsv;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.ResultFiles;
+import io.roundpack.output.ResultLedger;
 import io.roundpack.output.RunResult;
 import io.roundpack.output.Stop;
 import io.roundpack.output.proto.ResultRecord;
@@ -122,16 +123,80 @@ class ResultRetentionTest extends ApiTestBase {
 
     @ParameterizedTest
     @ValueSource(strings = {"root-prices.json", "hosts.csv", "migrations.csv"})
-    void aMissingFileOfTheFirstReleaseChangesNoTable(String fileName) throws Exception {
+    void aMissingFileOfTheFirstReleaseKeepsItsPlacement(String fileName) throws Exception {
         copyDirectory(RESOURCES.resolve("format-1/run"));
-        assertResumeRestoresFile(fileName);
+        Map<Path, String> tables = hashOutput("placement\\.csv");
+        List<String> hostRows = readHostRows();
+        Files.delete(output.directory().resolve(fileName));
+
+        resumeRun(new SolveOptions());
+
+        assertThat(hashFiles(output.directory())).containsAllEntriesOf(tables);
+        assertThat(readHostRows()).isEqualTo(hostRows);
+        harness.runCommand("verify", output);
+    }
+
+    /** Omits the temporary hosts, which the order of the moves of release 0.1.0 may add. */
+    private List<String> readHostRows() throws IOException {
+        Path file = output.directory().resolve("hosts.csv");
+        return Files.exists(file)
+                ? Files.readAllLines(file).stream()
+                        .filter(row -> !row.endsWith(",temporary"))
+                        .toList()
+                : List.of();
+    }
+
+    /** Releases 0.4.0 to 0.6.0 added an outcome to such a result, whose result.pb may be lost. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "\"outcome\": \"executable\","})
+    void aResumeOrdersTheMovesOfTheFirstRelease(String addedField) throws Exception {
+        copyDirectory(RESOURCES.resolve("format-1/run"));
+        Map<Path, String> placement = hashOutput("placement\\.csv");
+        Path file = output.directory().resolve("result.json");
+        Files.writeString(file, Files.readString(file).replaceFirst("\\{", "{" + addedField));
+
+        RunResult result = resumeRun(new SolveOptions());
+
+        assertThat(result.plan().isOrdered()).isTrue();
+        assertThat(readMigrations()).isNotEmpty().isEqualTo(result.plan().listMigrations());
+        assertThat(hashOutput("placement\\.csv")).isEqualTo(placement);
+        auditDirectory(output.directory());
+    }
+
+    @Test
+    void anAuditIgnoresTheRoundsThatAreCommittedAfterItsStart() throws Exception {
+        solveRun(new SolveOptions().setMaxRounds(0));
+        Path path = output.directory();
+        ResultLedger ledger = ResultLedger.readLedger(path);
+        commitRoundWithoutResult(path);
+        try (OutputDirectory directory = OutputDirectory.openRun(path, OutputDirectory.readRunFile(path))) {
+            assertThat(directory.getRoundLog().finishLog()).hasSizeGreaterThan(1);
+        }
+
+        assertThatCode(ledger::auditFiles).doesNotThrowAnyException();
+    }
+
+    @Test
+    void aLostRecordKeepsAnEditOfTheNextHosts() throws Exception {
+        try (Run run = createRunWithCurrentHosts(6, new SolveOptions().setDeadline(Duration.ofMillis(1)))) {
+            run.solve(round -> {});
+        }
+        Path file = output.directory().resolve("next-hosts.csv");
+        String edited = Files.readString(file).replace("esx0", "renamed");
+        Files.writeString(file, edited);
+        Files.delete(output.directory().resolve("result.pb"));
+
+        resumeRun(new SolveOptions());
+
+        assertThat(file).hasContent(edited);
     }
 
     @Test
     void anInterruptedRewriteKeepsThePlanOfTheFirstRelease() throws Exception {
         copyDirectory(RESOURCES.resolve("format-1/run"));
         Path path = output.directory();
-        Map<Path, String> tables = hashOutput(".*\\.csv");
+        Map<Path, String> tables = hashOutput("placement\\.csv");
+        List<String> hostRows = readHostRows();
         RunResult result = ResultFiles.readDeliveredResult(path);
         try (OutputDirectory directory = OutputDirectory.openRun(path, OutputDirectory.readRunFile(path))) {
             directory.getPendingFiles().deferResult();
@@ -151,7 +216,8 @@ class ResultRetentionTest extends ApiTestBase {
 
         resumeRun(new SolveOptions());
 
-        assertThat(hashOutput(".*\\.csv")).isEqualTo(tables);
+        assertThat(hashFiles(path)).containsAllEntriesOf(tables);
+        assertThat(readHostRows()).isEqualTo(hostRows);
         auditDirectory(path);
     }
 
@@ -253,7 +319,8 @@ class ResultRetentionTest extends ApiTestBase {
     @CsvSource({"run, {", "run, ''", "run,", "packing-frontier, {"})
     void aTruncatedResultOfTheFirstReleaseIsWrittenAgain(String name, @Nullable String content) throws Exception {
         copyDirectory(RESOURCES.resolve("format-1").resolve(name));
-        Map<Path, String> tables = hashOutput(".*\\.csv");
+        Map<Path, String> tables = hashOutput("placement\\.csv");
+        List<String> hostRows = readHostRows();
         Path file = output.directory().resolve("result.json");
         Files.delete(file);
         if (content != null) {
@@ -262,7 +329,8 @@ class ResultRetentionTest extends ApiTestBase {
 
         assertThatCode(() -> resumeRun(new SolveOptions())).doesNotThrowAnyException();
 
-        assertThat(hashOutput(".*\\.csv")).isEqualTo(tables);
+        assertThat(hashFiles(output.directory())).containsAllEntriesOf(tables);
+        assertThat(readHostRows()).isEqualTo(hostRows);
         auditDirectory(output.directory());
     }
 
@@ -560,6 +628,16 @@ class ResultRetentionTest extends ApiTestBase {
             assertThat(hashFiles(output.directory())).containsAllEntriesOf(tables);
         }
         auditDirectory(output.directory());
+    }
+
+    @Test
+    void aResumeAddsTheOutcomeToTotalsOfAnEarlierReleaseThatAreNotExecutable() throws Exception {
+        copyDirectory(RESOURCES.resolve("release-0.2.0/clusters-with-added-host"));
+
+        harness.startCommand("resume", output).expectExit(7);
+
+        assertThat(output.readResult().path("outcome").textValue()).isEqualTo("hosts_missing");
+        harness.runCommand("verify", output);
     }
 
     @Test
