@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -83,6 +84,23 @@ final class FreeStorage {
     /** Returns whether {@code vms} fit {@code host} together. {@code movesFirst} is as for {@link #reserveStorage}. */
     boolean hasStorage(List<UnplannedVm> vms, String host, boolean movesFirst) {
         return fitsResidual(vms, residuals.get(host)) && (!movesFirst || fitsResidual(vms, initialResiduals.get(host)));
+    }
+
+    /** Returns a test that rejects a VM only if none of the target {@code hosts} has storage for it, now or after further reservations. */
+    Predicate<UnplannedVm> createUpperBound(List<String> hosts, boolean movesFirst) {
+        if (hosts.isEmpty()) {
+            return vm -> false;
+        }
+        BigDecimal[] maxResidual = new BigDecimal[workload.getResources().size()];
+        Arrays.fill(maxResidual, BigDecimal.ZERO);
+        for (String host : hosts) {
+            BigDecimal[] residual = requireNonNull(residuals.get(host));
+            BigDecimal[] initialResidual = movesFirst ? requireNonNull(initialResiduals.get(host)) : residual;
+            Arrays.setAll(
+                    maxResidual,
+                    dimension -> maxResidual[dimension].max(residual[dimension].min(initialResidual[dimension])));
+        }
+        return vm -> fitsResidual(List.of(vm), maxResidual);
     }
 
     /** Returns how many times {@code vm} fits what is free on {@code host}. */

@@ -131,6 +131,7 @@ final class RelocationPlanner {
             case SEARCH, SEARCH_FOR_SMALL_VMS -> searchTargets(actions, firstActions);
         };
         relocationsByGroup.values().removeIf(action -> targets.containsKey(action.vm()));
+        TargetBounds bounds = new TargetBounds(listTargetHosts(), storage, groups, movesFirst);
         actions.replaceAll(action -> needsTarget(action)
                 ? completeAction(
                         action,
@@ -138,7 +139,9 @@ final class RelocationPlanner {
                                 ? targets.get(action.vm())
                                 : assignTarget(
                                         action,
-                                        relocationsByGroup.removeAll(action.vm().affinityGroup())))
+                                        relocationsByGroup.removeAll(action.vm().affinityGroup()),
+                                        bounds),
+                        bounds)
                 : action);
         return actions;
     }
@@ -163,8 +166,11 @@ final class RelocationPlanner {
     }
 
     private RelocationSearch createSearch() {
-        return new RelocationSearch(
-                Stream.concat(usedHosts.stream(), spareHosts.stream()).toList(), storage, groups, movesFirst);
+        return new RelocationSearch(listTargetHosts(), storage, groups, movesFirst);
+    }
+
+    private List<String> listTargetHosts() {
+        return Stream.concat(usedHosts.stream(), spareHosts.stream()).toList();
     }
 
     private static boolean needsTarget(UnplannedAction action) {
@@ -202,21 +208,26 @@ final class RelocationPlanner {
         return new UnplannedAction(vm, Kind.STAY, null, false, false);
     }
 
-    private UnplannedAction completeAction(UnplannedAction action, @Nullable String target) {
+    private UnplannedAction completeAction(UnplannedAction action, @Nullable String target, TargetBounds bounds) {
         boolean lacksTarget = target == null
                 && (action.precedesMoves()
                         || (isEmptied(action.vm().host())
-                                && Stream.concat(usedHosts.stream(), spareHosts.stream())
-                                        .noneMatch(
-                                                host -> storage.hasStorage(List.of(action.vm()), host, movesFirst))));
+                                && (!bounds.mayHaveStorage(action.vm())
+                                        || Stream.concat(usedHosts.stream(), spareHosts.stream())
+                                                .noneMatch(host ->
+                                                        storage.hasStorage(List.of(action.vm()), host, movesFirst)))));
         return new UnplannedAction(action.vm(), action.kind(), target, action.precedesMoves(), lacksTarget);
     }
 
     /** The first VM of an affinity group prefers a host for all of {@code groupActions}, because the others must follow it. */
-    private @Nullable String assignTarget(UnplannedAction action, List<UnplannedAction> groupActions) {
+    private @Nullable String assignTarget(
+            UnplannedAction action, List<UnplannedAction> groupActions, TargetBounds bounds) {
         String host = groupActions.size() > 1 ? findTarget(groupActions) : null;
-        if (host == null) {
+        if (host == null && bounds.mayHaveTarget(action.vm())) {
             host = findTarget(List.of(action));
+            if (host == null) {
+                bounds.tightenBounds(action.vm());
+            }
         }
         if (host != null) {
             storage.reserveStorage(action.vm(), host, movesFirst || action.precedesMoves());

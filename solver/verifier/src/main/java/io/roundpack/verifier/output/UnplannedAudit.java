@@ -6,9 +6,10 @@ import static io.roundpack.verifier.VerificationException.checkCondition;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
-import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Streams;
 import io.roundpack.model.HostAction;
 import io.roundpack.model.Outcome;
@@ -25,6 +26,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -50,9 +52,15 @@ public final class UnplannedAudit {
     private final Map<String, BigDecimal[]> initialResiduals = new HashMap<>();
 
     /** The members of each group that end on a possible target, by the group's name. */
-    private final ListMultimap<String, Member> affinityMembers = ArrayListMultimap.create();
+    private final SetMultimap<String, String> hostsByAffinityGroup = HashMultimap.create();
 
-    private final ListMultimap<String, Member> antiAffinityMembers = ArrayListMultimap.create();
+    private final SetMultimap<String, String> hostsByAntiAffinityGroup = HashMultimap.create();
+
+    /** The hosts that a member of each affinity group leaves. */
+    private final SetMultimap<String, String> departureHostsByGroup = HashMultimap.create();
+
+    /** The hosts on which a member of each anti-affinity group arrives. */
+    private final SetMultimap<String, String> arrivalHostsByGroup = HashMultimap.create();
 
     /** The relocated VMs that keep their storage on a host that stays on. */
     private final Set<UnplannedVm> lateVms = new HashSet<>();
@@ -141,7 +149,7 @@ public final class UnplannedAudit {
             audit.evictions =
                     relocations.stream().filter(row -> audit.isEvicted(row.vm)).toList();
             relocations.stream().filter(row -> !row.target.isEmpty()).forEach(row -> audit.addVm(row.vm, row.target));
-            relocations.stream().filter(row -> row.target.isEmpty()).forEach(row -> audit.checkNoTarget(row.vm));
+            audit.checkNoTargets(relocations);
             audit.checkOutcome(outcomeName);
             return relocations.size();
         } catch (IOException | UncheckedIOException | VerificationException e) {
@@ -240,15 +248,39 @@ public final class UnplannedAudit {
         }
     }
 
-    private void checkNoTarget(UnplannedVm vm) {
-        checkCondition(
-                vm.kind() != UnplannedVm.Kind.STOPPED
-                        || vm.pinned()
-                        || initialResiduals.keySet().stream()
-                                .noneMatch(host ->
-                                        !host.equals(vm.host()) && hasStorage(vm, host) && allowsHost(vm, host)),
-                "%s has no to_host, but a host has storage for it",
-                quoteText(vm.name()));
+    /** The hosts are filtered for many VMs at once, because a test of every pair would take the result past its deadline. */
+    private void checkNoTargets(List<Row> relocations) {
+        List<UnplannedVm> vms = relocations.stream()
+                .filter(row -> row.target.isEmpty() && row.vm.kind() == UnplannedVm.Kind.STOPPED && !row.vm.pinned())
+                .map(Row::vm)
+                .toList();
+        List<String> hosts = filterByLeastDemands(initialResiduals.keySet().stream(), vms);
+        for (Collection<UnplannedVm> groupVms : Multimaps.index(
+                        vms, vm -> Arrays.asList(vm.affinityGroup(), vm.antiAffinityGroups()))
+                .asMap()
+                .values()) {
+            UnplannedVm firstVm = groupVms.iterator().next();
+            List<String> allowedHosts =
+                    filterByLeastDemands(hosts.stream().filter(host -> allowsHost(firstVm, host)), groupVms);
+            for (UnplannedVm vm : groupVms) {
+                checkCondition(
+                        allowedHosts.stream().noneMatch(host -> !host.equals(vm.host()) && hasStorage(vm, host)),
+                        "%s has no to_host, but a host has storage for it",
+                        quoteText(vm.name()));
+            }
+        }
+    }
+
+    /** Returns those of {@code hosts} that have the least demand of {@code vms} free in each dimension. */
+    private List<String> filterByLeastDemands(Stream<String> hosts, Collection<UnplannedVm> vms) {
+        return vms.stream()
+                .map(UnplannedVm::demands)
+                .reduce((first, second) -> Streams.zip(first.stream(), second.stream(), BigDecimal::min)
+                        .toList())
+                .map(demands -> hosts.filter(host -> fitsResidual(demands, residuals.get(host))
+                                && (evictions.isEmpty() || fitsResidual(demands, initialResiduals.get(host))))
+                        .toList())
+                .orElse(List.of());
     }
 
     /** Agents are reserved for on every host, and the plan adds nothing to a host without a residual. */
@@ -276,32 +308,29 @@ public final class UnplannedAudit {
 
     private void addMember(@Nullable String affinityGroup, List<String> antiAffinityGroups, Member member) {
         if (affinityGroup != null) {
-            affinityMembers.put(affinityGroup, member);
+            hostsByAffinityGroup.put(affinityGroup, member.host);
         }
-        antiAffinityGroups.forEach(group -> antiAffinityMembers.put(group, member));
-    }
-
-    private List<Member> listAffinityMembers(UnplannedVm vm) {
-        return vm.affinityGroup() == null ? List.of() : affinityMembers.get(vm.affinityGroup());
-    }
-
-    private Stream<Member> streamAntiAffinityMembers(UnplannedVm vm) {
-        return vm.antiAffinityGroups().stream().flatMap(group -> antiAffinityMembers.get(group).stream());
+        antiAffinityGroups.forEach(group -> hostsByAntiAffinityGroup.put(group, member.host));
+        if (!member.host.equals(member.oldHost)) {
+            antiAffinityGroups.forEach(group -> arrivalHostsByGroup.put(group, member.host));
+            if (affinityGroup != null && member.oldHost != null) {
+                departureHostsByGroup.put(affinityGroup, member.oldHost);
+            }
+        }
     }
 
     /** Returns whether a VM of its affinity group leaves its host, or one of an anti-affinity group arrives there. */
     private boolean isDisplaced(UnplannedVm vm) {
-        String host = vm.host();
-        return listAffinityMembers(vm).stream()
-                        .anyMatch(member -> host.equals(member.oldHost) && !host.equals(member.host))
-                || streamAntiAffinityMembers(vm)
-                        .anyMatch(member -> host.equals(member.host) && !host.equals(member.oldHost));
+        return departureHostsByGroup.containsEntry(vm.affinityGroup(), vm.host())
+                || vm.antiAffinityGroups().stream()
+                        .anyMatch(group -> arrivalHostsByGroup.containsEntry(group, vm.host()));
     }
 
     private boolean allowsHost(UnplannedVm vm, String host) {
-        List<Member> partners = listAffinityMembers(vm);
-        return (partners.isEmpty() || partners.stream().anyMatch(member -> member.host.equals(host)))
-                && streamAntiAffinityMembers(vm).noneMatch(member -> member.host.equals(host));
+        return (!hostsByAffinityGroup.containsKey(vm.affinityGroup())
+                        || hostsByAffinityGroup.containsEntry(vm.affinityGroup(), host))
+                && vm.antiAffinityGroups().stream()
+                        .noneMatch(group -> hostsByAntiAffinityGroup.containsEntry(group, host));
     }
 
     private boolean isEvicted(UnplannedVm relocatedVm) {
@@ -317,16 +346,16 @@ public final class UnplannedAudit {
     }
 
     private boolean hasStorage(UnplannedVm vm, String host, boolean arrivesFirst) {
-        return fitsResidual(vm, residuals.get(host))
-                && (host.equals(vm.host()) || fitsResidual(vm, spareResiduals.get(host)))
-                && (!arrivesFirst || fitsResidual(vm, requireNonNull(initialResiduals.get(host))));
+        return fitsResidual(vm.demands(), residuals.get(host))
+                && (host.equals(vm.host()) || fitsResidual(vm.demands(), spareResiduals.get(host)))
+                && (!arrivesFirst || fitsResidual(vm.demands(), requireNonNull(initialResiduals.get(host))));
     }
 
-    private static boolean fitsResidual(UnplannedVm vm, BigDecimal @Nullable [] residual) {
+    private static boolean fitsResidual(List<BigDecimal> demands, BigDecimal @Nullable [] residual) {
         return residual == null
                 || IntStream.range(0, residual.length)
-                        .filter(dimension -> vm.demands().get(dimension).signum() > 0)
-                        .allMatch(dimension -> vm.demands().get(dimension).compareTo(residual[dimension]) <= 0);
+                        .filter(dimension -> demands.get(dimension).signum() > 0)
+                        .allMatch(dimension -> demands.get(dimension).compareTo(residual[dimension]) <= 0);
     }
 
     private static void subtractDemands(List<BigDecimal> demands, BigDecimal @Nullable [] residual) {

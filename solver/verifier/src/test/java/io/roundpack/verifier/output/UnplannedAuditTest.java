@@ -1,8 +1,10 @@
 package io.roundpack.verifier.output;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import com.sun.management.ThreadMXBean;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Host;
 import io.roundpack.model.InputOptions;
@@ -14,12 +16,14 @@ import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
 import io.roundpack.model.files.PlanCsv;
 import io.roundpack.verifier.VerificationException;
+import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -63,6 +67,67 @@ class UnplannedAuditTest {
         assertThat(planCount).isGreaterThan(1000);
     }
 
+    /** A test of a VM against a host allocates over 100 bytes. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void vmsWithoutATargetAreNotTestedAgainstEveryHost(boolean lacksStorage) {
+        int hostCount = 500;
+        int stoppedCount = 4000;
+        List<String> groups = lacksStorage ? List.of() : List.of("all");
+        List<Host> hosts = new ArrayList<>(List.of(new Host("source", Host.State.MAINTENANCE)));
+        List<Vm> vms = new ArrayList<>();
+        for (int row = 0; row < hostCount; row++) {
+            hosts.add(new Host("h" + row, Host.State.ON));
+            vms.add(new Vm("vm" + row, row, List.of(5L), null, groups, "h" + row));
+        }
+        List<UnplannedVm> stoppedVms = new ArrayList<>();
+        for (int row = hostCount; row < hostCount + stoppedCount; row++) {
+            List<BigDecimal> demands = List.of(BigDecimal.valueOf((lacksStorage ? 60_000 : 20_000) - row, 4));
+            stoppedVms.add(
+                    new UnplannedVm("vm" + row, row, UnplannedVm.Kind.STOPPED, "source", demands, null, groups, false));
+        }
+        Plan plan = new Plan(
+                        new Workload(createSource(0, true), List.of(DISK), vms, hosts, stoppedVms),
+                        hosts.stream().skip(1).map(Host::name).toList())
+                .withMigrations(List.of());
+        ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+        int relocationCount = UnplannedAudit.auditFile(
+                plan,
+                PlanCsv.formatUnplannedVms(plan),
+                plan.getRelocationOutcome().formatName());
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(100L * hostCount * stoppedCount);
+        assertThat(relocationCount).isEqualTo(stoppedCount);
+        assertThat(plan.listUnplannedActions())
+                .allMatch(action -> action.targetHost() == null && action.lacksTarget() == lacksStorage);
+    }
+
+    @Test
+    void auditRejectsARemovedTarget() {
+        Random random = new Random(2);
+        int targetCount = 0;
+        for (int trial = 0; trial < 3000; trial++) {
+            Plan plan;
+            try {
+                plan = createPlan(random, true);
+                var unused = MigrationReplay.computePeakLoads(plan);
+            } catch (BadInputException | VerificationException e) {
+                continue;
+            }
+            String content = new String(PlanCsv.formatUnplannedVms(plan), UTF_8);
+            String forgedContent = content.replaceFirst(",relocate,h\\d", ",relocate,");
+            if (!forgedContent.equals(content)) {
+                targetCount++;
+                assertThatCode(() -> UnplannedAudit.auditFile(plan, forgedContent.getBytes(UTF_8), ""))
+                        .as(forgedContent)
+                        .hasMessageContaining("has no to_host, but a host has storage for it");
+            }
+        }
+        assertThat(targetCount).isGreaterThan(100);
+    }
+
     private static Plan createPlan(Random random, boolean searchesRelocations) {
         List<Vm> vms = new ArrayList<>();
         List<String> hostByVm = new ArrayList<>();
@@ -90,8 +155,12 @@ class UnplannedAuditTest {
                     drawGroups(random),
                     HOSTS.get(host).state() != Host.State.ON && random.nextInt(4) == 0));
         }
-        int spareCount = random.nextInt(3);
-        InputSource source = new InputSource(
+        InputSource source = createSource(random.nextInt(3), searchesRelocations);
+        return new Plan(new Workload(source, List.of(DISK), vms, HOSTS, stoppedVms), hostByVm).withMigrations(moves);
+    }
+
+    private static InputSource createSource(int spareCount, boolean searchesRelocations) {
+        return new InputSource(
                 "",
                 InputOptions.NONE.withSpareHosts(spareCount),
                 List.of(),
@@ -107,7 +176,6 @@ class UnplannedAuditTest {
                 spareCount > 0,
                 searchesRelocations,
                 List.of());
-        return new Plan(new Workload(source, List.of(DISK), vms, HOSTS, stoppedVms), hostByVm).withMigrations(moves);
     }
 
     private static @Nullable String drawAffinityGroup(Random random) {
