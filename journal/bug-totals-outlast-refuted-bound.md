@@ -5,3 +5,4 @@
 - **Cause.** New totals must not repeat damaged files, and the rollback kept the old ones.
 - **Fix.** A command that has refuted a bound and writes no totals deletes their `result.json` and `report.html`.
 - **Test.** `FleetFailureTest.noTotalsOutlastARefutedBoundBesideADamagedCluster`.
+- **Second case.** After a refutation by a command on one cluster, each `resume` of all failed but kept the totals. It now deletes them too (`noTotalsOutlastABoundThatACommandOnOneClusterHasRefuted`, which failed before).

@@ -15,6 +15,7 @@ import io.roundpack.output.NextHostsFile;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.ReportFile;
 import io.roundpack.output.ResultFiles;
+import io.roundpack.output.StoredProof;
 import io.roundpack.planning.PlanRisks;
 import io.roundpack.report.ReportHtml;
 import io.roundpack.report.SiteReport;
@@ -179,6 +180,19 @@ final class FleetDirectory implements Closeable {
                 clusterPublication.replaceFiles();
                 files.replaceFiles();
             }));
+        }
+    }
+
+    /** Returns whether the bound of the run in {@code runDirectory} was refuted after the totals were written. */
+    boolean hidesRefutation(Path runDirectory) {
+        try {
+            return StoredProof.isRefuted(runDirectory)
+                    && !"failed"
+                            .equals(Json.readObject(path.resolve(FleetFiles.RESULT_FILE_NAME))
+                                    .get("proof_check"));
+        } catch (IOException e) {
+            // A missing or damaged file states no verdict.
+            return false;
         }
     }
 

@@ -127,6 +127,9 @@ public final class FleetRun implements Closeable {
                     throw e;
                 } catch (IOException e) {
                     fleet.openFailures.put(cluster, e);
+                    if (fleet.directory.hidesRefutation(runDirectory)) {
+                        fleet.directory.invalidateTotals();
+                    }
                     return Optional.empty();
                 }
             });

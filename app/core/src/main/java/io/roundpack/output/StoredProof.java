@@ -49,6 +49,13 @@ public final class StoredProof {
                 .isPresent();
     }
 
+    /** Returns whether the proof check has refuted the bound of the result in {@code directory}. */
+    public static boolean isRefuted(Path directory) throws IOException {
+        return StoredResult.readLastBound(directory)
+                .filter(bound -> bound.status() == CheckedBound.Status.FAILED)
+                .isPresent();
+    }
+
     static String describeDefect(String defect) {
         return "The verifier rejects the stored lower bound (" + defect
                 + "). The placement does not depend on it. To get a proven bound, solve the input again.";

@@ -116,6 +116,19 @@ class FleetFailureTest extends ApiTestBase {
     }
 
     @Test
+    void noTotalsOutlastABoundThatACommandOnOneClusterHasRefuted() throws Exception {
+        solveFleet(new SolveOptions().setDeadline(Duration.ofMillis(1)));
+        Path file = getRunDirectory(0).resolve("result.pb");
+        ResultRecord.Builder record = ChecksummedFiles.readMessage(file, ResultRecord.parser()).toBuilder();
+        record.getBoundBuilder().setStatus("FAILED").setDefect("a false claim");
+        Files.write(file, ChecksummedFiles.encodeMessage(record.build()).toByteArray());
+
+        assertThatThrownBy(() -> resumeFleet(new SolveOptions(), "")).hasMessageContaining("a false claim");
+
+        assertThat(output.directory().resolve("result.json")).doesNotExist();
+    }
+
+    @Test
     void aFailedSearchOfOneClusterIsTheOutcomeOfTotalsWithoutASearch() throws Exception {
         solveFleet(new SolveOptions().setDeadline(Duration.ofMillis(1)));
 
