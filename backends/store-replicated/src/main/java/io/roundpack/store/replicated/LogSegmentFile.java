@@ -1,6 +1,7 @@
 package io.roundpack.store.replicated;
 
 import com.google.common.io.MoreFiles;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.CodedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
@@ -80,6 +82,17 @@ record LogSegmentFile(Path file, long startIndex, boolean isOpen) {
     boolean endsBefore(TermIndex entry) throws IOException {
         return readContent().lastIndex() <= entry.getIndex()
                 && readEntries().stream().map(TermIndex::valueOf).noneMatch(entry::equals);
+    }
+
+    /** Returns the last index in the name, or -1 if it has none. */
+    long parseEndIndex() {
+        String name = file.getFileName().toString();
+        return Objects.requireNonNullElse(Longs.tryParse(name.substring(name.indexOf('-') + 1)), -1L);
+    }
+
+    /** Returns the path that this segment has once it is closed after entry {@code lastIndex}. */
+    Path getClosedFile(long lastIndex) {
+        return file.resolveSibling("log_" + startIndex + "-" + lastIndex);
     }
 
     private static Tail classifyTail(byte[] bytes, int start) {

@@ -133,6 +133,13 @@ final class LogStorage {
 
     void commitLoad() throws IOException {
         checkpoint.deleteLinks();
+        try {
+            for (Path replacedDirectory : listReplacedSnapshotDirectories()) {
+                MoreFiles.deleteRecursively(replacedDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
+            }
+        } catch (IOException e) {
+            LOGGER.warn("Cannot delete the replaced snapshots in {}: {}", groupDirectory, e.toString());
+        }
     }
 
     void rollBackLoad() throws IOException {
@@ -144,12 +151,17 @@ final class LogStorage {
         if (Files.notExists(groupDirectory) || !Files.notExists(snapshotDirectory)) {
             return;
         }
-        Optional<Path> renamedDirectory = MoreFiles.listFiles(groupDirectory).stream()
-                .filter(path -> path.getFileName().toString().startsWith("sm.tmp"))
-                .max(Comparator.naturalOrder());
+        Optional<Path> renamedDirectory =
+                listReplacedSnapshotDirectories().stream().max(Comparator.naturalOrder());
         if (renamedDirectory.isPresent()) {
             Files.move(renamedDirectory.get(), snapshotDirectory);
         }
+    }
+
+    private List<Path> listReplacedSnapshotDirectories() throws IOException {
+        return MoreFiles.listFiles(groupDirectory).stream()
+                .filter(path -> path.getFileName().toString().startsWith("sm.tmp"))
+                .toList();
     }
 
     /** Reads the last applied entry from its file, since a write of it may have failed only in its fsync. */
@@ -242,9 +254,51 @@ final class LogStorage {
                 channel.force(/* metaData= */ true);
             }
         }
+        deleteEmptyInnerSegments();
+        renameTruncatedSegments();
         deleteObsoleteSegments(snapshotEntry);
         syncDirectories();
         syncer.syncPath(directory.getRaftDirectory());
+    }
+
+    /** Ratis ignores a failed truncation, and creates the segment for the next entry among those that it has not removed. */
+    private void deleteEmptyInnerSegments() throws IOException {
+        List<LogSegmentFile> segments = LogSegmentFile.listSegments(logDirectory);
+        for (LogSegmentFile segment : segments) {
+            if (segment.isOpen()
+                    && segments.stream()
+                            .anyMatch(other -> !other.equals(segment) && other.startIndex() >= segment.startIndex())) {
+                Content content = segment.readContent();
+                if (content.tail() == Tail.EMPTY && content.lastIndex() < segment.startIndex()) {
+                    Files.delete(segment.file());
+                }
+            }
+        }
+    }
+
+    /**
+     * Ratis truncates a closed segment before it renames it, and later derives the name from the content. See
+     * journal/bug-interrupted-log-truncation.md.
+     */
+    private void renameTruncatedSegments() throws IOException {
+        List<LogSegmentFile> segments = LogSegmentFile.listSegments(logDirectory);
+        for (int index = 0; index < segments.size(); index++) {
+            LogSegmentFile segment = segments.get(index);
+            if (segment.isOpen()
+                    || (index + 1 < segments.size()
+                            && segments.get(index + 1).startIndex() > segment.parseEndIndex())) {
+                continue;
+            }
+            Content content = segment.readContent();
+            if (content.tail() == Tail.EMPTY
+                    && content.lastIndex() >= segment.startIndex()
+                    && content.lastIndex() < segment.parseEndIndex()) {
+                LOGGER.warn("Completing the truncation of {} after entry {}", segment.file(), content.lastIndex());
+                // The new name must not become durable before the new length.
+                syncer.syncPath(segment.file());
+                Files.move(segment.file(), segment.getClosedFile(content.lastIndex()));
+            }
+        }
     }
 
     /** Ratis tolerates no gap behind a segment, but leaves one if a purge fails or a crash precedes it. */

@@ -434,6 +434,8 @@ final class RaftNode implements Closeable {
      * entries as the leader. See journal/bug-snapshot-keeps-conflicting-entries.md.
      */
     private void truncateConflictingEntries(TermIndex committedEntry) throws IOException {
+        // After a failed truncation only the files hold the conflicting entries.
+        checkNoFailure();
         CompletableFuture<Long> truncation;
         synchronized (division) {
             TermIndex storedEntry = division.getRaftLog().getTermIndex(committedEntry.getIndex());
@@ -447,7 +449,17 @@ final class RaftNode implements Closeable {
             }
             truncation = division.getRaftLog().truncate(committedEntry.getIndex());
         }
-        Waiting.awaitResult(truncation, Waiting.CHECK_INTERVAL, this::checkNoFailure);
+        try {
+            Waiting.awaitResult(truncation, Waiting.CHECK_INTERVAL, this::checkNoFailure);
+            // Ratis also reports success after an I/O error, but lowers this index only once the files are truncated.
+            if (division.getRaftLog().getFlushIndex() >= committedEntry.getIndex()) {
+                throw new IOException("Cannot truncate the log in " + storage.getLogDirectory() + " at entry "
+                        + committedEntry.getIndex());
+            }
+        } catch (IOException e) {
+            recordFailure(e);
+            throw e;
+        }
     }
 
     /** Ratis holds this lock from comparing a candidate's log until it has raised its term. */

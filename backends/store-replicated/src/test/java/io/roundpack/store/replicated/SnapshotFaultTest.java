@@ -155,6 +155,20 @@ class SnapshotFaultTest extends ReplicaFixture {
         assertFollowerCatchesUp(follower);
     }
 
+    @Test
+    void replacedSnapshotsAreDeletedAfterACrashAtTheEndOfAnInstallation() throws IOException {
+        startCluster(1);
+        commitUntilPurged(0, 0);
+        cluster.stopAll();
+        Path replacedDirectory = getGroupDirectory(0).resolve("sm.tmp20270109-120000_000");
+        copyDirectory(getGroupDirectory(0).resolve("sm"), replacedDirectory);
+
+        cluster.startAll(StartMode.JOIN);
+
+        assertNoCommitIsLost();
+        assertThat(replacedDirectory).doesNotExist();
+    }
+
     /** Ratis ignores an error in closing or deleting a segment that a snapshot covers. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
