@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -57,6 +58,7 @@ final class LogStorage {
     private final MembersFile membersFile;
     private final VoteFile voteFile;
     private final LogCheckpoint checkpoint;
+    private final AtomicLong directorySyncCount = new AtomicLong();
 
     /** An entry that a single master's log must hold. Written by the one thread that applies entries. */
     private volatile TermIndex appliedEntry;
@@ -372,8 +374,15 @@ final class LogStorage {
 
     /** Makes the names of the segments, of the file with the vote and of a received snapshot durable. */
     void syncDirectories() throws IOException {
-        syncer.syncPath(logDirectory);
-        syncer.syncPath(groupDirectory);
+        for (Path path : List.of(logDirectory, groupDirectory)) {
+            syncer.syncPath(path);
+            directorySyncCount.incrementAndGet();
+        }
+    }
+
+    /** Returns the number of fsyncs that {@link #syncDirectories} has completed. */
+    long getDirectorySyncCount() {
+        return directorySyncCount.get();
     }
 
     /** Like {@link #syncDirectories}, if a file of the log has been created or renamed since the last call. */

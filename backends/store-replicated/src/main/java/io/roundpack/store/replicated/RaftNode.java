@@ -213,6 +213,10 @@ final class RaftNode implements Closeable {
         return Optional.of(log.getFlushIndex() + 1).filter(index -> index < log.getNextIndex());
     }
 
+    long getDirectorySyncCount() {
+        return storage.getDirectorySyncCount();
+    }
+
     boolean isTakingSnapshot() {
         return stateMachine.isTakingSnapshot();
     }

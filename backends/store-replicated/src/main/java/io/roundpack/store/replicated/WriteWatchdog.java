@@ -16,7 +16,7 @@ final class WriteWatchdog {
     /** For an entry that a follower has already written. */
     private static final Duration REPLICATED_ENTRY_TIMEOUT = Duration.ofSeconds(5);
 
-    /** @param position changes when the write ends */
+    /** @param position changes when the write, or a step of it, ends */
     private record PendingWrite(String description, long position, Duration timeout) {}
 
     private final List<Peer> peers;
@@ -64,10 +64,11 @@ final class WriteWatchdog {
             Duration timeout = node.isTakingSnapshot() ? WRITE_TIMEOUT : REPLICATED_ENTRY_TIMEOUT;
             return Optional.of(new PendingWrite("Applying a committed entry", appliedIndex, timeout));
         }
+        String description = "A write to the log";
+        // The first entry of a segment takes five fsyncs. Their progress counts unless a follower has been faster.
         return node.findUnflushedIndex()
-                .map(index -> new PendingWrite(
-                        "A write to the log",
-                        index,
-                        node.getTransport().isAcknowledged(index) ? REPLICATED_ENTRY_TIMEOUT : WRITE_TIMEOUT));
+                .map(index -> node.getTransport().isAcknowledged(index)
+                        ? new PendingWrite(description, index, REPLICATED_ENTRY_TIMEOUT)
+                        : new PendingWrite(description, index + node.getDirectorySyncCount(), WRITE_TIMEOUT));
     }
 }
