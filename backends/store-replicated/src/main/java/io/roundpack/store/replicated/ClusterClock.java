@@ -51,12 +51,20 @@ final class ClusterClock {
     /** The part of the last outage that only one wall clock has measured, until the log has it. */
     private long unconfirmedOutageMillis;
 
+    /** Only for a single master. One of three must not move the clock of the others. */
+    private final Optional<SuspensionDetector> suspensionDetector;
+
+    private long suspensionCount;
+
     ClusterClock(ReplicaOptions options, InstantSource wallClock, Supplier<Optional<Uptime>> uptimeClock) {
         masterIndex = options.masterIndex();
         this.uptimeClock = uptimeClock;
         bootId = uptimeClock.get().map(Uptime::bootId).orElse("");
         recordMachine(masterIndex, bootId);
         this.wallClock = wallClock;
+        suspensionDetector = options.getMasterCount() == 1
+                ? Optional.of(new SuspensionDetector(wallClock, uptimeClock, ClusterClock::readMonotonicMillis))
+                : Optional.empty();
     }
 
     synchronized void observeProbe(Peer.Probe probe) {
@@ -100,10 +108,10 @@ final class ClusterClock {
 
     /** Only the leader reads the clock, since only its {@code history} is known to be current. */
     synchronized long readMillis(ClockHistory history) throws NotLeaderException {
-        if (hasUnrecordedOutage(history)) {
+        long offset = resolveClusterOffset(history);
+        if (unconfirmedOutageMillis > 0) {
             throw new NotLeaderException("The leader has not yet recorded the last outage");
         }
-        long offset = resolveClusterOffset(history);
         return readMonotonicMillis() + offset;
     }
 
@@ -133,9 +141,15 @@ final class ClusterClock {
                 .build();
     }
 
-    /** Takes note that the log holds the result of {@link #createRecordCommand}. */
-    synchronized void markRecorded() {
-        unconfirmedOutageMillis = 0;
+    /** Takes note that the log holds {@code command}, a result of {@link #createRecordCommand}. */
+    synchronized void markRecorded(Command command) {
+        unconfirmedOutageMillis =
+                Math.max(0, unconfirmedOutageMillis - command.getClockRecord().getUnconfirmedOutageMillis());
+    }
+
+    /** Returns how often this clock has advanced by a suspension, which outdates every deadline in monotonic time. */
+    synchronized long getSuspensionCount() {
+        return suspensionCount;
     }
 
     /** Returns whether {@code current} should replace {@code recorded} in the log. */
@@ -152,6 +166,16 @@ final class ClusterClock {
         if (clusterOffset == null) {
             long monotonicMillis = readMonotonicMillis();
             clusterOffset = estimateMillis(history, monotonicMillis) - monotonicMillis;
+            // The estimate includes every suspension so far.
+            var unused = suspensionDetector.map(SuspensionDetector::pollSuspendedMillis);
+        }
+        long suspendedMillis =
+                suspensionDetector.map(SuspensionDetector::pollSuspendedMillis).orElse(0L);
+        if (suspendedMillis > 0) {
+            clusterOffset += suspendedMillis;
+            // The kernel may take this time from one hardware clock, for both the wall clock and the uptime.
+            unconfirmedOutageMillis += suspendedMillis;
+            suspensionCount++;
         }
         return clusterOffset;
     }

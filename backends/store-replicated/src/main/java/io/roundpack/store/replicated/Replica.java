@@ -63,6 +63,8 @@ public final class Replica implements Closeable {
             .build());
     /** The term that the listener was last told about; used by one thread. */
     private OptionalLong announcedTerm = OptionalLong.empty();
+    /** Used by the same thread. A new announcement makes the listener read the deadlines again. */
+    private long announcedSuspensionCount;
 
     /** One iteration of a background loop. */
     @FunctionalInterface
@@ -277,8 +279,14 @@ public final class Replica implements Closeable {
     private Duration announceLeadership(LeadershipListener listener) {
         Optional<RaftNode> node = supervisor.findNode();
         OptionalLong term = node.map(RaftNode::findLeaderTerm).orElse(OptionalLong.empty());
-        if (announcedTerm.isPresent() && !announcedTerm.equals(term)) {
-            LOGGER.info("Lost the leadership of term {}", announcedTerm.getAsLong());
+        long suspensionCount = clock.getSuspensionCount();
+        boolean wasSuspended = suspensionCount != announcedSuspensionCount;
+        announcedSuspensionCount = suspensionCount;
+        if (announcedTerm.isPresent() && (wasSuspended || !announcedTerm.equals(term))) {
+            LOGGER.info(
+                    "Lost the leadership of term {}{}",
+                    announcedTerm.getAsLong(),
+                    wasSuspended ? " until the log records a suspension of this machine" : "");
             announcedTerm = OptionalLong.empty();
             listener.onLeadershipLost();
         } else if (announcedTerm.isEmpty()
@@ -330,7 +338,7 @@ public final class Replica implements Closeable {
                     throw new NotLeaderException("The log is closed");
                 }
             });
-            clock.markRecorded();
+            clock.markRecorded(record);
         }
         if (!node.getGuard().isCaughtUp()) {
             node.getGuard().markCaughtUp();
@@ -372,7 +380,7 @@ public final class Replica implements Closeable {
                 || clock.hasUnrecordedOutage(history)
                 || ClusterClock.isOutdated(history.record(), command.getClockRecord())) {
             catalogLog.submitCommand(command);
-            clock.markRecorded();
+            clock.markRecorded(command);
         }
         return MAINTENANCE_INTERVAL;
     }

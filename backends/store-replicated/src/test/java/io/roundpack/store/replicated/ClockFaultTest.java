@@ -117,6 +117,21 @@ class ClockFaultTest extends ReplicaFixture {
     }
 
     @Test
+    void suspensionOfASingleMasterCountsForDeadlinesButAgesNoRun() throws IOException {
+        startCluster(1);
+        createClosedRun();
+        int announcementCount = cluster.getAnnouncementCount();
+
+        cluster.simulateSuspension(Duration.ofDays(40));
+
+        ReplicaCluster.waitUntil(() -> cluster.getAnnouncementCount() > announcementCount);
+        assertElapsedTime(Duration.ofDays(40), Duration.ZERO);
+        cluster.stopAll();
+        cluster.startAll(StartMode.JOIN);
+        assertElapsedTime(Duration.ofDays(40), Duration.ZERO);
+    }
+
+    @Test
     void slowClockAtARestartReturnsNoTimeBeforeTheLastRound() throws IOException {
         int leader = startCluster(1);
         RunCatalog catalog = cluster.getCatalog(leader);

@@ -86,6 +86,8 @@ final class ReplicaCluster implements AutoCloseable {
     private final Map<Integer, Integer> machineByMaster = new ConcurrentHashMap<>();
     private final AtomicInteger bootCount = new AtomicInteger();
     private final AtomicLong uptimeOffsetMillis = new AtomicLong();
+    private final AtomicLong suspendedMillis = new AtomicLong();
+    private final AtomicInteger announcementCount = new AtomicInteger();
 
     private record Link(int caller, int callee) {}
 
@@ -157,14 +159,15 @@ final class ReplicaCluster implements AutoCloseable {
                 .mapToObj(callee -> HostAndPort.fromParts(
                         "127.0.0.1", servers.get(new Link(index, callee)).getPort()))
                 .toList();
-        InstantSource wallClock = () -> Instant.now().plus(clockOffsets.getOrDefault(index, Duration.ZERO));
+        InstantSource wallClock = () ->
+                Instant.now().plusMillis(suspendedMillis.get()).plus(clockOffsets.getOrDefault(index, Duration.ZERO));
         Replica replica = new Replica(
                 new ReplicaOptions(getDirectory(index), addresses, index, mode, reservedBytes),
                 credentials,
                 wallClock,
                 () -> Optional.of(new Uptime(
                         "boot-" + bootCount + "-" + machineByMaster.getOrDefault(index, index),
-                        System.nanoTime() / 1_000_000 + uptimeOffsetMillis.get())),
+                        System.nanoTime() / 1_000_000 + uptimeOffsetMillis.get() + suspendedMillis.get())),
                 address -> isListening(new Link(index, addresses.indexOf(address))),
                 path -> {
                     if (mastersWithFailingSyncs.contains(index)) {
@@ -187,6 +190,7 @@ final class ReplicaCluster implements AutoCloseable {
             @Override
             public void onLeadershipGained(long term) {
                 termByLeader.put(index, term);
+                announcementCount.incrementAndGet();
             }
 
             @Override
@@ -317,6 +321,16 @@ final class ReplicaCluster implements AutoCloseable {
 
     void advanceUptime(Duration duration) {
         uptimeOffsetMillis.addAndGet(duration.toMillis());
+    }
+
+    /** Advances every wall clock and uptime in one step. */
+    void simulateSuspension(Duration duration) {
+        suspendedMillis.addAndGet(duration.toMillis());
+    }
+
+    /** Returns how often a master was told that it leads. */
+    int getAnnouncementCount() {
+        return announcementCount.get();
     }
 
     /** Must precede the start of the master, which otherwise has a machine of its own. */
