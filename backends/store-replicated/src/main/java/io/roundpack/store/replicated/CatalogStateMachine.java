@@ -58,6 +58,8 @@ final class CatalogStateMachine extends BaseStateMachine {
 
     private volatile Optional<LogEntryProto> appliedConfiguration = Optional.empty();
 
+    private volatile long initialSnapshotIndex = RaftLog.INVALID_LOG_INDEX;
+
     /** The reply to a log entry. It never leaves this process, so it needs no encoding. */
     record Reply(List<CatalogState.Outcome> outcomes) implements Message {
         @Override
@@ -88,6 +90,11 @@ final class CatalogStateMachine extends BaseStateMachine {
         return Optional.ofNullable(snapshots.getLatestSnapshot());
     }
 
+    /** Returns whether the log was loaded with a snapshot that holds the members and covers {@code entryIndex}. */
+    boolean isInInitialSnapshot(long entryIndex) {
+        return entryIndex <= initialSnapshotIndex;
+    }
+
     boolean isTakingSnapshot() {
         return pendingSnapshot != null;
     }
@@ -113,6 +120,9 @@ final class CatalogStateMachine extends BaseStateMachine {
         snapshots.init(storage);
         directory = storage.getStorageDir();
         reinitialize();
+        if (appliedConfiguration.isPresent()) {
+            initialSnapshotIndex = getLastAppliedTermIndex().getIndex();
+        }
         // Ratis has locked the storage, and loads the log next.
         logStorage.prepareLog(getLastAppliedTermIndex());
     }

@@ -419,6 +419,14 @@ final class RaftNode implements Closeable {
     private InstallSnapshotReplyProto installSnapshotChunk(InstallSnapshotRequestProto request) throws IOException {
         // Ratis would reject the snapshot, but replace the members by those in the request.
         checkLeaderTerm(request.getLeaderTerm());
+        if (stateMachine.isInInitialSnapshot(
+                request.getSnapshotChunk().getTermIndex().getIndex())) {
+            // Each readmission sends a snapshot. Ratis skips this one, and a slow fsync would let an election become
+            // due.
+            return server.installSnapshot(request.toBuilder()
+                    .clearLastRaftConfigurationLogEntryProto()
+                    .build());
+        }
         if (request.getSnapshotChunk().getRequestIndex() == 0) {
             storage.deleteReceivedFiles();
         }

@@ -84,6 +84,8 @@ final class RaftSettings {
         RaftServerConfigKeys.Log.setSegmentSizeMax(properties, segmentSize);
         RaftServerConfigKeys.Log.setPreallocatedSize(properties, segmentSize);
         RaftServerConfigKeys.Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf(MAX_ENTRY_BYTES));
+        // A follower gets no heartbeat while a chunk is in transit, so a chunk must take no longer than an append.
+        RaftServerConfigKeys.Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf(MAX_ENTRY_BYTES));
         RaftServerConfigKeys.Log.setWriteBufferSize(properties, SizeInBytes.valueOf(2 * MAX_ENTRY_BYTES));
         // Entries that only record the commit index would double the number of fsyncs.
         RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);

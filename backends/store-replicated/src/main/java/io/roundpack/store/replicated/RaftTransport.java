@@ -164,11 +164,15 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
 
     @Override
     public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
+        // A follower would adopt and write the members with each chunk, before it has the snapshot.
+        InstallSnapshotRequestProto sentRequest = request.getSnapshotChunk().getDone()
+                ? request
+                : request.toBuilder().clearLastRaftConfigurationLogEntryProto().build();
         try {
             return InstallSnapshotReplyProto.parseFrom(callFollower(
                     getPeer(request.getServerRequest()),
                     ReplicationGrpc.getInstallSnapshotMethod(),
-                    request.toByteArray(),
+                    sentRequest.toByteArray(),
                     request.getLeaderTerm()));
         } catch (IOException e) {
             // Ratis repeats a failed snapshot without any delay.

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.FileChunkProto;
@@ -41,6 +42,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A follower starts with the uncommitted entries 0 to 3 of term 1 in a closed segment, and 4 to 5 of term 2 in the open one. */
 @Execution(ExecutionMode.CONCURRENT)
 class LogTruncationTest {
+    private final AtomicInteger syncCount = new AtomicInteger();
     private ReplicaOptions options;
     private DataDirectory directory;
     private Path logDirectory;
@@ -149,6 +151,31 @@ class LogTruncationTest {
         assertThat(logDirectory.resolve("log_inprogress_4")).doesNotExist();
     }
 
+    @Test
+    void snapshotThatWasLoadedIsAcknowledgedWithoutAWriteOrATruncation() throws IOException {
+        InstallSnapshotRequestProto request = createSnapshotRequest(TermIndex.valueOf(1, 1));
+        var unused = follower.installSnapshot(request);
+        closeLog();
+        loadLog();
+        int expectedSyncCount = syncCount.get();
+        LogEntryProto exclusion = createEntry(/* term= */ 3, /* index= */ 6).toBuilder()
+                .setConfigurationEntry(RaftConfigurationProto.newBuilder()
+                        .addAllPeers(ProtoUtils.toRaftPeerProtos(
+                                RaftSettings.createMembers(3, OptionalInt.of(0), /* provisional= */ false))))
+                .build();
+
+        assertThat(follower.installSnapshot(request.toBuilder()
+                                .setLastRaftConfigurationLogEntryProto(exclusion)
+                                .build())
+                        .getServerReply()
+                        .getSuccess())
+                .isTrue();
+
+        assertThat(syncCount).hasValue(expectedSyncCount);
+        assertThat(follower.describeLog().hasExcludedIndex()).isFalse();
+        assertThat(follower.getLastEntry()).isEqualTo(TermIndex.valueOf(2, 5));
+    }
+
     /** A directory with a child replaces the segment during {@code request}, so its truncation and its deletion fail. */
     private void failRequestAndReload(String segmentName, ThrowingCallable request) throws IOException {
         Path segment = logDirectory.resolve(segmentName);
@@ -166,7 +193,12 @@ class LogTruncationTest {
     }
 
     private void loadLog() throws IOException {
-        follower = new RaftNode(options, directory, path -> {}, List.of(), RaftSettings.DEFAULT_SNAPSHOT_INTERVAL);
+        follower = new RaftNode(
+                options,
+                directory,
+                path -> syncCount.incrementAndGet(),
+                List.of(),
+                RaftSettings.DEFAULT_SNAPSHOT_INTERVAL);
     }
 
     private void closeLog() throws IOException {

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.net.HostAndPort;
 import com.google.common.reflect.Reflection;
+import com.google.protobuf.ByteString;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
+import io.roundpack.store.replicated.proto.ReplicationGrpc;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -167,6 +169,28 @@ class SnapshotFaultTest extends ReplicaFixture {
 
         assertNoCommitIsLost();
         assertThat(replacedDirectory).doesNotExist();
+    }
+
+    @Test
+    void largeSnapshotIsSentInSmallChunks() throws IOException {
+        int leader = startCluster(3);
+        int follower = (leader + 1) % 3;
+        waitForOneId();
+        cluster.stopMaster(follower);
+        cluster.waitForExclusion(follower);
+        for (int index = 0; index < 16; index++) {
+            cluster.getCatalog(cluster.waitForLeader())
+                    .createRun("large-" + index, ByteString.copyFrom(new byte[64 << 10]), List.of(), TIME_LIMIT);
+        }
+        long appliedIndex = cluster.getStatus(cluster.waitForLeader()).appliedIndex();
+        commitUntilPurged((follower + 1) % 3, appliedIndex);
+        commitUntilPurged((follower + 2) % 3, appliedIndex);
+
+        cluster.startMaster(follower, StartMode.JOIN);
+
+        assertFollowerCatchesUp(follower);
+        assertThat(cluster.countCalls(ReplicationGrpc.getInstallSnapshotMethod()))
+                .isGreaterThan(4);
     }
 
     /** Ratis ignores an error in closing or deleting a segment that a snapshot covers. */
