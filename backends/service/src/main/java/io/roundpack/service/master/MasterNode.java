@@ -104,6 +104,7 @@ public final class MasterNode implements Closeable {
                     options.runs().getMaxInboundBytes());
             Server server =
                     Rpc.startServer(options.bindAddress(), credentials, services, inboundBudget::configureServer);
+            resources.register(replica::fetchPacksOfLog);
             resources.register(server::shutdownNow);
             resources.register(supervisor);
             replica.start(supervisor);

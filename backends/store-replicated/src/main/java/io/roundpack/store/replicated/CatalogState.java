@@ -121,6 +121,20 @@ final class CatalogState {
                 .toList();
     }
 
+    /** Returns the packs that {@code entry} would retain. */
+    static List<PackKey> listNamedPacks(Command entry) {
+        List<PackKey> packs = new ArrayList<>();
+        long runNumber = entry.hasCreateRun() ? entry.getCreateRun().getRunNumber() : entry.getRunNumber();
+        Stream.of(
+                        entry.getCreateRun().getSubmission().getPackNamesList(),
+                        entry.getSubmitRun().getSubmission().getPackNamesList(),
+                        entry.getCommitRound().getContent().getPackNamesList())
+                .flatMap(List::stream)
+                .forEach(name -> packs.add(new PackKey(runNumber, PackId.parseName(name))));
+        entry.getBatch().getCommandsList().forEach(command -> packs.addAll(listNamedPacks(command)));
+        return packs;
+    }
+
     /** Returns one outcome for each command of {@code entry}. */
     synchronized List<Outcome> applyEntry(long logIndex, Command entry) {
         List<Command> commands = List.of(entry);

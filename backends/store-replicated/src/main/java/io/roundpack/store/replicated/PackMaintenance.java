@@ -135,6 +135,21 @@ final class PackMaintenance {
         scrubbed = true;
     }
 
+    /** Fetches those of {@code packs} that this master lacks. Any thread may call this method. */
+    void fetchPacks(Set<PackKey> packs) throws IOException {
+        List<FetchPackRequest> requests = packs.stream()
+                .filter(pack -> !store.holdsPack(pack.runNumber(), pack.id()))
+                .map(pack -> pack.toRequest(MAX_CONCURRENT_PACK_BYTES))
+                .toList();
+        int missingCount = 0;
+        for (List<FetchPackRequest> batch : Lists.partition(requests, CONCURRENT_FETCH_COUNT)) {
+            missingCount += fetcher.restorePacks(batch).remaining().size();
+        }
+        if (missingCount > 0) {
+            throw new IOException("Packs that no other master has sent: " + missingCount);
+        }
+    }
+
     /** Returns whether every pack has been read since the start. */
     boolean isScrubbed() {
         return scrubbed;

@@ -19,11 +19,13 @@ import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
@@ -344,6 +346,26 @@ final class RaftNode implements Closeable {
         return history.addAllRunIds(getState().listKnownRunIds())
                 .setTerm(getCurrentTerm())
                 .build();
+    }
+
+    /** Returns the retained packs and those of the entries that are not yet applied, once no append is pending. */
+    Set<PackKey> listPacksOfLog() throws IOException, InterruptedException {
+        leaderRequestLock.lockInterruptibly();
+        leaderRequestLock.unlock();
+        Set<PackKey> packs = new HashSet<>();
+        // The state is read last, so that it holds every entry that is applied or purged meanwhile.
+        long appliedIndex = getLastApplied().getIndex();
+        for (LogEntryProto entry :
+                readEntries(division.getRaftLog(), getLastEntry().getIndex())) {
+            if (entry.getIndex() > appliedIndex) {
+                packs.addAll(CatalogState.listNamedPacks(Command.parseFrom(
+                        entry.getStateMachineLogEntry().getLogData().toByteArray())));
+            }
+        }
+        for (CatalogState.Run run : getState().listRuns()) {
+            run.listRetainedPacks().forEach(id -> packs.add(new PackKey(run.getNumber(), id)));
+        }
+        return packs;
     }
 
     AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {

@@ -20,8 +20,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -40,6 +43,7 @@ public final class Replica implements Closeable {
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
     private static final Duration SYNCHRONIZATION_INTERVAL = Duration.ofMillis(500);
     private static final Duration SCRUB_INTERVAL = Duration.ofHours(6);
+    private static final Duration FINAL_FETCH_TIMEOUT = Duration.ofSeconds(5);
     private static final long CLOSE_TIMEOUT_SECONDS = 30;
 
     private final ReplicaOptions options;
@@ -253,6 +257,29 @@ public final class Replica implements Closeable {
                 directory.getFreeBytes(),
                 spaceProblem.isPresent(),
                 String.join("; ", problems));
+    }
+
+    /**
+     * Makes the data directory a complete backup: a follower can receive a commit before its packs. The host calls this
+     * method after its server has stopped, and before {@link #close}. It takes at most 5 s.
+     */
+    public void fetchPacksOfLog() {
+        RaftNode node = supervisor.findNode().orElse(null);
+        if (node == null || peers.isEmpty() || !node.getGuard().isCaughtUp()) {
+            return;
+        }
+        Future<Boolean> fetch = threads.submit(() -> {
+            maintenance.fetchPacks(node.listPacksOfLog());
+            return true;
+        });
+        try {
+            Uninterruptibles.getUninterruptibly(fetch, FINAL_FETCH_TIMEOUT);
+        } catch (ExecutionException | TimeoutException e) {
+            LOGGER.warn(
+                    "{} may lack packs of its last commits, and is then no complete backup: {}",
+                    directory,
+                    e.toString());
+        }
     }
 
     @Override

@@ -206,6 +206,12 @@ final class ReplicaCluster implements AutoCloseable {
     }
 
     /** Stops all masters at one instant, so that none is excluded. */
+    /** Like {@link #stopMaster}, with the steps that a master takes at SIGTERM. */
+    void stopMasterGracefully(int index) throws IOException {
+        replicas.get(index).fetchPacksOfLog();
+        stopMaster(index);
+    }
+
     void stopAll() throws IOException {
         List<Replica> running = List.copyOf(replicas.values());
         replicas.clear();

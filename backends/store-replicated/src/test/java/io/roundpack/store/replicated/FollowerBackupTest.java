@@ -1,0 +1,32 @@
+package io.roundpack.store.replicated;
+
+import io.roundpack.store.replicated.ReplicaOptions.StartMode;
+import io.roundpack.store.replicated.proto.ReplicationGrpc;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+class FollowerBackupTest extends ReplicaFixture {
+    @Test
+    void stoppedFollowerHoldsThePacksOfEveryEntryInItsLog() throws IOException {
+        int leader = startCluster(3);
+        int follower = (leader + 1) % 3;
+        waitForOneId();
+        cluster.failCalls(follower, ReplicationGrpc.getPutPacksMethod());
+        commitRounds(3);
+        long lastIndex = cluster.getStatus(cluster.waitForLeader()).appliedIndex();
+        // The follower applies the last entry only after the next heartbeat.
+        ReplicaCluster.waitUntilFilesMatch(() -> cluster.getStatus(follower).appliedIndex() >= lastIndex
+                || readLogEntries(follower).stream().anyMatch(entry -> entry.getIndex() >= lastIndex));
+
+        cluster.stopMasterGracefully(follower);
+
+        cluster.stopAll();
+        copyDirectory(cluster.getDirectory(follower), root.resolve("backup"));
+        for (int index = 0; index < 3; index++) {
+            deleteDirectory(cluster.getDirectory(index));
+            copyDirectory(root.resolve("backup"), cluster.getDirectory(index));
+        }
+        cluster.startAll(StartMode.JOIN);
+        assertNoCommitIsLost();
+    }
+}
