@@ -223,6 +223,10 @@ final class RaftNode implements Closeable {
         return stateMachine.isTakingSnapshot();
     }
 
+    void evictLogCache() {
+        internals.evictLogCache();
+    }
+
     boolean isCandidate() {
         return division.getInfo().isCandidate();
     }

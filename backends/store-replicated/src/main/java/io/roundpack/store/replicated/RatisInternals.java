@@ -1,14 +1,16 @@
 package io.roundpack.store.replicated;
 
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.util.AwaitToRun;
 
 /**
- * The private fields of Ratis 3.3.0 for which it has no API. The constructor resolves all of them, so a version that lacks
+ * The private members of Ratis 3.3.0 for which it has no API. The constructor resolves all of them, so a version that lacks
  * one loads no log. Thread-safe.
  */
 final class RatisInternals {
@@ -17,6 +19,7 @@ final class RatisInternals {
     private final Object logWriter;
     private final Field runningField;
     private final Future<?> logWriterExit;
+    private final Method evictionMethod;
 
     RatisInternals(RaftServer.Division division) {
         this.division = division;
@@ -25,6 +28,23 @@ final class RatisInternals {
         runningField = findField(logWriter, "running");
         // The executor has one thread, and the writer's loop is its only other task.
         logWriterExit = ((ExecutorService) readField(logWriter, "workerThreadExecutor")).submit(() -> {});
+        try {
+            evictionMethod = division.getRaftLog().getClass().getDeclaredMethod("checkAndEvictCache");
+            evictionMethod.setAccessible(true);
+        } catch (NoSuchMethodException e) {
+            throw new LinkageError("The log of Ratis lacks the method checkAndEvictCache", e);
+        }
+        // Ratis closes its log by joining this thread under a lock that the thread can wait for.
+        ((AwaitToRun) readField(division.getRaftLog(), "cacheEviction")).close();
+    }
+
+    /** Bounds the cache of log entries, in place of the thread that the constructor has ended. */
+    void evictLogCache() {
+        try {
+            evictionMethod.invoke(division.getRaftLog());
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException("Cannot call " + evictionMethod, e);
+        }
     }
 
     /** Ratis does not notice that an {@link Error} has ended the thread that writes its log. */

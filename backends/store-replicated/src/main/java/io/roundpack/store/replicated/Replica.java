@@ -175,6 +175,10 @@ public final class Replica implements Closeable {
             Optional<RaftNode> node = supervisor.findNode();
             return node.isPresent() ? node.get().getScrubber().scrubLog() : MAINTENANCE_INTERVAL;
         });
+        startLoop("evict log entries from the cache", () -> {
+            supervisor.findNode().ifPresent(RaftNode::evictLogCache);
+            return MAINTENANCE_INTERVAL;
+        });
         startLoop("announce leadership", () -> announceLeadership(listener));
         startLoop("change the members", this::updateMembers);
         startLoop("synchronize packs", this::synchronizePacks);

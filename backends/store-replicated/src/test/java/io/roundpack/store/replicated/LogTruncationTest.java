@@ -10,12 +10,17 @@ import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import io.roundpack.store.replicated.proto.CatalogSnapshot;
 import java.io.File;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.stream.IntStream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.FileChunkProto;
@@ -24,8 +29,12 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto.SnapshotChu
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.AwaitToRun;
 import org.apache.ratis.util.MD5FileUtil;
 import org.apache.ratis.util.ProtoUtils;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -92,6 +101,8 @@ class LogTruncationTest {
 
         loadLog();
 
+        assertThat(follower.readHistory().getEntryByIndexCount()).isEqualTo(13);
+        follower.evictLogCache();
         assertThat(follower.readHistory().getEntryByIndexCount()).isEqualTo(13);
     }
 
@@ -174,6 +185,42 @@ class LogTruncationTest {
         assertThat(syncCount).hasValue(expectedSyncCount);
         assertThat(follower.describeLog().hasExcludedIndex()).isFalse();
         assertThat(follower.getLastEntry()).isEqualTo(TermIndex.valueOf(2, 5));
+    }
+
+    /** The test holds the log's fair lock until the closing thread, and then any evicting thread of Ratis, waits for it. */
+    @Test
+    void logClosesWhileACacheEvictionIsDue() throws Exception {
+        for (int index = 6; index < 16; index++) {
+            appendEntry(/* term= */ index, index);
+        }
+        RaftLog log = ((RaftServer.Division) readField(RaftNode.class, follower, "division")).getRaftLog();
+        ReentrantReadWriteLock lock = (ReentrantReadWriteLock) readField(RaftLogBase.class, log, "lock");
+        AwaitToRun eviction = (AwaitToRun) readField(log.getClass(), log, "cacheEviction");
+        AtomicReference<?> evictionThread = (AtomicReference<?>) readField(AwaitToRun.class, eviction, "daemon");
+        FutureTask<Boolean> closing = new FutureTask<>(() -> {
+            follower.close();
+            return true;
+        });
+
+        lock.writeLock().lock();
+        try {
+            new Thread(closing).start();
+            ReplicaCluster.waitUntil(lock::hasQueuedThreads);
+            ReplicaCluster.waitUntil(() -> {
+                eviction.signal();
+                return evictionThread.get() == null || lock.getQueueLength() > 1;
+            });
+        } finally {
+            lock.writeLock().unlock();
+        }
+
+        assertThat(closing).succeedsWithin(Duration.ofMinutes(1));
+    }
+
+    private static Object readField(Class<?> type, Object owner, String name) throws ReflectiveOperationException {
+        Field field = type.getDeclaredField(name);
+        field.setAccessible(true);
+        return field.get(owner);
     }
 
     /** A directory with a child replaces the segment during {@code request}, so its truncation and its deletion fail. */
