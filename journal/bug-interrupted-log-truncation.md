@@ -19,7 +19,7 @@ Ratis replaces uncommitted entries in three steps: it deletes the later segments
 
 1. A segment is renamed only if nothing but zeros follows its intact entries. Ratis loads exactly those under either name, so the log is the same. A gap behind it still fails the load, which restores the name.
 2. A deleted segment holds no entry, and Ratis would delete it in the same load.
-3. Ratis lowers its flush index below the truncated entry only after all three steps. If that index was lower before, it does not ignore the error. No other request of a leader runs meanwhile.
+3. Ratis lowers its flush index below the truncated entry only after all three steps. That index can also be lower because an earlier write has failed. A model that read the fix found this case, so the follower checks for such a failure too. No other request of a leader runs meanwhile.
 4. The refusal only withholds a reply, and a reload equals a crash and a restart.
 
 ## Tests

@@ -489,6 +489,7 @@ final class RaftNode implements Closeable {
         }
         try {
             Waiting.awaitResult(truncation, Waiting.CHECK_INTERVAL, this::checkNoFailure);
+            checkNoFailure();
             // Ratis also reports success after an I/O error, but lowers this index only once the files are truncated.
             if (division.getRaftLog().getFlushIndex() >= committedEntry.getIndex()) {
                 throw new IOException("Cannot truncate the log in " + storage.getLogDirectory() + " at entry "

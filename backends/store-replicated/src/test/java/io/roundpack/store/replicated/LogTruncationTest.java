@@ -206,6 +206,9 @@ class LogTruncationTest {
         try {
             new Thread(closing).start();
             ReplicaCluster.waitUntil(lock::hasQueuedThreads);
+            for (int index = 0; index < 16; index++) {
+                assertThat(log.get(index)).as("cached entry %s", index).isNotNull();
+            }
             ReplicaCluster.waitUntil(() -> {
                 eviction.signal();
                 return evictionThread.get() == null || lock.getQueueLength() > 1;
