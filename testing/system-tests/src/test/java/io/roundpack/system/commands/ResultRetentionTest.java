@@ -164,6 +164,22 @@ class ResultRetentionTest extends ApiTestBase {
     }
 
     @Test
+    @ExpectedFailure("the placement without both records")
+    void theLossOfBothRecordsKeepsTheOrderedPlanOfTheFirstRelease() throws Exception {
+        copyDirectory(RESOURCES.resolve("format-1/run"));
+        resumeRun(new SolveOptions());
+        Map<Path, String> placement = hashOutput("placement\\.csv");
+        Files.delete(output.directory().resolve("result.pb"));
+        Files.delete(output.directory().resolve("result.json"));
+
+        resumeRun(new SolveOptions());
+
+        assertThat(hashOutput("placement\\.csv"))
+                .as("the placement without both records")
+                .isEqualTo(placement);
+    }
+
+    @Test
     void anAuditIgnoresTheRoundsThatAreCommittedAfterItsStart() throws Exception {
         solveRun(new SolveOptions().setMaxRounds(0));
         Path path = output.directory();
