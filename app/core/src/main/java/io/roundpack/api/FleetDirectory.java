@@ -10,6 +10,7 @@ import io.roundpack.model.files.FleetFiles;
 import io.roundpack.model.files.FleetIndex;
 import io.roundpack.model.input.NextHostsCsv;
 import io.roundpack.output.DirectoryLock;
+import io.roundpack.output.DirectoryStatus;
 import io.roundpack.output.Json;
 import io.roundpack.output.NextHostsFile;
 import io.roundpack.output.OutputDirectory;
@@ -104,7 +105,7 @@ final class FleetDirectory implements Closeable {
         }
     }
 
-    /** Returns whether totals exist, and state of no cluster that its search was interrupted. */
+    /** Returns whether every cluster has ended without an interruption, by the totals or else by its own result. */
     boolean hasStopped() {
         try {
             return Json.readObject(path.resolve(FleetFiles.RESULT_FILE_NAME)).get("clusters")
@@ -114,6 +115,18 @@ final class FleetDirectory implements Closeable {
                                     && INTERRUPTION_REASONS.contains(String.valueOf(fields.get("stop_reason"))));
         } catch (IOException e) {
             // The totals are missing or damaged.
+            return listRunDirectories().stream().allMatch(FleetDirectory::hasRunStopped);
+        }
+    }
+
+    private static boolean hasRunStopped(Path runDirectory) {
+        try {
+            return DirectoryStatus.readStatus(runDirectory)
+                    .stop()
+                    .filter(stop -> !INTERRUPTION_REASONS.contains(stop.formatReason()))
+                    .isPresent();
+        } catch (IOException | BadInputException e) {
+            // Opening the run reports the damage.
             return false;
         }
     }

@@ -156,6 +156,17 @@ class FleetFailureTest extends ApiTestBase {
     }
 
     @Test
+    void aLimitThatAllClustersHaveReachedIsRemovedWithoutTotals() throws Exception {
+        solveFleet(new SolveOptions().setMaxRounds(0));
+        Files.delete(output.directory().resolve("result.json"));
+
+        FleetRun.open(output.directory(), new SolveOptions()).close();
+
+        assertThat(OutputDirectory.readRunFile(getRunDirectory(0)).getMaxRound())
+                .isEqualTo(Integer.MAX_VALUE);
+    }
+
+    @Test
     void aLimitOnRoundsIsRemovedOnlyAfterAllClustersHaveStopped() throws Exception {
         createFleet(2, 60, new SolveOptions().setMaxRounds(0)).close();
         // As a command that is killed after the result of one cluster.
