@@ -127,6 +127,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 
 - ["No other host has storage for it" beside an empty spare](bug-spare-not-a-relocation-target.md)
 - [`--ignore-column` for a VM column dropped the hosts' states](bug-ignore-column-in-both-files.md)
+- [`--include Env=prod` dropped an idle host marked `Production`](bug-host-environment-spelled-out.md)
 - [`--max-hosts` above the usable hosts gave exit status 7](bug-max-hosts-above-the-usable-hosts.md)
 - [`--retention 90` and `--older-than 6M` deleted fresh runs](bug-ambiguous-deletion-age.md)
 - [`--rvtools` disabled the checks of any hosts file](bug-rvtools-disabled-host-checks.md)
@@ -183,7 +184,9 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [A failed `fetch` of several clusters deleted `next-hosts.csv` and `report.html`](bug-failed-fetch-deletes-totals.md)
 - [A failed listing deleted the log and all snapshots](bug-failed-listing-formats-the-storage.md)
 - [A failed or interrupted command on several clusters replaced some of their results](bug-failed-fleet-command-replaces-totals.md)
+- [A failed or interrupted truncation left files that Ratis did not expect](bug-interrupted-log-truncation.md)
 - [A failed or small host was filled if only stopped rows named it](bug-host-facts-of-stopped-rows.md)
+- [A failed `resume` kept the initial placement of a cancelled run](bug-cancellation-hides-missing-search.md)
 - [A failed `resume` replaced an executable result](bug-failed-resume-replaces-executable-result.md)
 - [A failed upload waited for a stalled follower](bug-upload-retry-waits-for-a-stalled-follower.md)
 - [A failed VM counted as a finished job](bug-failed-vm-lost-its-storage.md)
@@ -203,6 +206,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [A follower whose fsync kept failing discarded its intact log](bug-failing-fsync-discards-the-log.md)
 - [A foreign run in a cluster's directory joined executable totals](bug-foreign-run-joins-totals.md)
 - [A full master that won an election blocked reads and failed open runs](bug-full-leader-blocks-reads.md)
+- [A header that was damaged while its master was stopped cost the pack](bug-header-damaged-while-stopped.md)
 - [A healthy cluster was called unreachable before it could respond](bug-short-deadline-precedes-connection.md)
 - [A higher uptime deleted new runs on a single master](bug-uptime-of-another-container.md)
 - [A hint in a header hid its rule](bug-hint-in-header.md)
@@ -211,6 +215,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [A host that its monitor showed as down received VMs](bug-state-under-feature-header.md)
 - [A host that reported VMs was powered off](bug-host-vm-count.md)
 - [A host that was struck through got VMs](bug-struck-host-gets-vms.md)
+- [A host that was struck through still received VMs](bug-struck-host-in-rich-text.md)
 - [A host with one unlisted VM was powered off or filled](bug-one-unlisted-vm.md)
 - [A host without the migration flag received VMs](bug-empty-migration-flag.md)
 - [A host's capacity came from a column of another quantity](bug-capacity-from-another-column.md)
@@ -226,6 +231,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [A large demand was taken as proof of a decimal point](bug-decimal-point-inferred-from-a-large-demand.md)
 - [A late `resume` returned the result of an earlier deadline](bug-resume-returns-earlier-deadline.md)
 - [A later `--max-gap` stayed in one directory](bug-later-max-gap-stays-in-one-directory.md)
+- [A leader of 0.5.0 or earlier cannot share a new `--max-gap`](bug-earlier-leader-drops-max-gap.md)
 - [A leader whose file system stalled kept leading](bug-stalled-leader-keeps-leading.md)
 - [A leader whose reads hung kept leading](bug-hanging-read-keeps-leading.md)
 - [A limit on the VMs of a host was exceeded](bug-vm-limit-exceeded.md)
@@ -241,6 +247,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [A migration round that lost tasks could not be made up for](bug-partial-migration-round-is-final.md)
 - [A name above the length limit ended in `StackOverflowError`](bug-long-name-overflows-stack.md)
 - [A name could reorder a line of the terminal](bug-bidi-controls-in-messages.md)
+- [A new leader's first entry exceeded the write timeout](bug-first-entry-exceeds-write-timeout.md)
 - [A node got more pods than its limit](bug-pod-limit-exceeded.md)
 - [A note lowered a host's capacity in unknown words](bug-note-lowers-capacity-in-any-words.md)
 - [A note on a VM's size was refused](bug-note-on-a-vm-refused.md)
@@ -265,12 +272,14 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [A reservation, a ratio or a note in the hosts file had no effect](bug-host-settings-without-effect.md)
 - [A restored copy of a cluster was not recognized after a snapshot](bug-restored-copy-with-a-snapshot.md)
 - [A restoring master either blocked the cluster or never stood](bug-restoring-leader-blocks-the-cluster.md)
+- [A result of 0.2.0 gave exit status 5 or 7 without an `outcome`](bug-exit-status-without-outcome.md)
 - [A result of 0.2.0 without `result.pb` was not repaired](bug-missing-record-of-second-release.md)
 - [A result without `result.pb` was taken for one of 0.1.0](bug-missing-result-record.md)
 - [A `resume` could lower the proven bound of rounded demands](bug-rounded-bound-falls.md)
 - [A `resume` could reopen a run that had just closed](bug-resume-races-with-closing.md)
 - [A `resume` just before the deadline wrote round 0, although the cluster had the optimum](bug-resume-near-deadline-ignores-cluster.md)
 - [A `resume` near the deadline reported a healthy cluster as unreachable](bug-reserve-precedes-first-response.md)
+- [A `resume` that starts slowly misses the last rounds of a detached run](bug-slow-resume-misses-last-rounds.md)
 - [A `resume` without Slurm's programs waited for its deadline](bug-resume-without-sbatch-idles.md)
 - [A `resume` without time replaced a plan with a worse one](bug-resume-without-time-worsens-plan.md)
 - [A room was taken for a site](bug-room-taken-for-a-site.md)
@@ -286,10 +295,14 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [A run that was created during the outage of an upgrade could not be resumed](bug-unsubmitted-run-after-upgrade.md)
 - [A run that was submitted to two clusters made their directories match](bug-run-in-two-clusters.md)
 - [A run with other options for moves joined the totals](bug-other-move-options-join-totals.md)
+- [A run without a search reported missing hosts](bug-missing-search-reported-as-missing-hosts.md)
 - [A run wrote to a directory that it no longer owned](bug-moved-directory-receives-rounds.md)
 - [A running master did not notice a damaged pack header](bug-damaged-pack-header-not-scrubbed.md)
 - [A second resource of the disks was not planned](bug-second-disk-resource-not-planned.md)
+- [A second sheet of VMs under `Server` or `ESXi Host` was ignored](bug-vm-sheet-with-server-header.md)
 - [A separator or a Japanese ditto mark split a group](bug-group-split-by-separator.md)
+- [A sheet `Maintenance` was skipped](bug-maintenance-sheet-skipped.md)
+- [A sheet of rules with lists of members was ignored](bug-rule-sheet-with-members.md)
 - [A sheet of VMs named Nodes was ignored](bug-vm-sheet-named-nodes.md)
 - [A shell executed the text of an advised option](bug-advised-option-not-quoted.md)
 - [A short and a qualified name were two hosts](bug-short-and-qualified-host-name.md)
@@ -302,6 +315,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [A slow follower acknowledged entries that it had not stored](bug-slow-follower-acknowledges-unwritten-entries.md)
 - [A slow listener made a cluster's result stale](bug-slow-listener-stale-result.md)
 - [A smaller host size in the VM table was accepted](bug-smaller-host-size-accepted.md)
+- [A snapshot blocked the readmission of a slow follower](bug-snapshot-blocks-readmission.md)
 - [A speculative attempt stayed pending beside free CPUs](bug-straggler-exclusion-blocks-round.md)
 - [A stalled follower and a restart of another master stopped the cluster](bug-stalled-follower-stops-the-cluster.md)
 - [A stalled write outlived its log](bug-stalled-write-outlives-its-log.md)
@@ -315,11 +329,14 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [A stopped VM with a group got a target or none by the order of the rows](bug-grouped-stopped-vm-gets-no-search.md)
 - [A stopped VM's `root_gb` was not counted](bug-stopped-storage-under-other-names.md)
 - [A suspended leader set the cluster clock back](bug-suspended-leader-sets-the-clock-back.md)
+- [A suspension of a single master moved every deadline](bug-suspended-single-master-stops-the-clock.md)
 - [A tag of several words and a completed upgrade were refused](bug-tag-of-several-words-refused.md)
 - [A tag that switches a rule became a group](bug-switch-tag-read-as-group.md)
+- [A tag with a key or in quotes hid a maintenance](bug-maintenance-tag-with-a-key.md)
 - [A thousands point was a decimal point outside megabytes](bug-thousands-point-outside-megabytes.md)
 - [A torn last write of the log prevented a restart](bug-torn-log-write.md)
 - [A transient read error during the proof check marked the run as refuted](bug-read-error-refutes-run.md)
+- [A truncated `result.json` of 0.1.0 stopped `resume` and `fetch`](bug-truncated-result-of-first-release.md)
 - [A unit in a currency format was ignored](bug-unit-in-currency-format.md)
 - [A value that forbade a move was neither a pin nor refused](bug-pin-in-other-words.md)
 - [A VM moved onto a host that the VM table showed as down](bug-failed-host-in-vm-table.md)
@@ -331,6 +348,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [An added host took the name of a loaded one](bug-added-host-name-in-use.md)
 - [An attempt that waited for the root's pool ignored its interrupt](bug-pool-root-wait-ignores-interrupt.md)
 - [An election on full disks emptied the files with the votes](bug-empty-vote-file.md)
+- [An element that hung before its first claim counted as free](bug-hung-element-counts-as-free.md)
 - [An empty hash file stopped the pruning of snapshots](bug-empty-hash-file-stops-pruning.md)
 - [An excluded VM was dropped as a sample of its namesake](bug-namesake-dropped-as-sample.md)
 - [An ignored column of the inventory hid the capacities of next-hosts.csv](bug-ignored-column-hides-next-capacities.md)
@@ -344,6 +362,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [Any --hosts turned off the comparison with all other sheets](bug-hosts-option-hid-sheets.md)
 - [Choosing the targets of many stopped VMs exceeded the deadline](bug-search-for-targets-exceeds-the-deadline.md)
 - [Clients and workers never learned the new address of a replaced master](bug-moved-master-not-found.md)
+- [Closing the log could deadlock](bug-log-close-deadlocks.md)
 - [CloudStack's lost hosts and system VMs received VMs](bug-rows-that-are-no-usable-hosts.md)
 - [`cluster start` killed a cluster whose disk was nearly full](bug-cluster-start-with-full-disk.md)
 - [Concurrent `credentials` commands overwrote each other](bug-concurrent-credentials.md)
@@ -352,6 +371,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [Copying the output directory released its lock](bug-copy-releases-lock.md)
 - [Cores per socket under a longer header were planned as the total](bug-prefixed-core-factors.md)
 - [Counts and rules under common headers were ignored](bug-count-and-rule-headers.md)
+- [Counts of VMs under `Number` were ignored](bug-counts-under-number.md)
 - [Ctrl-C during `fetch` left no `result.json`](bug-signal-during-fetch-deletes-result.md)
 - [Damage to the log of a running master went unnoticed](bug-log-damaged-under-a-running-master.md)
 - [`delete --older-than` deleted a run that had just been resumed](bug-deletion-of-resumed-run.md)
@@ -361,6 +381,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [Errors during a load cost data that was intact](bug-load-errors-cost-intact-data.md)
 - [Executable totals outlasted a refuted bound](bug-totals-outlast-refuted-bound.md)
 - [Exit status 9 depended on the order of the stopped rows](bug-storage-missing-depends-on-row-order.md)
+- [Faults still lost a lower `--max-gap`](bug-max-gap-lost-in-faults.md)
 - [`fetch --max-gap` ignored a cluster whose run had continued locally](bug-fetch-ignores-gap-of-local-run.md)
 - [`fetch --max-gap` replaced the placement of an earlier release](bug-new-gap-limit-replaces-plan.md)
 - [`fetch` and `resume` exited with 0 although plan files were missing or truncated](bug-damaged-plan-files-accepted.md)
@@ -376,6 +397,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [Full masters that lacked packs had no leader after a restart](bug-full-members-elect-no-leader.md)
 - [Further disks and devices of a VM were ignored](bug-further-disks-and-devices.md)
 - [Further spellings of capacities, counts and rules were misread](bug-further-host-and-rule-misreads.md)
+- [Gigabits under `NIC` were taken for counts of adapters](bug-gigabits-under-nic.md)
 - [Host sizes, totals, merged groups and rules in the VM table were misread](bug-misplaced-sizes-totals-and-rules.md)
 - [Hosts files from an asset register were refused](bug-asset-register-refused.md)
 - [Hosts were overfilled despite a note, a ratio or a reservation](bug-capacity-lowered-by-another-column.md)
@@ -401,6 +423,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [`next-hosts.csv` dropped `Location`](bug-next-hosts-drops-location-column.md)
 - [`next-hosts.csv` had the planner's sizes and states](bug-next-hosts-derived-facts.md)
 - [next-hosts.csv was refused with a limit on pods or a filter on standalone hosts](bug-next-hosts-refused-with-pods-or-standalone-filter.md)
+- [Notes and irregular layouts hid the restrictions of an unread sheet](bug-unread-sheet-notes-and-layouts.md)
 - [One anti-affinity group was read as two](bug-anti-affinity-group-split.md)
 - [One cluster's damaged directory blocked the commands on all others](bug-damaged-cluster-blocks-the-others.md)
 - [One cluster's damaged directory hid the status of all](bug-damaged-cluster-blocks-status.md)
@@ -415,14 +438,18 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [One failed `stat` made a master forget its term and vote](bug-failed-stat-forgets-the-vote.md)
 - [One fast clock deleted new runs](bug-one-fast-clock-deletes-runs.md)
 - [One faulty Slurm node used up the retries of most tasks](bug-slurm-faulty-node.md)
+- [One killed element excluded its healthy node](bug-killed-element-excludes-healthy-node.md)
 - [One master without space for its log left the cluster without a leader](bug-full-member-blocks-a-restart.md)
 - [One name in two spellings became two](bug-label-with-zeros-or-a-period.md)
 - [One stalled commit, or two slow launches, ended a run long before its deadline](bug-stall-ends-run-early.md)
 - [One stalled fsync left a resume no time to search](bug-one-stall-ends-search.md)
+- [One stalled proof check blocked all submissions](bug-stalled-job-blocks-submissions.md)
 - [One unreadable segment prevented a master's start](bug-unreadable-segment-prevents-start.md)
 - [One VM switched off the check of locations](bug-one-vm-hides-other-location.md)
 - [Only the last of two limits on VMs applied](bug-repeated-limit-on-vms.md)
 - [Open: a run of an earlier release gets another placement in a new directory](bug-earlier-run-in-new-directory.md)
+- [Open: the loss of `result.pb` and a second file replaces the plan](bug-two-lost-files-replace-plan.md)
+- [Open: the totals and `status` state different stop reasons](bug-totals-differ-from-status.md)
 - [Ordinary columns were refused](bug-ratings-limits-and-host-copies-refused.md)
 - [Ordinary hosts files were refused](bug-ordinary-hosts-refused.md)
 - [Partly received submissions exhausted the leader's direct memory](bug-partial-requests-exhaust-direct-memory.md)
@@ -431,11 +458,14 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [Proxmox's CPU usage was planned as cores](bug-proxmox-cpu-usage-planned.md)
 - [Quadratic and repeated work after the cutoff](bug-quadratic-output.md)
 - [Rack codes and a pinned kernel were refused](bug-rack-code-and-version-pin-refused.md)
+- [Replaced snapshots stayed on the disk](bug-replaced-snapshots-stay.md)
 - [`resume --backend local` left a killed driver's array in the queue](bug-slurm-array-left-queued.md)
 - [`resume` and `fetch` undid an edit of `next-hosts.csv`](bug-edited-next-hosts-overwritten.md)
 - [`resume` could recreate a deleted run](bug-deleted-id-is-forgotten.md)
 - [`resume` damaged a snapshot that was made of hard links](bug-resume-changes-linked-snapshot.md)
+- [`resume` discarded an edit of `next-hosts.csv` although the plan was the same](bug-resume-discards-edit-of-next-hosts.md)
 - [`resume` exited with 0 beside files that said `storage_missing`](bug-stored-outcome-changed-by-the-search-for-targets.md)
+- [`resume` exited with 0 for the unordered moves of 0.1.0](bug-unordered-moves-are-executable.md)
 - [`resume` of a copy cancelled the original's Slurm array](bug-copy-cancels-slurm-array.md)
 - [`resume` of several clusters gave each the first one's backend](bug-resume-gives-first-backend.md)
 - [`resume` removed a raised `--max-worker-seconds` that the run had never reached](bug-raised-worker-limit-removed.md)
@@ -444,20 +474,26 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [Rounded demands overloaded a host during moves or beside a stopped VM](bug-rounded-loads-during-moves.md)
 - [Rounding gave a placement above the exact capacity](bug-rounding-overloads-a-host.md)
 - [Row numbers and other attributes of both files were refused](bug-shared-attribute-refused.md)
+- [Rules and host states in cell comments were ignored](bug-cell-comments-unread.md)
 - [Rules that name a host or another VM were ignored](bug-rule-that-names-a-host-or-vm.md)
 - [`Run.solve` in a parallel stream hung until its deadline](bug-solve-in-common-pool-hangs.md)
 - [Runs of release 0.1.0 aged from their deadline](bug-age-of-old-runs.md)
 - [Runs that needed no search ended as `not_searched`](bug-not-searched-without-need.md)
+- [Several restrictions passed as attributes](bug-witness-and-other-hints.md)
 - [Sheets of hosts under other names were not compared](bug-hosts-sheet-not-recognized.md)
 - [Sheets of rules were missed, and refused after they were copied](bug-rules-sheet-not-recognized.md)
 - [Shifted rows passed if they were the majority](bug-shifted-majority-accepted.md)
 - [Slow votes missed every election](bug-slow-votes-miss-the-election.md)
+- [Slurm ran the tasks of a command that had ended](bug-paused-controller-keeps-tasks.md)
+- [Sockets under `CPU` were planned as cores without `Cores` or `--host`](bug-sockets-beside-memory.md)
 - [`solve` wrote no result beside several displaced stopped VMs](bug-displaced-vms-fail-the-audit.md)
 - [`solve()` of a submitted run returned round 0 after its deadline](bug-solve-after-submit-returns-round-zero.md)
 - [Speculative attempts got no Slurm element](bug-speculation-gets-no-element.md)
 - [Standalone hosts and replica servers were joined](bug-vm-table-shows-separate-hosts.md)
 - [Standalone hosts formed one cluster](bug-standalone-hosts-joined.md)
 - [Standard host exports were refused](bug-proxmox-and-hyper-v-hosts-refused.md)
+- [Statistics, plans and contracts were refused as restrictions](bug-statistics-and-contracts-refused.md)
+- [`status` added a foreign run to the totals](bug-status-sums-foreign-run.md)
 - [`status` and `list` said optimal for a plan that was not the delivered one](bug-status-claims-unselected-plan.md)
 - [`status DIR` said `running` for a stopped run while `DIR` was locked](bug-status-of-locked-directory.md)
 - [`status` exited with 0 although its output was lost](bug-query-with-unwritable-output.md)
@@ -465,13 +501,17 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [`status` reported a result that the joined files did not hold](bug-status-ignores-stale-totals.md)
 - [Stopped rows hid the unlisted running VMs of a host](bug-stopped-rows-hide-unlisted-vms.md)
 - [Stopped VMs were relocated to hosts without storage](bug-stopped-vm-relocated-to-a-diskless-host.md)
+- [Stopped VMs without a target delayed the result by minutes](bug-stopped-vms-without-a-target-delay-the-result.md)
+- [Storage in both files was neither planned nor refused](bug-storage-under-other-headers.md)
 - [Storage named `vm_space` counted as slots](bug-storage-named-after-vm.md)
 - [`submit()` and then `solve()` overwrote `run.pb` after an outage](bug-submit-then-solve-overwrites-run.md)
+- [Sums, maintenance windows and removed VMs were refused](bug-sums-and-windows-refused.md)
 - [Terminal characters split a group](bug-terminal-characters-split-a-group.md)
 - [Text after the items of a .vbp file was ignored](bug-vbp-lower-case-setting.md)
 - [The advice after a failed command on several clusters was wrong](bug-advice-after-failed-fleet-command.md)
 - [The advice for a dividing column of the hosts file was refused](bug-advice-for-hosts-zone-refused.md)
 - [The advised headroom let moves use a host's reservation](bug-moves-used-a-host-reservation.md)
+- [The backup of a healthy follower lacked its last packs](bug-backup-lacks-last-packs.md)
 - [The cell `disabled` under the header `Disabled` left a host on](bug-disabled-flag-read-inverted.md)
 - [The checkers accepted an `unplanned.csv` that contradicted the outcome](bug-unplanned-file-contradicts-outcome.md)
 - [The cluster was healthy while a follower could store no pack](bug-healthy-with-failing-pack-writes.md)
@@ -480,6 +520,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [The driver planned for workers of another code version](bug-driver-counts-other-versions.md)
 - [The exchange that frees a stopped VM's storage exceeded `--max-moves`](bug-storage-exchange-exceeds-max-moves.md)
 - [The exit status differed from the stored outcome](bug-exit-status-differs-from-stored-outcome.md)
+- [The fourth partial migration round could not be made up for](bug-fourth-partial-round-is-final.md)
 - [The headroom balancer's sum could depend on the JDK](bug-risk-sum-depends-on-jdk.md)
 - [The host of a running VM could be powered off](bug-running-vm-on-an-unknown-host.md)
 - [The intact plan of 0.1.0 was replaced](bug-plan-of-first-release-replaced.md)
@@ -487,9 +528,12 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [The next night used a host that no one had added](bug-added-host-of-unexecuted-plan.md)
 - [The option beside a trade-off did not select it](bug-trade-off-option-under-a-price.md)
 - [The pool root was solved again in every round](bug-pool-root-repeats.md)
+- [The queue of submissions never recovered from an outage](bug-upload-queue-after-outage.md)
 - [The relocations that exit status 10 requires first overfilled a host](bug-early-relocations-overfill-a-host.md)
 - [The reserve ignored large inputs, many clusters, slow disks and a busy client](bug-reserve-ignores-size-disk-and-load.md)
 - [The `resume` of a final result did not store a new `--cluster`](bug-final-resume-drops-new-cluster.md)
+- [The `resume` of a killed solve of several clusters removed `--max-rounds`](bug-interrupted-fleet-loses-limit.md)
+- [The `resume` of an optimal result did not store a new `--cluster`](bug-optimal-resume-drops-new-cluster.md)
 - [The same targets give exit status 0 or 9 by the order of the rows](bug-missing-storage-judged-too-early.md)
 - [The search of a certificate with cuts was not charged](bug-cut-proof-not-charged.md)
 - [The second night moved VMs between platforms](bug-next-hosts-drops-platforms.md)
@@ -519,10 +563,13 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [`verify --input` blamed the release for a missing hosts file](bug-verify-blames-the-release.md)
 - [`verify --input` rejected a correct run of 0.3.0](bug-release-missing-from-known-versions.md)
 - [`verify` accepted a stopped VM's own host as its target](bug-own-host-verifies-as-a-target.md)
+- [`verify` rejected an intact result of 0.4.0 or 0.5.0 that missed a limit](bug-verify-derives-other-targets.md)
 - [`verify` rejected the result of a 0.2.0 client whose leader had been upgraded](bug-verify-rejects-earlier-client.md)
+- [`verify` reported an intact run as damaged beside a `resume`](bug-verify-beside-resume.md)
 - [VMs above the header were dropped](bug-vms-above-header-dropped.md)
 - [VMs and rules in another sheet were ignored](bug-other-sheet-with-other-headers.md)
 - [VMs moved between the CPU vendors that their table named](bug-cpu-vendor-in-vm-table.md)
+- [VMs moved between vCenters and hypervisors under other headers](bug-vcenter-under-other-headers.md)
 - [VMs moved into another cluster or onto a standalone host](bug-host-joins-the-only-cluster.md)
 - [VMs moved onto a host whose VMs were all in an unknown state](bug-unknown-states-of-a-lost-host.md)
 - [VMs moved to hosts that cannot run or receive them](bug-moves-between-platforms.md)
