@@ -13,6 +13,8 @@
     <module>solver/packing</module>
     <module>solver/migration</module>
     <module>solver/verifier</module>
+    <module>formats/output</module>
+    <module>formats/input</module>
     <module>rounds/search-api</module>
     <module>rounds/store</module>
     <module>rounds/batch-api</module>
@@ -46,6 +48,16 @@
       <dependency>
         <groupId>io.roundpack</groupId>
         <artifactId>roundpack-model</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.roundpack</groupId>
+        <artifactId>roundpack-formats-output</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.roundpack</groupId>
+        <artifactId>roundpack-formats-input</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

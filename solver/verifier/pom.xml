@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>io.roundpack</groupId>
-      <artifactId>roundpack-model</artifactId>
+      <artifactId>roundpack-formats-input</artifactId>
     </dependency>
     <dependency>
       <groupId>io.roundpack</groupId>

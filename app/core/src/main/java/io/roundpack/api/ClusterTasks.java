@@ -6,7 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.roundpack.model.files.FleetIndex;
+import io.roundpack.formats.output.FleetIndex;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.ArrayList;

@@ -3,11 +3,11 @@ package io.roundpack.api;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.MoreFiles;
+import io.roundpack.formats.output.FleetFiles;
+import io.roundpack.formats.output.FleetIndex;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Outcome;
 import io.roundpack.model.Plan;
-import io.roundpack.model.files.FleetFiles;
-import io.roundpack.model.files.FleetIndex;
 import io.roundpack.model.input.NextHostsCsv;
 import io.roundpack.output.DirectoryLock;
 import io.roundpack.output.DirectoryStatus;

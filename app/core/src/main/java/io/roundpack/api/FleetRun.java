@@ -6,11 +6,11 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
 import com.google.common.io.Closer;
+import io.roundpack.formats.output.FleetIndex;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Outcome;
 import io.roundpack.model.SiteLimits;
 import io.roundpack.model.Workload;
-import io.roundpack.model.files.FleetIndex;
 import io.roundpack.output.DirectoryBusyException;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.ResultFiles;

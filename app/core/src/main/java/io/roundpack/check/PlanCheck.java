@@ -4,13 +4,13 @@ import static io.roundpack.verifier.VerificationException.checkCondition;
 import static io.roundpack.verifier.VerificationException.checkValue;
 
 import com.google.protobuf.ByteString;
+import io.roundpack.formats.output.PlanCsv;
 import io.roundpack.migration.DeliveredPlan;
 import io.roundpack.migration.MoveSummary;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.HostAction;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Workload;
-import io.roundpack.model.files.PlanCsv;
 import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.output.MigrationReplay;
 import io.roundpack.verifier.output.MoveBoundCheck;

@@ -1,11 +1,11 @@
 package io.roundpack.output;
 
 import io.roundpack.engine.RoundReport;
+import io.roundpack.formats.output.InstanceJson;
 import io.roundpack.migration.proto.MigrationRecord;
 import io.roundpack.model.ExactDemands;
 import io.roundpack.model.PackingRecords;
 import io.roundpack.model.Workload;
-import io.roundpack.model.files.InstanceJson;
 import io.roundpack.records.ledger.RefinementRecord;
 import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.service.proto.RunDefinition;

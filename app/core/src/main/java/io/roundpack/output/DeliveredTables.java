@@ -1,10 +1,10 @@
 package io.roundpack.output;
 
 import com.google.common.hash.Hashing;
+import io.roundpack.formats.output.PlanCsv;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Workload;
-import io.roundpack.model.files.PlanCsv;
 import io.roundpack.store.AtomicFiles;
 import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.output.MigrationReplay;

@@ -2,8 +2,8 @@ package io.roundpack.output;
 
 import io.roundpack.check.CheckedBound;
 import io.roundpack.engine.RoundReport;
+import io.roundpack.formats.output.InstanceJson;
 import io.roundpack.model.Workload;
-import io.roundpack.model.files.InstanceJson;
 import io.roundpack.output.proto.ResultRecord;
 import io.roundpack.output.proto.RunFile;
 import io.roundpack.service.proto.RunDefinition;

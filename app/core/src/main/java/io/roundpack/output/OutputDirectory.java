@@ -2,9 +2,9 @@ package io.roundpack.output;
 
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
+import io.roundpack.formats.output.FleetIndex;
+import io.roundpack.formats.output.InstanceJson;
 import io.roundpack.model.BadInputException;
-import io.roundpack.model.files.FleetIndex;
-import io.roundpack.model.files.InstanceJson;
 import io.roundpack.output.proto.RunFile;
 import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.ChecksummedFiles;

@@ -1,10 +1,10 @@
 package io.roundpack.planning;
 
+import io.roundpack.formats.output.PlanCsv;
 import io.roundpack.migration.MovePolicy;
 import io.roundpack.migration.MoveSummary;
+import io.roundpack.model.MemoryResource;
 import io.roundpack.model.Plan;
-import io.roundpack.model.files.PlanCsv;
-import io.roundpack.model.input.MemoryResource;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,12 +1,12 @@
 package io.roundpack.planning;
 
 import com.google.common.base.Strings;
+import io.roundpack.formats.output.PlanCsv;
 import io.roundpack.migration.MoveSummary;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.HostAction;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Workload;
-import io.roundpack.model.files.PlanCsv;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

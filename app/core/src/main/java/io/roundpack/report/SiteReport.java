@@ -2,9 +2,9 @@ package io.roundpack.report;
 
 import static io.roundpack.planning.Counts.sumCounts;
 
+import io.roundpack.formats.output.FleetIndex;
 import io.roundpack.model.HostAction;
 import io.roundpack.model.Plan;
-import io.roundpack.model.files.FleetIndex;
 import io.roundpack.output.RunResult;
 import io.roundpack.planning.InputSummary;
 import io.roundpack.planning.MoveText;

@@ -1,8 +1,8 @@
 package io.roundpack.migration;
 
 import io.roundpack.model.BadInputException;
+import io.roundpack.model.MemoryResource;
 import io.roundpack.model.Workload;
-import io.roundpack.model.input.MemoryResource;
 import java.util.OptionalInt;
 
 /**

@@ -1,10 +1,10 @@
 package io.roundpack.cli.run;
 
 import com.google.common.collect.Iterables;
+import io.roundpack.formats.output.FleetFiles;
+import io.roundpack.formats.output.FleetIndex;
+import io.roundpack.formats.output.InstanceJson;
 import io.roundpack.model.InputSource;
-import io.roundpack.model.files.FleetFiles;
-import io.roundpack.model.files.FleetIndex;
-import io.roundpack.model.files.InstanceJson;
 import io.roundpack.output.ClaimLimits;
 import io.roundpack.output.Json;
 import io.roundpack.output.OutputDirectory;

@@ -3,7 +3,7 @@ package io.roundpack.cli.run;
 import io.roundpack.api.FleetRun;
 import io.roundpack.api.Run;
 import io.roundpack.api.SolveOptions;
-import io.roundpack.model.files.FleetIndex;
+import io.roundpack.formats.output.FleetIndex;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;

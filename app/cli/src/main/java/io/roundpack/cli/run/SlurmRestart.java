@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import io.roundpack.formats.output.FleetIndex;
+import io.roundpack.formats.output.InstanceJson;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Workload;
-import io.roundpack.model.files.FleetIndex;
-import io.roundpack.model.files.InstanceJson;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.FileLocks;

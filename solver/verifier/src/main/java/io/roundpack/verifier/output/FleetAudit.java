@@ -3,11 +3,11 @@ package io.roundpack.verifier.output;
 import static io.roundpack.model.BadInputException.quoteText;
 import static io.roundpack.verifier.VerificationException.checkCondition;
 
+import io.roundpack.formats.output.FleetFiles;
+import io.roundpack.formats.output.FleetIndex;
 import io.roundpack.model.HostAction;
 import io.roundpack.model.InputSource;
 import io.roundpack.model.Plan;
-import io.roundpack.model.files.FleetFiles;
-import io.roundpack.model.files.FleetIndex;
 import io.roundpack.verifier.VerificationException;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -3,10 +3,10 @@ package io.roundpack.verifier.output;
 import static io.roundpack.verifier.VerificationException.checkCondition;
 import static io.roundpack.verifier.output.AuditedOutput.checkContent;
 
+import io.roundpack.formats.output.PlanCsv;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.HostAction;
 import io.roundpack.model.Plan;
-import io.roundpack.model.files.PlanCsv;
 import io.roundpack.model.input.NextHostsCsv;
 import io.roundpack.verifier.VerificationException;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package io.roundpack.verifier.output;
 
+import static io.roundpack.formats.output.PlanCsv.UNPLANNED_FILE_NAME;
 import static io.roundpack.model.BadInputException.quoteText;
-import static io.roundpack.model.files.PlanCsv.UNPLANNED_FILE_NAME;
 import static io.roundpack.verifier.VerificationException.checkCondition;
 import static java.util.Objects.requireNonNull;
 
@@ -11,6 +11,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Streams;
+import io.roundpack.formats.output.PlanCsv;
 import io.roundpack.model.HostAction;
 import io.roundpack.model.Outcome;
 import io.roundpack.model.Plan;
@@ -18,7 +19,6 @@ import io.roundpack.model.Resource;
 import io.roundpack.model.UnplannedVm;
 import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
-import io.roundpack.model.files.PlanCsv;
 import io.roundpack.verifier.VerificationException;
 import java.io.IOException;
 import java.io.UncheckedIOException;

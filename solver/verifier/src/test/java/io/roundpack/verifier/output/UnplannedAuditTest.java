@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.sun.management.ThreadMXBean;
+import io.roundpack.formats.output.PlanCsv;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Host;
 import io.roundpack.model.InputOptions;
@@ -14,7 +15,6 @@ import io.roundpack.model.Resource;
 import io.roundpack.model.UnplannedVm;
 import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
-import io.roundpack.model.files.PlanCsv;
 import io.roundpack.verifier.VerificationException;
 import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;

@@ -9,7 +9,7 @@ import io.roundpack.api.FleetRun;
 import io.roundpack.api.Run;
 import io.roundpack.api.SolveOptions;
 import io.roundpack.engine.StopReason;
-import io.roundpack.model.files.FleetIndex;
+import io.roundpack.formats.output.FleetIndex;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.output.DirectoryLock;
 import io.roundpack.output.OutputDirectory;

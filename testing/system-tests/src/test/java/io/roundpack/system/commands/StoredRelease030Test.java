@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Maps;
-import io.roundpack.model.files.InstanceJson;
+import io.roundpack.formats.output.InstanceJson;
 import io.roundpack.system.harness.ExpectedFailure;
 import io.roundpack.system.harness.RoundpackProcess;
 import io.roundpack.system.harness.RunOutput;

@@ -1,0 +1,17 @@
+package io.roundpack.model.input;
+
+import io.roundpack.model.Names;
+import io.roundpack.model.Unit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** A column header split into a name and a trailing unit, as in "Memory (GiB)", "Provisioned MiB" or "disk_gb". */
+record Header(String name, Unit unit) {
+    private static final Pattern NAME_AND_UNIT = Pattern.compile("(?s)(.{1,200})[\\s\\h_(\\[]([A-Za-z/]{2,10})[)\\]]?");
+
+    static Header parseHeader(String text) {
+        Matcher matcher = NAME_AND_UNIT.matcher(Names.convertToAscii(text));
+        Unit unit = matcher.matches() ? Unit.findUnit(matcher.group(2)) : null;
+        return unit == null ? new Header(text, Unit.NONE) : new Header(matcher.group(1), unit);
+    }
+}

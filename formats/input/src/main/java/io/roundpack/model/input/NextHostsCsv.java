@@ -1,0 +1,286 @@
+package io.roundpack.model.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.Maps;
+import com.google.common.primitives.Bytes;
+import io.roundpack.formats.output.PlanCsv;
+import io.roundpack.model.Host;
+import io.roundpack.model.HostAction;
+import io.roundpack.model.HostRecord;
+import io.roundpack.model.InputOptions;
+import io.roundpack.model.InputSource;
+import io.roundpack.model.Plan;
+import io.roundpack.model.Resource;
+import io.roundpack.model.SkippedCluster;
+import io.roundpack.model.Workload;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The hosts as a plan leaves them, in a table that {@link HostsFile} reads under the options of the plan's own input. */
+public final class NextHostsCsv {
+    public static final String FILE_NAME = "next-hosts.csv";
+
+    /** Tells the reader that the names are escaped as in all files of a plan. */
+    static final String ACTION_HEADER = "plan_action";
+
+    /** Precedes a file that --encoding would otherwise misread. */
+    private static final String BYTE_ORDER_MARK = "\uFEFF";
+
+    /** The capacities of {@code host} are the cells to write, with a decimal point and without a unit. */
+    private record Entry(
+            HostRecord host,
+            HostAction.Kind action,
+            @Nullable String cluster) {}
+
+    private record Column(String header, Function<Entry, String> formatter) {}
+
+    private NextHostsCsv() {}
+
+    /** {@code plans} are those of all clusters of one input. */
+    public static byte[] formatHosts(List<Plan> plans) {
+        List<Entry> entries = new ArrayList<>();
+        plans.forEach(plan -> addEntries(plan, entries));
+        Workload workload = plans.get(0).getWorkload();
+        Map<String, HostRecord> records = indexRecords(workload);
+        for (SkippedCluster cluster : workload.getSource().skippedClusters()) {
+            List<Host> hosts = cluster.inventory().isEmpty()
+                    ? cluster.hosts().stream()
+                            .map(name -> new Host(name, Host.State.ON))
+                            .toList()
+                    : cluster.inventory();
+            for (Host host : hosts) {
+                HostRecord record = records.get(host.name());
+                entries.add(new Entry(
+                        record == null ? deriveRecord(host, List.of(), Map.of(), workload) : record,
+                        HostAction.Kind.UNCHANGED,
+                        cluster.name()));
+            }
+        }
+        List<Column> columns = listColumns(workload, entries);
+        byte[] table = PlanCsv.formatTable(
+                columns.stream().map(Column::header).toList(),
+                entries.stream()
+                        .map(entry -> columns.stream()
+                                .map(column -> column.formatter.apply(entry))
+                                .toList())
+                        .toList());
+        boolean needsMark =
+                !records.isEmpty() && workload.getSource().options().reading().encoding() != null;
+        return needsMark ? Bytes.concat(BYTE_ORDER_MARK.getBytes(UTF_8), table) : table;
+    }
+
+    /** A run of 0.3.0 has no records, and its file follows from the planned hosts alone. */
+    private static Map<String, HostRecord> indexRecords(Workload workload) {
+        return Maps.uniqueIndex(workload.getSource().hostRecords(), HostRecord::name);
+    }
+
+    private static void addEntries(Plan plan, List<Entry> entries) {
+        Workload workload = plan.getWorkload();
+        Map<String, Host.State> states =
+                workload.getHosts().stream().collect(Collectors.toMap(Host::name, Host::state));
+        Map<String, HostRecord> records = indexRecords(workload);
+        List<HostRecord> ownRecords = workload.getSource().hostRecords().stream()
+                .filter(record -> states.containsKey(record.name()))
+                .toList();
+        List<Optional<BigDecimal>> minCapacities = IntStream.range(
+                        0, workload.getResources().size())
+                .mapToObj(dimension -> findMinCapacity(ownRecords, dimension))
+                .toList();
+        Map<String, String> locationCells = HostLocations.findSharedCells(
+                ownRecords, workload.getSource().options().reading());
+        for (HostAction action : plan.listHostActions()) {
+            String name = action.hostName();
+            HostRecord record = states.containsKey(name) ? records.get(name) : null;
+            // Null for a temporary host that does not exist, and for the host of a skipped cluster.
+            Host.State state = switch (action.kind()) {
+                case KEEP, ADD, POWER_ON, SPARE -> Host.State.ON;
+                case POWER_OFF, POWER_OFF_AFTER_RELOCATION -> Host.State.OFF;
+                case TEMPORARY, OFF, MAINTENANCE, UNCHANGED -> record == null ? states.get(name) : record.state();
+            };
+            if (state == null) {
+                continue;
+            }
+            entries.add(new Entry(
+                    record == null
+                            ? deriveRecord(
+                                            new Host(name, state, listCapacities(workload, name, minCapacities)),
+                                            ownRecords.isEmpty()
+                                                    ? List.of()
+                                                    : ownRecords.get(0).location(),
+                                            ownRecords.stream()
+                                                    .map(HostRecord::sites)
+                                                    .filter(sites -> !sites.isEmpty())
+                                                    .findFirst()
+                                                    .orElse(Map.of()),
+                                            workload)
+                                    .withPlatformCells(locationCells)
+                            : new HostRecord(
+                                    name,
+                                    state,
+                                    record.location(),
+                                    record.capacities(),
+                                    record.vmCount(),
+                                    record.sites(),
+                                    record.systemVmMebibytes(),
+                                    record.uncheckedCells(),
+                                    record.platformCells()),
+                    action.kind(),
+                    workload.getSource().cluster()));
+        }
+    }
+
+    /** An added host has the size of its cluster's smallest. The planned size is larger if that lacks a resource that no VM needs. */
+    private static List<BigDecimal> listCapacities(
+            Workload workload, String hostName, List<Optional<BigDecimal>> minCapacities) {
+        List<BigDecimal> capacities = new ArrayList<>();
+        for (Resource resource : workload.getHostResources(hostName)) {
+            BigDecimal capacity = resource.hostCapacity();
+            capacities.add(capacity.min(minCapacities.get(capacities.size()).orElse(capacity)));
+        }
+        return capacities;
+    }
+
+    private static Optional<BigDecimal> findMinCapacity(List<HostRecord> records, int dimension) {
+        return records.stream()
+                .filter(record -> record.state().acceptsVms()
+                        && !record.capacities().isEmpty()
+                        && isNumber(record.capacities().get(dimension)))
+                .map(record -> new BigDecimal(record.capacities().get(dimension)))
+                .reduce(BigDecimal::min);
+    }
+
+    /** A capacity that --host gives stays empty, so that the file does not cap a later, larger --host. */
+    private static HostRecord deriveRecord(
+            Host host, List<String> location, Map<String, String> sites, Workload workload) {
+        OptionValues hostOption =
+                new OptionValues("--host", workload.getSource().options().host());
+        List<String> cells = new ArrayList<>();
+        for (BigDecimal capacity : host.acceptsVms() ? host.capacities() : List.<BigDecimal>of()) {
+            String name = workload.getResources().get(cells.size()).name();
+            boolean isLimit = hostOption.findValue(name) != null
+                    && capacity.compareTo(CapacityPolicy.parseCapacity(hostOption, name)
+                                    .amount())
+                            >= 0;
+            cells.add(isLimit ? "" : capacity.toPlainString());
+        }
+        return new HostRecord(host.name(), host.state(), location, cells, "", sites, 0, "", Map.of());
+    }
+
+    private static List<Column> listColumns(Workload workload, List<Entry> entries) {
+        InputSource source = workload.getSource();
+        OptionValues headers = new OptionValues(
+                HostsFile.COLUMN_OPTION, source.options().reading().hostsColumns());
+        Function<String, String> findHeader = name -> requireNonNullElse(headers.findValue(name), name);
+        List<Column> columns = new ArrayList<>();
+        columns.add(new Column(findHeader.apply(ColumnHeaders.NAME), entry -> entry.host.name()));
+        columns.add(new Column(
+                findHeader.apply(HostStates.STATE),
+                entry -> entry.host.state() == Host.State.UNAVAILABLE
+                        ? "disconnected"
+                        : Ascii.toLowerCase(entry.host.state().name())));
+        for (String flag : List.of(HostStates.MAINTENANCE, HostStates.SCHEDULABLE)) {
+            if (headers.findValue(flag) != null) {
+                columns.add(new Column(
+                        findHeader.apply(flag),
+                        entry -> Boolean.toString((entry.host.state() == Host.State.MAINTENANCE)
+                                == flag.equals(HostStates.MAINTENANCE))));
+            }
+        }
+        if (source.cluster() != null) {
+            columns.add(new Column(
+                    findHeader.apply(ColumnHeaders.CLUSTER),
+                    entry -> entry.host.location().isEmpty()
+                            ? requireNonNullElse(entry.cluster, "")
+                            : entry.host.location().get(0)));
+            for (int level = 0; level < Clusters.QUALIFIER_HEADERS.size(); level++) {
+                int index = level + 1;
+                addFilledColumn(
+                        columns,
+                        new Column(
+                                Clusters.QUALIFIER_HEADERS.get(level).get(0),
+                                entry -> getCell(entry.host.location(), index)),
+                        entries);
+            }
+        }
+        List<Resource> resources = workload.getResources();
+        for (int dimension = 0; dimension < resources.size(); dimension++) {
+            String name = resources.get(dimension).name();
+            Column column = new Column(
+                    findHeader.apply(name),
+                    createCapacityFormatter(resources.get(dimension), dimension, source.options()));
+            if (headers.findValue(name) != null) {
+                columns.add(column);
+            } else {
+                addFilledColumn(columns, column, entries);
+            }
+        }
+        addRepeatedColumns(columns, entries, HostRecord::sites);
+        addRepeatedColumns(columns, entries, HostRecord::platformCells);
+        addFilledColumn(columns, new Column(HostVmCounts.HEADER, entry -> entry.host.vmCount()), entries);
+        addFilledColumn(
+                columns,
+                new Column(
+                        ReportedLoads.SYSTEM_VM_HEADER,
+                        entry -> entry.host.systemVmMebibytes() == 0
+                                ? ""
+                                : Integer.toString(entry.host.systemVmMebibytes())),
+                entries);
+        addFilledColumn(columns, new Column(ClosedHostCells.HEADER, entry -> entry.host.uncheckedCells()), entries);
+        columns.add(new Column(ACTION_HEADER, entry -> Ascii.toLowerCase(entry.action.name())));
+        return columns;
+    }
+
+    /** Adds the hosts' sites, unless {@code columns} has their header for a cluster or a qualifier. */
+    private static void addRepeatedColumns(
+            List<Column> columns, List<Entry> entries, Function<HostRecord, Map<String, String>> cellGetter) {
+        for (String header : entries.stream()
+                .flatMap(entry -> cellGetter.apply(entry.host).keySet().stream())
+                .distinct()
+                .toList()) {
+            if (!OptionValues.containsName(columns.stream().map(Column::header).toList(), header)) {
+                columns.add(
+                        new Column(header, entry -> cellGetter.apply(entry.host).getOrDefault(header, "")));
+            }
+        }
+    }
+
+    /** Adds {@code column} unless all its cells are empty. */
+    private static void addFilledColumn(List<Column> columns, Column column, List<Entry> entries) {
+        if (entries.stream().map(column.formatter).anyMatch(text -> !text.isEmpty())) {
+            columns.add(column);
+        }
+    }
+
+    private static Function<Entry, String> createCapacityFormatter(
+            Resource resource, int dimension, InputOptions options) {
+        return entry -> {
+            String cell = getCell(entry.host.capacities(), dimension);
+            if (!isNumber(cell)) {
+                return cell;
+            }
+            BigDecimal capacity = new BigDecimal(cell);
+            // A mark before exactly three digits could separate thousands.
+            String number = (capacity.scale() == 3 ? capacity.setScale(4) : capacity).toPlainString();
+            return (options.decimalMark() == InputOptions.DecimalMark.COMMA ? number.replace('.', ',') : number)
+                    + resource.unit();
+        };
+    }
+
+    private static String getCell(List<String> cells, int index) {
+        return cells.isEmpty() ? "" : cells.get(index);
+    }
+
+    private static boolean isNumber(String cell) {
+        return !cell.isEmpty() && Character.isDigit(cell.charAt(0));
+    }
+}

@@ -1,0 +1,282 @@
+package io.roundpack.formats.output;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.jr.ob.JSON;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.hash.Hashing;
+import io.roundpack.model.BadInputException;
+import io.roundpack.model.Outcome;
+import io.roundpack.model.SiteLimits;
+import io.roundpack.model.SkippedCluster;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.function.BinaryOperator;
+import java.util.function.UnaryOperator;
+
+/**
+ * Derives a fleet's result files from those of its clusters' runs. Clusters share no host, so their host counts and
+ * lower bounds add up, and their moves may be interleaved in any way.
+ */
+public final class FleetFiles {
+    public static final String RESULT_FILE_NAME = "result.json";
+    /** Present beside bound_caveat, except in a result of a release up to 0.3.0. */
+    public static final String ANY_SIZE_BOUND_FIELD = "lower_bound_any_size";
+
+    /** The tables that are joined, if the clusters have them. */
+    public static final List<String> TABLE_FILE_NAMES = List.of(
+            PlanCsv.PLACEMENT_FILE_NAME,
+            PlanCsv.MIGRATIONS_FILE_NAME,
+            PlanCsv.HOSTS_FILE_NAME,
+            PlanCsv.UNPLANNED_FILE_NAME);
+
+    private static final List<String> SUMMED_FIELDS = List.of(
+            "hosts",
+            "lower_bound",
+            "gap",
+            "spare_hosts",
+            "migrations",
+            "moved_vms",
+            "memory_moved",
+            "absorbed_failures",
+            "undecided_failures",
+            "hosts_with_pins",
+            "missing_spare_hosts",
+            "migrations_lower_bound",
+            "headroom_moves",
+            "temporary_hosts",
+            "hosts_to_add",
+            "nodes",
+            "worker_seconds");
+    private static final List<String> MAXIMIZED_FIELDS = List.of("migration_steps", "rounds", "wall_seconds");
+    private static final List<String> CLUSTER_FIELDS = List.of(
+            "run_id", "outcome", "status", "hosts", "lower_bound", "gap", "migrations", "hosts_to_add", "stop_reason");
+    private static final JSON CODEC =
+            JSON.std.with(JSON.Feature.USE_BIG_DECIMAL_FOR_FLOATS, JSON.Feature.PRETTY_PRINT_OUTPUT);
+
+    private FleetFiles() {}
+
+    /** Returns the content of each file by its name. result.json is last. */
+    public static Map<String, byte[]> deriveFiles(Path directory, FleetIndex index) throws IOException {
+        return deriveFiles(directory, index, UnaryOperator.identity());
+    }
+
+    /** As {@link #deriveFiles(Path, FleetIndex)}, but reads each file of a cluster from the path that {@code resolver} gives it. */
+    public static Map<String, byte[]> deriveFiles(Path directory, FleetIndex index, UnaryOperator<Path> resolver)
+            throws IOException {
+        List<Path> runDirectories = index.listRunDirectories(directory);
+        Map<String, byte[]> contents = new LinkedHashMap<>();
+        Map<String, Object> total = sumResults(runDirectories, index, resolver);
+        for (String fileName : TABLE_FILE_NAMES) {
+            if (runDirectories.stream().anyMatch(run -> Files.exists(resolver.apply(run.resolve(fileName))))) {
+                byte[] table = joinTables(runDirectories, fileName, index, resolver);
+                contents.put(fileName, table);
+                if (fileName.equals(PlanCsv.PLACEMENT_FILE_NAME)) {
+                    total.put(
+                            "placement_sha256",
+                            Hashing.sha256().hashBytes(table).toString());
+                }
+            }
+        }
+        contents.put(RESULT_FILE_NAME, (CODEC.asString(total) + "\n").getBytes(UTF_8));
+        return contents;
+    }
+
+    /** Returns whether {@code directory} holds the files of {@link #deriveFiles}. */
+    public static boolean matchesClusters(Path directory, FleetIndex index) throws IOException {
+        try {
+            for (Map.Entry<String, byte[]> expected :
+                    deriveFiles(directory, index).entrySet()) {
+                if (!Arrays.equals(Files.readAllBytes(directory.resolve(expected.getKey())), expected.getValue())) {
+                    return false;
+                }
+            }
+            return true;
+        } catch (NoSuchFileException | JsonProcessingException | BadInputException e) {
+            // A file is missing or damaged.
+            return false;
+        }
+    }
+
+    /** Concatenates the tables with a further column, cluster. Rows with a step are merged in its order. */
+    private static byte[] joinTables(
+            List<Path> runDirectories, String fileName, FleetIndex index, UnaryOperator<Path> resolver)
+            throws IOException {
+        List<String> header = new ArrayList<>();
+        List<List<String>> rows = new ArrayList<>();
+        for (int cluster = 0; cluster < runDirectories.size(); cluster++) {
+            Path file = resolver.apply(runDirectories.get(cluster).resolve(fileName));
+            if (fileName.equals(PlanCsv.UNPLANNED_FILE_NAME) && Files.notExists(file)) {
+                continue;
+            }
+            List<List<String>> table = PlanCsv.parseTable(Files.readAllBytes(file));
+            header = table.get(0).size() > header.size() ? new ArrayList<>(table.get(0)) : header;
+            for (List<String> row : table.subList(1, table.size())) {
+                List<String> extendedRow = new ArrayList<>(row);
+                extendedRow.add(index.clusterNames().get(cluster));
+                rows.add(extendedRow);
+            }
+        }
+        // The moves of a cluster whose result release 0.2.0 wrote have no sizes.
+        for (List<String> row : rows) {
+            row.addAll(row.size() - 1, Collections.nCopies(header.size() + 1 - row.size(), ""));
+        }
+        if (fileName.equals(PlanCsv.HOSTS_FILE_NAME)) {
+            for (SkippedCluster cluster : index.skippedClusters()) {
+                cluster.hosts().forEach(host -> rows.add(List.of(host, "unchanged", cluster.name())));
+            }
+        }
+        int stepColumn = header.indexOf("step");
+        if (stepColumn >= 0) {
+            rows.sort(Comparator.comparingInt(row -> Integer.parseInt(row.get(stepColumn))));
+        }
+        header.add("cluster");
+        return PlanCsv.formatTable(header, rows);
+    }
+
+    private static Map<String, Object> sumResults(
+            List<Path> runDirectories, FleetIndex index, UnaryOperator<Path> resolver) throws IOException {
+        List<JsonFields> results = new ArrayList<>();
+        List<Map<String, Object>> clusters = new ArrayList<>();
+        for (int cluster = 0; cluster < runDirectories.size(); cluster++) {
+            Map<String, Object> result = CODEC.mapFrom(Files.readAllBytes(
+                    resolver.apply(runDirectories.get(cluster).resolve(RESULT_FILE_NAME))));
+            results.add(new JsonFields(result));
+            Map<String, Object> fields = new LinkedHashMap<>();
+            fields.put("name", index.clusterNames().get(cluster));
+            fields.put("directory", index.getRunPath(cluster));
+            CLUSTER_FIELDS.stream().filter(result::containsKey).forEach(name -> fields.put(name, result.get(name)));
+            clusters.add(fields);
+        }
+        Map<String, Object> total = new LinkedHashMap<>();
+        total.put("format_version", FleetIndex.FORMAT_VERSION);
+        total.put(
+                "status",
+                index.listRefusedClusters().isEmpty()
+                                && results.stream()
+                                        .allMatch(result ->
+                                                result.getText("status").equals("optimal"))
+                        ? "optimal"
+                        : "feasible");
+        SUMMED_FIELDS.forEach(name -> combineField(results, name, BigDecimal::add, total));
+        MAXIMIZED_FIELDS.forEach(name -> combineField(results, name, BigDecimal::max, total));
+        if (total.containsKey("memory_moved")) {
+            total.put("memory_unit", results.get(0).getText("memory_unit"));
+        }
+        SourceJson.putUnlessDefault(
+                total,
+                "vms_to_relocate",
+                results.stream()
+                        .mapToInt(result -> result.findCount("vms_to_relocate"))
+                        .sum());
+        // The totals of results that release 0.2.0 wrote stay as they are.
+        if (results.stream().anyMatch(result -> result.hasField("proof_check"))) {
+            total.computeIfPresent("migrations_lower_bound", (name, sum) -> FleetMoveBound.computeBound(results));
+            selectWorstValue(results, "proof_check", List.of("failed", "owed", "passed"), total);
+            selectWorstValue(results, "migrations_proof_check", List.of("failed", "owed", "passed"), total);
+            selectWorstValue(results, "migration_phase", List.of("not_run", "incomplete", "complete"), total);
+        }
+        if (results.stream().anyMatch(result -> result.hasField("bound_caveat"))) {
+            total.put(
+                    "bound_caveat", "The hosts of some clusters differ. Their bounds hold for the smallest size only.");
+        }
+        if (results.stream().anyMatch(result -> result.hasField(ANY_SIZE_BOUND_FIELD))) {
+            total.put(ANY_SIZE_BOUND_FIELD, sumAnySizeBounds(results));
+        }
+        // A stop with a cause needs attention, so it takes precedence over a limit, and that over optimality.
+        JsonFields worstStop = results.stream()
+                .min(Comparator.<JsonFields, Boolean>comparing(
+                                result -> result.getText("stop_reason").equals("optimal"))
+                        .thenComparing(result -> result.getText("cause").isEmpty()))
+                .orElseThrow();
+        total.put("stop_reason", worstStop.getText("stop_reason"));
+        total.put("cause", worstStop.getText("cause"));
+        putOutcome(results, index, total);
+        total.put("clusters", clusters);
+        SourceJson.putUnlessDefault(
+                total,
+                "refused_clusters",
+                index.listRefusedClusters().stream()
+                        .map(cluster ->
+                                ImmutableMap.of("name", cluster.name(), "error", String.valueOf(cluster.error())))
+                        .toList());
+        total.put("input_sha256", results.get(0).getText("input_sha256"));
+        return total;
+    }
+
+    private static int sumAnySizeBounds(List<JsonFields> results) {
+        return results.stream()
+                .mapToInt(result ->
+                        result.findCount(result.hasField(ANY_SIZE_BOUND_FIELD) ? ANY_SIZE_BOUND_FIELD : "lower_bound"))
+                .sum();
+    }
+
+    /** A result of a release before 0.3.0 has no outcome. One without a gap keeps an earlier max_gap. */
+    private static void putOutcome(List<JsonFields> results, FleetIndex index, Map<String, Object> total) {
+        if (results.stream().allMatch(result -> result.hasField("outcome"))) {
+            OptionalInt maxGap = results.stream()
+                    .filter(result -> result.getNumber("gap").signum() > 0 && result.hasField("max_gap"))
+                    .mapToInt(result -> result.getNumber("max_gap").intValueExact())
+                    .min();
+            JsonFields sums = new JsonFields(total);
+            SiteLimits.Totals totals = new SiteLimits.Totals(
+                    sums.findCount("hosts"),
+                    sums.findCount("lower_bound"),
+                    sumAnySizeBounds(results),
+                    sums.findCount("spare_hosts"),
+                    sums.findCount("migrations"),
+                    !index.listRefusedClusters().isEmpty());
+            index.putLimits(total);
+            index.limits()
+                    .judgeHosts(totals)
+                    .ifPresent(answer -> total.put(
+                            "max_hosts_answer",
+                            answer == Outcome.EXECUTABLE
+                                    ? "yes"
+                                    : answer == Outcome.MAX_HOSTS_UNKNOWN ? "unknown" : "no"));
+            List<Outcome> outcomes = results.stream()
+                    .map(result -> Outcome.parseName(result.getText("outcome")))
+                    .toList();
+            total.put(
+                    "outcome",
+                    index.limits().judgeSite(totals, outcomes, maxGap).formatName());
+        }
+    }
+
+    /** {@code values} start with the worst. A result of release 0.2.0 lacks the field, and counts as the second. */
+    private static void selectWorstValue(
+            List<JsonFields> results, String name, List<String> values, Map<String, Object> total) {
+        if (results.stream().anyMatch(result -> result.hasField(name))) {
+            total.put(
+                    name,
+                    results.stream()
+                            .map(result -> result.hasField(name) ? result.getText(name) : values.get(1))
+                            .min(Comparator.comparingInt(values::indexOf))
+                            .orElseThrow());
+        }
+    }
+
+    private static void combineField(
+            List<JsonFields> results, String name, BinaryOperator<BigDecimal> operator, Map<String, Object> total) {
+        if (results.stream().allMatch(result -> result.hasField(name))) {
+            total.put(
+                    name,
+                    results.stream()
+                            .map(result -> result.getNumber(name))
+                            .reduce(operator)
+                            .orElseThrow());
+        }
+    }
+}

@@ -1,0 +1,208 @@
+package io.roundpack.formats.output;
+
+import static io.roundpack.formats.output.SourceJson.putUnlessDefault;
+
+import com.fasterxml.jackson.jr.ob.JSON;
+import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableMap;
+import io.roundpack.model.BadInputException;
+import io.roundpack.model.Host;
+import io.roundpack.model.Instance;
+import io.roundpack.model.Resource;
+import io.roundpack.model.UnplannedVm;
+import io.roundpack.model.Vm;
+import io.roundpack.model.Workload;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The format of instance.json, which docs/input.md specifies. Fields are mapped explicitly because loading
+ * jackson-databind would add 0.4 s to every command (journal/input.md).
+ */
+public final class InstanceJson {
+    public static final String FILE_NAME = "instance.json";
+
+    private static final int FORMAT_VERSION = 1;
+    private static final JSON CODEC =
+            JSON.std.with(JSON.Feature.USE_BIG_DECIMAL_FOR_FLOATS).without(JSON.Feature.USE_DEFERRED_MAPS);
+
+    private InstanceJson() {}
+
+    public static byte[] formatWorkload(Workload workload) {
+        Instance instance = workload.getInstance();
+        Map<String, Object> fields = new LinkedHashMap<>();
+        fields.put("format_version", FORMAT_VERSION);
+        fields.put("source", SourceJson.formatSource(workload.getSource()));
+        fields.put(
+                "resources",
+                workload.getResources().stream()
+                        .map(InstanceJson::formatResource)
+                        .toList());
+        fields.put("vms", workload.getVms().stream().map(InstanceJson::formatVm).toList());
+        putUnlessDefault(
+                fields,
+                "hosts",
+                workload.getInventory().stream().map(InstanceJson::formatHost).toList());
+        putUnlessDefault(
+                fields,
+                "unplanned_vms",
+                workload.getUnplannedVms().stream()
+                        .map(InstanceJson::formatUnplannedVm)
+                        .toList());
+        // The remaining fields derive from those above. They spare an outside checker that derivation.
+        fields.put(
+                "vm_items",
+                IntStream.range(0, workload.getVms().size())
+                        .map(workload::getItemOfVm)
+                        .toArray());
+        fields.put("capacities", instance.copyCapacities());
+        fields.put(
+                "items",
+                IntStream.range(0, instance.getItemCount())
+                        .mapToObj(item -> ImmutableMap.of(
+                                "demands",
+                                instance.copyDemands(item),
+                                "conflict_groups",
+                                instance.copyConflictGroups(item)))
+                        .toList());
+        try {
+            return CODEC.asBytes(fields);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /**
+     * Parses the content of instance.json.
+     *
+     * @throws BadInputException if it is malformed, has another version, or its items do not derive from its VMs
+     */
+    public static Workload parseWorkload(byte[] content) {
+        try {
+            JsonFields document = new JsonFields(CODEC.mapFrom(content));
+            int version = document.getNumber("format_version").intValueExact();
+            if (version != FORMAT_VERSION) {
+                throw new BadInputException("format_version (" + version + ") must be " + FORMAT_VERSION + ".");
+            }
+            Workload workload = new Workload(
+                    SourceJson.parseSource(document.getObject("source")),
+                    document.getObjects("resources").stream()
+                            .map(InstanceJson::parseResource)
+                            .toList(),
+                    document.getObjects("vms").stream()
+                            .map(InstanceJson::parseVm)
+                            .toList(),
+                    document.findObjects("hosts").stream()
+                            .map(InstanceJson::parseHost)
+                            .toList(),
+                    document.findObjects("unplanned_vms").stream()
+                            .map(InstanceJson::parseUnplannedVm)
+                            .toList());
+            byte[] expected = formatWorkload(workload);
+            if (!Arrays.equals(expected, content) && !CODEC.mapFrom(expected).equals(document.values())) {
+                throw new BadInputException("capacities, items or vm_items do not derive from resources and vms.");
+            }
+            return workload;
+        } catch (IOException | RuntimeException e) {
+            throw new BadInputException(FILE_NAME + ": " + e.getMessage(), e);
+        }
+    }
+
+    private static Map<String, Object> formatResource(Resource resource) {
+        Map<String, Object> fields = new LinkedHashMap<>();
+        fields.put("name", resource.name());
+        fields.put("unit", resource.unit());
+        fields.put("scale", resource.scale());
+        fields.put("host_capacity", resource.hostCapacity());
+        fields.put("overcommit", resource.overcommit());
+        fields.put("headroom", resource.headroom());
+        putUnlessDefault(fields, "reserved", resource.reserved());
+        putUnlessDefault(fields, "agent_demand", resource.agentDemand());
+        return fields;
+    }
+
+    private static Resource parseResource(JsonFields fields) {
+        return new Resource(
+                fields.getText("name"),
+                fields.getText("unit"),
+                fields.getNumber("scale").toBigIntegerExact(),
+                fields.getNumber("host_capacity"),
+                fields.getNumber("overcommit"),
+                fields.getNumber("headroom"),
+                fields.hasField("reserved") ? fields.getNumber("reserved") : BigDecimal.ZERO,
+                fields.hasField("agent_demand") ? fields.getNumber("agent_demand") : BigDecimal.ZERO);
+    }
+
+    private static Map<String, @Nullable Object> formatVm(Vm vm) {
+        Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+        fields.put("name", vm.name());
+        fields.put("row", vm.row());
+        fields.put("demands", vm.demands());
+        putUnlessDefault(fields, "exact_demands", vm.exactDemands());
+        fields.put("affinity_group", vm.affinityGroup());
+        fields.put("anti_affinity_groups", vm.antiAffinityGroups());
+        fields.put("current_host", vm.currentHost());
+        fields.put("pinned", vm.pinned() ? true : null);
+        return fields;
+    }
+
+    private static Vm parseVm(JsonFields fields) {
+        return new Vm(
+                fields.getText("name"),
+                fields.getNumber("row").intValueExact(),
+                fields.getList("demands", Number.class).stream()
+                        .map(Number::longValue)
+                        .toList(),
+                fields.findText("affinity_group"),
+                fields.getList("anti_affinity_groups", String.class),
+                fields.findText("current_host"),
+                fields.isTrue("pinned"),
+                fields.findNumbers("exact_demands"));
+    }
+
+    static Map<String, Object> formatHost(Host host) {
+        Map<String, Object> fields = new LinkedHashMap<>();
+        fields.put("name", host.name());
+        fields.put("state", Ascii.toLowerCase(host.state().name()));
+        putUnlessDefault(fields, "capacities", host.capacities());
+        return fields;
+    }
+
+    static Host parseHost(JsonFields fields) {
+        return new Host(
+                fields.getText("name"),
+                Host.State.valueOf(Ascii.toUpperCase(fields.getText("state"))),
+                fields.findNumbers("capacities"));
+    }
+
+    private static Map<String, Object> formatUnplannedVm(UnplannedVm vm) {
+        Map<String, Object> fields = new LinkedHashMap<>();
+        fields.put("name", vm.name());
+        fields.put("row", vm.row());
+        fields.put("kind", Ascii.toLowerCase(vm.kind().name()));
+        fields.put("host", vm.host());
+        fields.put("demands", vm.demands());
+        putUnlessDefault(fields, "affinity_group", vm.affinityGroup());
+        putUnlessDefault(fields, "anti_affinity_groups", vm.antiAffinityGroups());
+        putUnlessDefault(fields, "pinned", vm.pinned());
+        return fields;
+    }
+
+    private static UnplannedVm parseUnplannedVm(JsonFields fields) {
+        return new UnplannedVm(
+                fields.getText("name"),
+                fields.getNumber("row").intValueExact(),
+                UnplannedVm.Kind.valueOf(Ascii.toUpperCase(fields.getText("kind"))),
+                fields.getText("host"),
+                fields.findNumbers("demands"),
+                fields.findText("affinity_group"),
+                fields.findTexts("anti_affinity_groups"),
+                fields.isTrue("pinned"));
+    }
+}

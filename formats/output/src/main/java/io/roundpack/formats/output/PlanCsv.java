@@ -1,0 +1,223 @@
+package io.roundpack.formats.output;
+
+import static io.roundpack.model.BadInputException.quoteText;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Strings;
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Ints;
+import io.roundpack.model.BadInputException;
+import io.roundpack.model.HostAction;
+import io.roundpack.model.Plan;
+import io.roundpack.model.Resource;
+import io.roundpack.model.Vm;
+import io.roundpack.model.Workload;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVPrinter;
+import org.apache.commons.csv.CSVRecord;
+
+/**
+ * The CSV files of a plan. An apostrophe precedes any text that a spreadsheet would evaluate as a formula, also after
+ * a character that another locale takes for the delimiter. An apostrophe there is doubled, so escaping is reversible.
+ */
+public final class PlanCsv {
+    public static final String PLACEMENT_FILE_NAME = "placement.csv";
+    public static final String MIGRATIONS_FILE_NAME = "migrations.csv";
+    public static final String HOSTS_FILE_NAME = "hosts.csv";
+    public static final String UNPLANNED_FILE_NAME = "unplanned.csv";
+
+    private static final CSVFormat FORMAT =
+            CSVFormat.DEFAULT.builder().setRecordSeparator('\n').get();
+    private static final List<String> PLACEMENT_HEADER = List.of("name", "host");
+    private static final List<String> MIGRATIONS_HEADER = List.of("name", "from_host", "to_host", "step");
+    private static final String CELL_START = "(?<![^;\\t\\r\\n])";
+    private static final Pattern FORMULA_START = Pattern.compile(CELL_START + "(?=[=+\\-@'])");
+    private static final Pattern ESCAPE = Pattern.compile(CELL_START + "'");
+
+    private PlanCsv() {}
+
+    public static byte[] formatPlacement(Plan plan) {
+        List<Vm> vms = plan.getWorkload().getVms();
+        return formatTable(
+                PLACEMENT_HEADER,
+                IntStream.range(0, vms.size())
+                        .mapToObj(vmIndex -> List.of(vms.get(vmIndex).name(), plan.getHostOfVm(vmIndex)))
+                        .toList());
+    }
+
+    /** Lists every move with its VM's demands. */
+    public static byte[] formatMigrations(Plan plan) {
+        return formatMigrations(plan, plan.isOrdered() ? plan.getWorkload().getResources() : List.of());
+    }
+
+    /**
+     * A plan without an order has no step column.
+     *
+     * @param resources those of the plan, or none for the file of a release before 0.3.0
+     */
+    public static byte[] formatMigrations(Plan plan, List<Resource> resources) {
+        int columnCount = MIGRATIONS_HEADER.size() - (plan.isOrdered() ? 0 : 1);
+        List<String> header = new ArrayList<>(MIGRATIONS_HEADER.subList(0, columnCount));
+        resources.forEach(resource ->
+                header.add(resource.name() + (resource.unit().isEmpty() ? "" : " (" + resource.unit() + ")")));
+        List<Vm> vms = plan.listMovingVms();
+        List<List<String>> rows = new ArrayList<>();
+        for (Plan.Migration move : plan.listMigrations()) {
+            List<String> row = new ArrayList<>(
+                    List.of(move.vmName(), move.fromHost(), move.toHost(), Integer.toString(move.step()))
+                            .subList(0, columnCount));
+            List<Long> demands = vms.get(rows.size()).demands();
+            for (int dimension = 0; dimension < resources.size(); dimension++) {
+                row.add(Resource.formatNumber(
+                        resources.get(dimension).toQuantity(BigInteger.valueOf(demands.get(dimension)))));
+            }
+            rows.add(row);
+        }
+        return formatTable(header, rows);
+    }
+
+    /**
+     * Parses the content of migrations.csv.
+     *
+     * @throws BadInputException if it is malformed or has no step column
+     */
+    public static List<Plan.Migration> parseMigrations(byte[] content) {
+        try {
+            List<List<String>> rows = parseTable(content);
+            if (rows.isEmpty() || Collections.indexOfSubList(rows.get(0), MIGRATIONS_HEADER) != 0) {
+                throw BadInputException.forRow(
+                        1, "the header must start with " + quoteText(String.join(",", MIGRATIONS_HEADER)) + ".");
+            }
+            List<Plan.Migration> migrations = new ArrayList<>();
+            for (List<String> row : rows.subList(1, rows.size())) {
+                Integer step = row.size() == rows.get(0).size() ? Ints.tryParse(row.get(3)) : null;
+                if (step == null || row.contains("")) {
+                    throw BadInputException.forRow(
+                            migrations.size() + 2,
+                            quoteText(String.join(",", row))
+                                    + " must be a name, two hosts, a step and the header's sizes.");
+                }
+                migrations.add(new Plan.Migration(row.get(0), row.get(1), row.get(2), step));
+            }
+            return migrations;
+        } catch (IOException | UncheckedIOException | BadInputException e) {
+            throw new BadInputException(MIGRATIONS_FILE_NAME + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** Lists every existing or new host with its action. */
+    public static byte[] formatHosts(Plan plan) {
+        return formatHosts(plan.listHostActions());
+    }
+
+    public static byte[] formatHosts(List<HostAction> actions) {
+        return formatTable(
+                List.of("host", "action"),
+                actions.stream()
+                        .map(action -> List.of(
+                                action.hostName(),
+                                Ascii.toLowerCase(action.kind().name())))
+                        .toList());
+    }
+
+    /** Lists every unplanned VM with its action. */
+    public static byte[] formatUnplannedVms(Plan plan) {
+        return formatTable(
+                List.of("name", "kind", "host", "action", "to_host"),
+                plan.listUnplannedActions().stream()
+                        .map(action -> List.of(
+                                action.vm().name(),
+                                Ascii.toLowerCase(action.vm().kind().name()),
+                                action.vm().host(),
+                                Ascii.toLowerCase(action.kind().name()),
+                                Strings.nullToEmpty(action.targetHost())))
+                        .toList());
+    }
+
+    /** Reverses {@link #formatTable}. The first row is the header. */
+    public static List<List<String>> parseTable(byte[] content) throws IOException {
+        try (CSVParser parser = CSVParser.parse(new String(content, UTF_8), FORMAT)) {
+            return parser.stream().map(PlanCsv::unescapeFields).toList();
+        }
+    }
+
+    private static List<String> unescapeFields(CSVRecord record) {
+        return record.stream().map(PlanCsv::unescapeField).toList();
+    }
+
+    public static String unescapeField(String field) {
+        return field.indexOf('\'') < 0 ? field : ESCAPE.matcher(field).replaceAll("");
+    }
+
+    public static byte[] formatTable(List<String> header, List<List<String>> rows) {
+        StringBuilder text = new StringBuilder();
+        try (CSVPrinter printer = new CSVPrinter(text, FORMAT)) {
+            for (List<String> row : Iterables.concat(List.of(header), rows)) {
+                for (String field : row) {
+                    printer.print(FORMULA_START.matcher(field).replaceAll("'"));
+                }
+                printer.println();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return text.toString().getBytes(UTF_8);
+    }
+
+    /**
+     * Parses the content of placement.csv.
+     *
+     * @throws BadInputException unless it assigns each VM of {@code workload} exactly once and is feasible
+     */
+    public static Plan parsePlacement(byte[] content, Workload workload) {
+        try (CSVParser parser = CSVParser.parse(new String(content, UTF_8), FORMAT)) {
+            Map<String, String> hostByName = parseAssignments(parser.getRecords());
+            List<String> hostByVm = new ArrayList<>();
+            for (Vm vm : workload.getVms()) {
+                String host = hostByName.remove(vm.name());
+                if (host == null) {
+                    throw new BadInputException("VM " + quoteText(vm.name()) + " is missing.");
+                }
+                hostByVm.add(host);
+            }
+            if (!hostByName.isEmpty()) {
+                throw new BadInputException(
+                        "VM " + quoteText(hostByName.keySet().iterator().next()) + " is not in the instance.");
+            }
+            return new Plan(workload, hostByVm);
+        } catch (IOException | UncheckedIOException | BadInputException e) {
+            throw new BadInputException(PLACEMENT_FILE_NAME + ": " + e.getMessage(), e);
+        }
+    }
+
+    private static Map<String, String> parseAssignments(List<CSVRecord> records) {
+        if (records.isEmpty() || !records.get(0).toList().equals(PLACEMENT_HEADER)) {
+            throw BadInputException.forRow(1, "the header must be \"name,host\".");
+        }
+        Map<String, String> hostByName = new LinkedHashMap<>();
+        for (CSVRecord record : records.subList(1, records.size())) {
+            List<String> fields = unescapeFields(record);
+            if (fields.size() != PLACEMENT_HEADER.size() || fields.get(1).isEmpty()) {
+                throw BadInputException.forRow(
+                        record.getRecordNumber(), quoteText(String.join(",", fields)) + " must be a name and a host.");
+            }
+            if (hostByName.put(fields.get(0), fields.get(1)) != null) {
+                throw BadInputException.forRow(
+                        record.getRecordNumber(), "VM " + quoteText(fields.get(0)) + " is assigned twice.");
+            }
+        }
+        return hostByName;
+    }
+}

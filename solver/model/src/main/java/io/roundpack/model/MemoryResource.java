@@ -1,0 +1,56 @@
+package io.roundpack.model;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/**
+ * The resource that a live migration copies.
+ *
+ * @param gibibytesPerUnit empty unless the resource has a unit of size
+ */
+public record MemoryResource(int dimension, Resource resource, Optional<BigDecimal> gibibytesPerUnit) {
+    /** Matches normalized names. */
+    private static final Pattern NAME = Pattern.compile("(max|v)?(mem|memory|ram)(size)?\\(?([kmgt]i?b)?\\)?");
+
+    /** Returns the first resource that has a name such as memory, mem or ram. */
+    public static Optional<MemoryResource> findResource(Workload workload) {
+        List<Resource> resources = workload.getResources();
+        int kilobyte =
+                requireNonNullElse(workload.getSource().options().reading().kilobyte(), 1024);
+        return IntStream.range(0, resources.size())
+                .filter(dimension -> NAME.matcher(
+                                Names.normalizeName(resources.get(dimension).name()))
+                        .matches())
+                .mapToObj(dimension -> new MemoryResource(
+                        dimension,
+                        resources.get(dimension),
+                        Optional.ofNullable(
+                                        Unit.findUnit(resources.get(dimension).unit()))
+                                .filter(unit -> unit.kind() == Unit.Kind.SIZE)
+                                .flatMap(unit -> unit.computeFactorTo(requireNonNull(Unit.findUnit("GiB")), kilobyte))))
+                .findFirst();
+    }
+
+    /** Returns the sum over the rows of migrations.csv, in the resource's unit. */
+    public BigDecimal sumMovedQuantity(Plan plan) {
+        return sumQuantity(plan.listMovingVms());
+    }
+
+    public BigDecimal sumQuantity(List<Vm> vms) {
+        return Resource.normalizeQuantity(resource.toQuantity(Workload.sumDemands(vms, dimension)));
+    }
+
+    /** Formats a quantity in the resource's unit for a reader: in GiB if that unit converts. */
+    public String formatQuantity(BigDecimal quantity) {
+        return gibibytesPerUnit
+                .map(factor -> Resource.formatNumber(quantity.multiply(factor).setScale(1, RoundingMode.UP)) + " GiB")
+                .orElseGet(() -> resource.formatQuantity(Resource.roundTotal(quantity)));
+    }
+}
