@@ -6,16 +6,25 @@ import java.util.Arrays;
  * An immutable vector bin packing instance. An item is one VM, or one affinity group with its summed demands. It has
  * no name, so an instance may be sent to tasks. Quantities span the whole non-negative {@code long} range: subtract
  * from a residual capacity instead of adding demands.
+ *
+ * <p>No host type exceeds the capacities. So a bound that ignores the {@link HostSupply} holds for the instance, while a
+ * placement that ignores it uses only hosts of {@link HostSupply#UNLIMITED_TYPE}.
  */
 public final class Instance {
     private final long[] capacities;
     private final long[][] demands;
     private final int[][] conflictGroups;
     private final ConflictGroups groupIndex;
+    private final HostSupply hostSupply;
 
     /** Creates an instance without conflicts. */
     public Instance(long[] capacities, long[][] demands) {
         this(capacities, demands, new int[demands.length][0]);
+    }
+
+    /** Creates an instance with any number of identical hosts. */
+    public Instance(long[] capacities, long[][] demands, int[][] conflictGroups) {
+        this(capacities, demands, conflictGroups, HostSupply.IDENTICAL);
     }
 
     /**
@@ -24,7 +33,7 @@ public final class Instance {
      * @param demands indexed by item, then dimension
      * @param conflictGroups the non-negative group ids of each item; items that share an id must not share a host
      */
-    public Instance(long[] capacities, long[][] demands, int[][] conflictGroups) {
+    public Instance(long[] capacities, long[][] demands, int[][] conflictGroups, HostSupply hostSupply) {
         if (capacities.length == 0 || Arrays.stream(capacities).anyMatch(capacity -> capacity < 1)) {
             throw new IllegalArgumentException(
                     "capacities (" + Arrays.toString(capacities) + ") must be non-empty and positive.");
@@ -44,14 +53,33 @@ public final class Instance {
             validateItem(item);
         }
         groupIndex = new ConflictGroups(this.conflictGroups);
+        this.hostSupply = hostSupply;
+        validateHostSupply();
+    }
+
+    private void validateHostSupply() {
+        if (!hostSupply.matchesItemCount(demands.length)) {
+            throw new IllegalArgumentException(
+                    "hostSupply must have a restriction for each of " + demands.length + " items, or for none.");
+        }
+        for (HostType type : hostSupply.getExistingTypes()) {
+            if (!fitsCapacities(type.capacities().toArray())) {
+                throw new IllegalArgumentException("A host type's capacities (" + type.capacities()
+                        + ") must be between zero and capacities (" + Arrays.toString(capacities) + ").");
+            }
+        }
+    }
+
+    private boolean fitsCapacities(long[] quantities) {
+        boolean fits = quantities.length == capacities.length;
+        for (int dimension = 0; fits && dimension < capacities.length; dimension++) {
+            fits = quantities[dimension] >= 0 && quantities[dimension] <= capacities[dimension];
+        }
+        return fits;
     }
 
     private void validateItem(int item) {
-        boolean fits = demands[item].length == capacities.length;
-        for (int dimension = 0; fits && dimension < capacities.length; dimension++) {
-            fits = demands[item][dimension] >= 0 && demands[item][dimension] <= capacities[dimension];
-        }
-        if (!fits) {
+        if (!fitsCapacities(demands[item])) {
             throw new IllegalArgumentException("demands[" + item + "] (" + Arrays.toString(demands[item])
                     + ") must be between zero and capacities (" + Arrays.toString(capacities) + ").");
         }
@@ -75,6 +103,17 @@ public final class Instance {
 
     public long[] copyCapacities() {
         return capacities.clone();
+    }
+
+    public HostSupply getHostSupply() {
+        return hostSupply;
+    }
+
+    /** Returns the capacities of one host of {@code hostType}. */
+    public long[] copyCapacities(int hostType) {
+        return hostType == HostSupply.UNLIMITED_TYPE
+                ? copyCapacities()
+                : hostSupply.getExistingType(hostType).capacities().toArray();
     }
 
     public long getDemand(int item, int dimension) {

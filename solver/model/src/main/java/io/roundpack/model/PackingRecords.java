@@ -1,5 +1,7 @@
 package io.roundpack.model;
 
+import com.google.common.primitives.ImmutableIntArray;
+import com.google.common.primitives.ImmutableLongArray;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
@@ -8,7 +10,10 @@ import com.google.protobuf.Parser;
 import io.roundpack.records.packing.ItemRecord;
 import io.roundpack.records.packing.PlacementRecord;
 import io.roundpack.records.packing.ProblemRecord;
+import io.roundpack.records.packing.RestrictionRecord;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.stream.IntStream;
 
 /** Converts instances and placements to and from their stored form. */
 public final class PackingRecords {
@@ -17,8 +22,24 @@ public final class PackingRecords {
     public static ProblemRecord toRecord(Instance instance) {
         ProblemRecord.Builder record = ProblemRecord.newBuilder();
         Arrays.stream(instance.copyCapacities()).forEach(record::addCapacities);
+        HostSupply supply = instance.getHostSupply();
+        record.setMinHostCount(supply.getMinHostCount());
+        for (HostType type : supply.getExistingTypes()) {
+            record.addHostTypesBuilder()
+                    .addAllCapacities(type.capacities().asList())
+                    .setMinCount(type.minCount())
+                    .setMaxCount(type.maxCount());
+        }
+        for (int restriction = 1; restriction < supply.getRestrictionCount(); restriction++) {
+            RestrictionRecord.Builder restrictionRecord = record.addRestrictionsBuilder();
+            for (int type = 1; type < supply.getTypeCount(); type++) {
+                if (supply.isTypeAllowed(restriction, type)) {
+                    restrictionRecord.addHostTypes(type);
+                }
+            }
+        }
         for (int item = 0; item < instance.getItemCount(); item++) {
-            ItemRecord.Builder itemRecord = record.addItemsBuilder();
+            ItemRecord.Builder itemRecord = record.addItemsBuilder().setRestriction(supply.getRestriction(item));
             Arrays.stream(instance.copyDemands(item)).forEach(itemRecord::addDemands);
             Arrays.stream(instance.copyConflictGroups(item)).forEach(itemRecord::addConflictGroups);
         }
@@ -33,7 +54,63 @@ public final class PackingRecords {
                         .toArray(long[][]::new),
                 record.getItemsList().stream()
                         .map(item -> Ints.toArray(item.getConflictGroupsList()))
-                        .toArray(int[][]::new));
+                        .toArray(int[][]::new),
+                toHostSupply(record));
+    }
+
+    private static HostSupply toHostSupply(ProblemRecord record) {
+        return new HostSupply(
+                record.getHostTypesList().stream()
+                        .map(type -> new HostType(
+                                ImmutableLongArray.copyOf(type.getCapacitiesList()),
+                                type.getMinCount(),
+                                type.getMaxCount()))
+                        .toList(),
+                record.getRestrictionsList().stream()
+                        .map(restriction -> toTypeSet(restriction, record.getHostTypesCount()))
+                        .toList(),
+                ImmutableIntArray.copyOf(record.getItemsList().stream().mapToInt(ItemRecord::getRestriction)),
+                record.getMinHostCount());
+    }
+
+    private static BitSet toTypeSet(RestrictionRecord restriction, int existingTypeCount) {
+        BitSet types = new BitSet();
+        for (int type : restriction.getHostTypesList()) {
+            if (type < 1 || type > existingTypeCount) {
+                throw new IllegalArgumentException(
+                        "A restriction's host type (" + type + ") must be from 1 to " + existingTypeCount + ".");
+            }
+            types.set(type);
+        }
+        return types;
+    }
+
+    public static PlacementRecord toRecord(Placement placement) {
+        PlacementRecord.Builder record = PlacementRecord.newBuilder();
+        IntStream.range(0, placement.getItemCount())
+                .map(placement::getHostOfItem)
+                .forEach(record::addHosts);
+        int[] types = IntStream.range(0, placement.getHostCount())
+                .map(placement::getTypeOfHost)
+                .toArray();
+        if (Arrays.stream(types).anyMatch(type -> type != HostSupply.UNLIMITED_TYPE)) {
+            record.addAllHostTypes(Ints.asList(types));
+        }
+        return record.build();
+    }
+
+    /** Converts a serialized {@link PlacementRecord}, which need not be feasible. */
+    public static Placement toPlacement(ByteString content) {
+        PlacementRecord record = parseMessage(PlacementRecord.parser(), content);
+        int[] hosts = Ints.toArray(record.getHostsList());
+        if (record.getHostTypesCount() == 0) {
+            return new Placement(hosts);
+        }
+        if (Arrays.stream(hosts).anyMatch(host -> host < 0 || host >= record.getHostTypesCount())) {
+            throw new IllegalArgumentException("A placement with " + record.getHostTypesCount()
+                    + " host_types must have only hosts from 0 to " + (record.getHostTypesCount() - 1) + ".");
+        }
+        return new Placement(hosts, record::getHostTypes);
     }
 
     /** Returns the host of each item in a serialized {@link PlacementRecord}. */
