@@ -57,6 +57,8 @@ def measure_instance(instance: Instance, options: RunOptions) -> Measurement:
     solve_arguments = ["solve", instance.path, "--output", run_directory, "--deadline", f"{options.deadline_seconds}s"]
     if host := instance.reference.get("host"):
         solve_arguments += ["--host", host]
+    if hosts_file := instance.reference.get("hosts_file"):
+        solve_arguments += ["--hosts", instance.path.with_name(hosts_file)]
     launch_time = time.time()
     if not run_command(
         "solve", solve_arguments + options.solve_arguments, options.deadline_seconds + SOLVE_GRACE_SECONDS
