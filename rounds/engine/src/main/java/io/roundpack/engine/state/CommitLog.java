@@ -40,7 +40,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Appends the rounds of one driver epoch to a store, and reads the last one back. */
 public final class CommitLog {
-    private static final int FORMAT_VERSION = 1;
+    /** That of a new run. Its problem may have host types, so releases up to 0.7.0, which would ignore them, refuse it. */
+    private static final int FORMAT_VERSION = 3;
+
+    private static final int FIRST_FORMAT_VERSION = 1;
     /** Adds {@code code_version}. Release 0.1.0 refuses it, so it cannot misread a later build's hints and trees. */
     private static final int UPGRADED_FORMAT_VERSION = 2;
 
@@ -91,9 +94,9 @@ public final class CommitLog {
 
     public static Manifest readManifest(BlobReader reader, BlobId manifestId) throws IOException {
         Manifest manifest = Manifest.parseFrom(reader.readBlob(manifestId));
-        if (manifest.getFormatVersion() != FORMAT_VERSION && manifest.getFormatVersion() != UPGRADED_FORMAT_VERSION) {
+        if (manifest.getFormatVersion() < FIRST_FORMAT_VERSION || manifest.getFormatVersion() > FORMAT_VERSION) {
             throw new IOException("Manifest " + manifestId + " has format version " + manifest.getFormatVersion()
-                    + ", expected " + FORMAT_VERSION + " or " + UPGRADED_FORMAT_VERSION + ".");
+                    + ", expected " + FIRST_FORMAT_VERSION + " to " + FORMAT_VERSION + ".");
         }
         return manifest;
     }
@@ -162,8 +165,9 @@ public final class CommitLog {
                 .setEstimates(round.estimates().map(CommitLog::encodeEstimates).orElse(lastManifest.getEstimates()))
                 .setCertificatesChecked(isEmpty() || lastManifest.getCertificatesChecked())
                 .setTimings(timings);
-        if (lastManifest.getFormatVersion() == UPGRADED_FORMAT_VERSION || needsUpgrade()) {
-            builder.setFormatVersion(UPGRADED_FORMAT_VERSION).setCodeVersion(codeVersion);
+        if (!lastManifest.getCodeVersion().isEmpty() || needsUpgrade()) {
+            builder.setFormatVersion(Math.max(builder.getFormatVersion(), UPGRADED_FORMAT_VERSION))
+                    .setCodeVersion(codeVersion);
         }
         if (round.refinement().isPresent()) {
             blobs.add(round.refinement().get().content());
@@ -200,7 +204,7 @@ public final class CommitLog {
             boundNodeCount += task.getBoundNodeCount();
         }
         return Manifest.newBuilder()
-                .setFormatVersion(FORMAT_VERSION)
+                .setFormatVersion(isEmpty() ? FORMAT_VERSION : lastManifest.getFormatVersion())
                 .setRound(state.round())
                 .setParentSha256(lastManifestId == null ? ByteString.EMPTY : lastManifestId.bytes())
                 .setSpec(addBlob.apply(spec))

@@ -6,11 +6,11 @@ import static io.roundpack.verifier.VerificationException.checkValue;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.primitives.Ints;
-import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.roundpack.model.Instance;
+import io.roundpack.model.PackingRecords;
 import io.roundpack.model.Placement;
 import io.roundpack.records.ledger.NodeCertificate;
 import io.roundpack.records.packing.BoundCertificate;
@@ -38,29 +38,16 @@ public final class PackingRules {
     /** Creates the rules for a serialized {@link ProblemRecord}. */
     public static PackingRules parseProblem(ByteString content) {
         ProblemRecord problem = parsePayload(content, ProblemRecord.parser(), "problem");
-        long[][] demands = problem.getItemsList().stream()
-                .map(item -> Longs.toArray(item.getDemandsList()))
-                .toArray(long[][]::new);
-        int[][] conflictGroups = problem.getItemsList().stream()
-                .map(item -> Ints.toArray(item.getConflictGroupsList()))
-                .toArray(int[][]::new);
         try {
-            return new PackingRules(new Instance(Longs.toArray(problem.getCapacitiesList()), demands, conflictGroups));
-        } catch (IllegalArgumentException e) {
+            return new PackingRules(PackingRecords.toInstance(problem));
+        } catch (IllegalArgumentException | ArithmeticException e) {
             throw new VerificationException(e, "problem");
         }
     }
 
     /** Returns what {@link #parseProblem} turns into these rules. */
     public ByteString formatProblem() {
-        ProblemRecord.Builder problem =
-                ProblemRecord.newBuilder().addAllCapacities(Longs.asList(instance.copyCapacities()));
-        for (int item = 0; item < instance.getItemCount(); item++) {
-            problem.addItemsBuilder()
-                    .addAllDemands(Longs.asList(instance.copyDemands(item)))
-                    .addAllConflictGroups(Ints.asList(instance.copyConflictGroups(item)));
-        }
-        return problem.build().toByteString();
+        return PackingRecords.toRecord(instance).toByteString();
     }
 
     static <T> T parsePayload(ByteString content, Parser<T> parser, String field) {
@@ -82,15 +69,20 @@ public final class PackingRules {
         return instance;
     }
 
-    /** Checks that a serialized {@link PlacementRecord} is feasible, and returns its host count. */
+    /** Checks that a serialized {@link PlacementRecord} is feasible, and returns its objective. */
     public int checkPlacement(ByteString content) {
         PlacementRecord record = parsePayload(content, PlacementRecord.parser(), "incumbent");
         checkValue("the incumbent's item count", record.getHostsCount(), instance.getItemCount());
-        Placement placement = new Placement(Ints.toArray(record.getHostsList()));
+        Placement placement;
+        try {
+            placement = PackingRecords.toPlacement(content);
+        } catch (IllegalArgumentException e) {
+            throw new VerificationException(e, "incumbent");
+        }
         placement.findViolation(instance).ifPresent(violation -> {
             throw new VerificationException("the incumbent is infeasible: %s", violation);
         });
-        return placement.getHostCount();
+        return placement.computeObjective(instance);
     }
 
     /**

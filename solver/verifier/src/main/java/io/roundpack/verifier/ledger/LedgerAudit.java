@@ -171,6 +171,7 @@ public final class LedgerAudit {
         Manifest manifest = manifests.get(round);
         RoundLedger ledger = readLedger(round);
         if (round == 0) {
+            ManifestChain.checkProblemFormat(manifest, rules.getInstance().getHostSupply());
             checkValue("task_count", manifest.getTaskCount(), 0);
             checkValue("the depth of initial_bound", ledger.getInitialBound().getNodeCount(), 0);
             addStoredBound(ledger.getInitialBound(), rules);
@@ -228,10 +229,10 @@ public final class LedgerAudit {
     private void checkState(int round, PackingRules rules) throws IOException {
         Manifest manifest = manifests.get(round);
         Manifest previous = getPreviousManifest(round);
-        int hostCount = round > 0 && manifest.getIncumbent().equals(previous.getIncumbent())
+        int objective = round > 0 && manifest.getIncumbent().equals(previous.getIncumbent())
                 ? previous.getIncumbentObjective()
                 : rules.checkPlacement(records.readBytes(manifest.getIncumbent()));
-        checkValue("incumbent_objective", manifest.getIncumbentObjective(), hostCount);
+        checkValue("incumbent_objective", manifest.getIncumbentObjective(), objective);
         if (!manifest.getHints().equals(previous.getHints())) {
             // No proof depends on the hints, but resume and replay fail if they are damaged.
             records.readBytes(manifest.getHints());

@@ -6,20 +6,36 @@ import static io.roundpack.verifier.VerificationException.checkValue;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import io.roundpack.model.HostSupply;
 import io.roundpack.records.ledger.Manifest;
 import io.roundpack.records.ledger.RoundLedger;
 import io.roundpack.records.ledger.TaskRecord;
 
 /** Checks the fields of a manifest that follow from its predecessor and its ledger. */
 final class ManifestChain {
+    /** The first format whose problem may have host types or a minimum host count. */
+    private static final int HOST_SUPPLY_FORMAT_VERSION = 3;
+
     private ManifestChain() {}
+
+    /** An earlier format would let a release that knows no host types accept the run. */
+    static void checkProblemFormat(Manifest manifest, HostSupply supply) {
+        checkCondition(
+                manifest.getFormatVersion() >= HOST_SUPPLY_FORMAT_VERSION
+                        || (supply.getTypeCount() == 1 && supply.getMinHostCount() == 0),
+                "format_version (%d) must be %d for a problem with host_types or min_host_count",
+                manifest.getFormatVersion(),
+                HOST_SUPPLY_FORMAT_VERSION);
+    }
 
     /** Checks the link to {@code previous}, which is the default instance in round 0. */
     static void checkLink(int round, Manifest manifest, Manifest previous, ByteString previousSha256) {
+        boolean isOldRun = (round == 0 ? manifest : previous).getFormatVersion() < HOST_SUPPLY_FORMAT_VERSION;
+        int oldFormatVersion = manifest.getCodeVersion().isEmpty() ? 1 : 2;
         checkValue(
                 "format_version",
                 manifest.getFormatVersion(),
-                manifest.getCodeVersion().isEmpty() ? 1 : 2);
+                isOldRun ? oldFormatVersion : HOST_SUPPLY_FORMAT_VERSION);
         checkValue("round", manifest.getRound(), round);
         checkCondition(
                 manifest.getParentSha256().equals(previousSha256),

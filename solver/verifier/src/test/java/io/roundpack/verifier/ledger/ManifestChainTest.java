@@ -2,12 +2,16 @@ package io.roundpack.verifier.ledger;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.ImmutableIntArray;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
+import io.roundpack.model.HostSupply;
 import io.roundpack.records.ledger.Manifest;
 import io.roundpack.records.ledger.RoundLedger;
 import io.roundpack.verifier.VerificationException;
 import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -22,6 +26,7 @@ class ManifestChainTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             format_version:1      | format_version
+            format_version:3      | format_version
             round:2               | round
             parent_sha256:"other" | parent_sha256
             spec {size:1}         | spec differs
@@ -57,6 +62,26 @@ class ManifestChainTest {
         assertThatThrownBy(() -> ManifestChain.checkTasks(manifest, previous, ledger))
                 .isInstanceOf(VerificationException.class)
                 .hasMessageContaining(expectedMessage);
+    }
+
+    @Test
+    void rejectsAnEarlierFormatAfterFormat3() throws IOException {
+        Manifest manifest = parseManifest(MANIFEST, "");
+        Manifest previous = parseManifest(PREVIOUS, "format_version:3");
+
+        assertThatThrownBy(() -> ManifestChain.checkLink(1, manifest, previous, ByteString.copyFromUtf8("parent")))
+                .hasMessageContaining("format_version");
+    }
+
+    @Test
+    void requiresFormat3ForAHostSupply() throws IOException {
+        HostSupply supply = new HostSupply(List.of(), List.of(), ImmutableIntArray.of(), 2);
+        Manifest manifest = parseManifest(MANIFEST, "");
+
+        ManifestChain.checkProblemFormat(manifest, HostSupply.IDENTICAL);
+        ManifestChain.checkProblemFormat(parseManifest(MANIFEST, "format_version:3"), supply);
+        assertThatThrownBy(() -> ManifestChain.checkProblemFormat(manifest, supply))
+                .hasMessageContaining("format_version (2) must be 3");
     }
 
     private static Manifest parseManifest(String text, String change) throws IOException {

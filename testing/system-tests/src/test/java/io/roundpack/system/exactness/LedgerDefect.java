@@ -140,7 +140,7 @@ enum LedgerDefect {
                 yield wasOptimal;
             }
             case WRONG_FORMAT_VERSION -> {
-                manifest.setFormatVersion(3);
+                manifest.setFormatVersion(4);
                 yield true;
             }
             case LOWERED_HOST_COUNT -> {
