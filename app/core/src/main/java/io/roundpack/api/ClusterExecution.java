@@ -129,7 +129,7 @@ final class ClusterExecution implements Execution {
             try {
                 submitOnce();
                 RunStatus status = follower.copyNewCommits();
-                submission.adoptMaxGap(status);
+
                 if (status.hasStop()) {
                     Stop stop = Stop.fromStatus(status);
                     return cancelRequested && stop.isRemoteCancellation() ? new Stop(StopReason.CANCELLED) : stop;

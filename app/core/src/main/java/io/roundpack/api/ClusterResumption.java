@@ -68,7 +68,7 @@ final class ClusterResumption {
             if (status.getResumeIdsList().contains(resumeId)
                     || status.getResumeIdsList().equals(observed.getResumeIdsList())) {
                 recordStatus(status);
-                MaxGapSynchronizer.synchronizeLimit(client, directory, status, client.createDeadline());
+
                 acknowledged = true;
             } else {
                 // Another resume came first and left the run open, so any stop since then is not for this one to undo.
@@ -81,10 +81,8 @@ final class ClusterResumption {
     private void recordStatus(RunStatus status) throws IOException {
         RunMetadata limits = getLimits(status);
         List<SettingsChange> unsent = listUnsentChanges(status);
-        // A leader of a release up to 0.3.0 records no resume id.
-        if (!status.hasReopenCount()
-                || (!SettingsChanges.changesDeadline(unsent)
-                        && SettingsChanges.applyChanges(limits, unsent).equals(limits))) {
+        if (!SettingsChanges.changesDeadline(unsent)
+                && SettingsChanges.applyChanges(limits, unsent).equals(limits)) {
             unsent = List.of();
         }
         RunFile runFile = SettingsChanges.applyChanges(directory.getRunFile().toBuilder(), limits, unsent)

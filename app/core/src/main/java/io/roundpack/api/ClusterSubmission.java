@@ -8,7 +8,6 @@ import io.roundpack.runtime.TaskCode;
 import io.roundpack.service.client.ClusterClient;
 import io.roundpack.service.client.ClusterUnreachableException;
 import io.roundpack.service.proto.RunMetadata;
-import io.roundpack.service.proto.RunStatus;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -93,11 +92,6 @@ final class ClusterSubmission {
     private synchronized void recordCluster() throws IOException {
         directory.writeRunFile(
                 cluster.writeSettings(directory.getRunFile().toBuilder()).build());
-    }
-
-    /** Applies the limits on the gap that other directories have given since the submission. */
-    void adoptMaxGap(RunStatus status) throws IOException {
-        MaxGapSynchronizer.adoptLimit(directory, status);
     }
 
     boolean isOwnResume(long resumeId) {

@@ -12,14 +12,12 @@ import java.util.Optional;
 
 /** Decides whether a resume delivers its stored result without an {@link Execution}. */
 record FinalResultCheck(RunSetup setup, RunDeadlines deadlines, ProgressListener listener) {
-    /** Returns whether no round can follow {@code result}. If so, the directory has exchanged the limit on the gap with its cluster. */
+    /** Returns whether no round can follow {@code result}.  */
     boolean confirmResult(RunResult result) throws IOException {
         return switch (result.stop().reason()) {
             case OPTIMAL, TARGET_DECIDED, MAX_MOVES -> {
-                if (!result.isOptimal()
-                        || setup.runFile().hasUnsentMaxGapChange()
-                        || !applyBackend(setup.runFile()).equals(setup.runFile())) {
-                    var unused = synchronizeRun("another --max-gap");
+                if (!applyBackend(setup.runFile()).equals(setup.runFile())) {
+                    var unused = synchronizeRun("The new --cluster or --credentials are not stored. ");
                 }
                 yield true;
             }
@@ -27,15 +25,15 @@ record FinalResultCheck(RunSetup setup, RunDeadlines deadlines, ProgressListener
             case DEADLINE, DEADLINE_WITHOUT_SEARCH ->
                 setup.mode() == StartMode.RESUME
                         && deadlines.search().isExpired()
-                        && synchronizeRun("a better one").stream()
+                        && synchronizeRun("This is the stored result; the cluster may hold a better one. ").stream()
                                 .noneMatch(status -> status.getCommitCount()
                                         > result.lastRound().round() + 1);
             default -> false;
         };
     }
 
-    /** Returns the run's status if a cluster reports it. Otherwise the warning says that the cluster may hold {@code unknownState}. */
-    private Optional<RunStatus> synchronizeRun(String unknownState) throws IOException {
+    /** Returns the run's status if a cluster reports it. Otherwise the listener gets {@code warning} and the cause. */
+    private Optional<RunStatus> synchronizeRun(String warning) throws IOException {
         ClusterClient client = setup.client();
         if (client == null) {
             return Optional.empty();
@@ -46,8 +44,7 @@ record FinalResultCheck(RunSetup setup, RunDeadlines deadlines, ProgressListener
             status = readStatus(client, window);
         } catch (IOException e) {
             if (!RunDeletedException.isRunMissing(e)) {
-                listener.onWarning(
-                        "This is the stored result; the cluster may hold " + unknownState + ". " + e.getMessage());
+                listener.onWarning(warning + e.getMessage());
             }
             return Optional.empty();
         }
@@ -56,7 +53,7 @@ record FinalResultCheck(RunSetup setup, RunDeadlines deadlines, ProgressListener
         if (!runFile.equals(stored)) {
             setup.directory().writeRunFile(runFile);
         }
-        MaxGapSynchronizer.synchronizeLimit(client, setup.directory(), status, selectTimeout(window));
+
         return Optional.of(status);
     }
 

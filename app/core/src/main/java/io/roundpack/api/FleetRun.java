@@ -8,7 +8,6 @@ import com.google.common.collect.Comparators;
 import com.google.common.io.Closer;
 import io.roundpack.formats.output.FleetIndex;
 import io.roundpack.model.BadInputException;
-import io.roundpack.model.Outcome;
 import io.roundpack.model.SiteLimits;
 import io.roundpack.model.Workload;
 import io.roundpack.output.DirectoryBusyException;
@@ -194,30 +193,18 @@ public final class FleetRun implements Closeable {
                 }
                 transaction.addDirectory(runDirectory);
             };
-            Map<Integer, OutputDirectory> fetchedDirectories = new ConcurrentHashMap<>();
-            FleetResult fleet = transaction.collectResults(index -> {
+            return transaction.collectResults(index -> {
                 Path path = runPaths.get(index);
                 RunFile runFile = readRunFile(path);
                 Backend backend = options.backendSelector.selectBackend(Backend.readSettings(runFile));
                 if (backend instanceof Backend.Cluster cluster) {
                     return RunFetcher.fetchRun(
-                            cluster,
-                            runFile.getDefinition().getRunId(),
-                            path,
-                            options.maxGap,
-                            owner.andThen(fetched -> fetchedDirectories.put(index, fetched)));
+                            cluster, runFile.getDefinition().getRunId(), path, options.maxGap, owner);
                 }
                 OutputDirectory runDirectory = OutputDirectory.openRun(path, runFile, runFile);
                 owner.accept(runDirectory);
                 return applyMaxGap(runDirectory, options.maxGap);
             });
-            if (fleet.getOutcome() != Outcome.FAILED) {
-                runForEachCluster(directory, index -> {
-                    Optional.ofNullable(fetchedDirectories.get(index)).ifPresent(MaxGapSynchronizer::sendLimit);
-                    return index;
-                });
-            }
-            return fleet;
         }
     }
 

@@ -94,7 +94,7 @@ public final class Run implements Closeable {
         return fetch(cluster, runId, outputDirectory, new SolveOptions());
     }
 
-    /** As {@link #fetch(Backend.Cluster, String, Path)}. Of {@code options}, only the limit on the gap is used. It also caps that of the run's other directories. */
+    /** As {@link #fetch(Backend.Cluster, String, Path)}. Of {@code options}, only the limit on the gap is used.  */
     public static RunResult fetch(Backend.Cluster cluster, String runId, Path outputDirectory, SolveOptions options)
             throws IOException {
         return RunFetcher.fetchRun(cluster, runId, outputDirectory, options.maxGap);

@@ -43,7 +43,6 @@ final class RunFetcher {
             PendingFiles files = opened.get(0).getPendingFiles();
             if (result.stop().reason() != StopReason.FAILED || files.hasFailedResult()) {
                 StagedFiles.runPublication(files::replaceFiles);
-                MaxGapSynchronizer.sendLimit(opened.get(0));
             }
             return result;
         }
@@ -72,7 +71,7 @@ final class RunFetcher {
             RunStatus status = client.getRunStatus(runId);
             Workload workload = RunSetup.parseWorkload(definition);
             RunFile.Builder builder = createRunFile(cluster, definition, workload, status, stored);
-            MaxGapSynchronizer.applyOption(builder, newMaxGap, /* lowersOnly= */ true);
+            newMaxGap.ifPresent(builder::setMaxGap);
             RunFile runFile = builder.build();
             OutputDirectory directory = stored.isPresent()
                     ? OutputDirectory.openRun(outputDirectory, stored.get(), stored.get())
@@ -101,7 +100,7 @@ final class RunFetcher {
             if (directory.getStore().countCommits() == 0) {
                 ClusterExecution.computeInitialRound(follower, definition.getSpec());
             }
-            MaxGapSynchronizer.adoptLimit(directory, status);
+
             // The stored result counts only if it is that of the last round, which may have just been copied.
             var unused = directory.getRoundLog().appendNewRounds();
             ResultFiles files = new ResultFiles(directory, definition);
@@ -150,9 +149,7 @@ final class RunFetcher {
         stored.filter(file -> file.getDeadlineUnixMillis() == deadlineMillis)
                 .ifPresent(file -> runFile.setFleetReserveMillis(file.getFleetReserveMillis()));
         stored.filter(RunFile::hasMaxGap).ifPresent(file -> runFile.setMaxGap(file.getMaxGap()));
-        stored.ifPresent(file -> runFile.setMaxGapChangeId(file.getMaxGapChangeId()));
-        stored.filter(RunFile::hasUnsentMaxGapChange)
-                .ifPresent(file -> runFile.setUnsentMaxGapChange(file.getUnsentMaxGapChange()));
+
         stored.ifPresent(file -> runFile.addAllUnsentChanges(file.getUnsentChangesList()));
         return runFile;
     }

@@ -132,7 +132,7 @@ record RunSetup(
         if (!(backend instanceof Backend.Cluster)) {
             var unused = backend.writeSettings(builder);
         }
-        MaxGapSynchronizer.applyOption(builder, options.maxGap, /* lowersOnly= */ false);
+        options.maxGap.ifPresent(builder::setMaxGap);
         if (deadlineMillis.isPresent()) {
             builder.setFleetReserveMillis(options.fleetReserve.toMillis());
         }

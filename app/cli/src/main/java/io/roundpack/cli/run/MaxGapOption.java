@@ -9,7 +9,8 @@ final class MaxGapOption {
     @Option(
             names = "--max-gap",
             paramLabel = "N",
-            description = "Exit with status 1 if the hosts exceed the lower bound by more than N. The run keeps it.")
+            description =
+                    "Exit with status 1 if the hosts exceed the lower bound by more than N. The directory keeps it.")
     private @Nullable Integer maxGap;
 
     SolveOptions applyTo(SolveOptions options) {

@@ -17,7 +17,6 @@ import io.grpc.Deadline;
 import io.roundpack.rpc.Credentials;
 import io.roundpack.service.proto.CancelRunRequest;
 import io.roundpack.service.proto.DeleteRunRequest;
-import io.roundpack.service.proto.GapChange;
 import io.roundpack.service.proto.JobRequest;
 import io.roundpack.service.proto.JobResponse;
 import io.roundpack.service.proto.LeaderStatus;
@@ -32,7 +31,6 @@ import io.roundpack.service.proto.RunMetadata;
 import io.roundpack.service.proto.RunRequest;
 import io.roundpack.service.proto.RunStatus;
 import io.roundpack.service.proto.RunUpdate;
-import io.roundpack.service.proto.SetMaxGapRequest;
 import io.roundpack.service.proto.SubmitRunRequest;
 import io.roundpack.service.proto.WatchRunRequest;
 import io.roundpack.store.Blob;
@@ -177,18 +175,6 @@ public final class ClusterClient implements AutoCloseable {
                             .setLatestDeadline(latestDeadline)
                             .build()));
         }
-    }
-
-    /** Returns the run's new status. Has no effect if its limit on the gap has changed since {@code observed}, so it may be repeated. */
-    public RunStatus setMaxGap(RunStatus observed, GapChange change, Deadline deadline) throws IOException {
-        return callLeader(
-                deadline,
-                stub -> stub.setMaxGap(SetMaxGapRequest.newBuilder()
-                        .setRunId(observed.getRunId())
-                        .setChange(change)
-                        .addAllExpectedChangeIds(
-                                GapChanges.listIds(observed.getGapLimit().getChangesList()))
-                        .build()));
     }
 
     /** Cancels the run in its present state. */

@@ -157,11 +157,6 @@ final class HostedDriver {
         requestStop();
     }
 
-    /** Runs {@code action} while this driver cannot close the run. */
-    synchronized void runWithoutClosing(RunService.Action action) throws IOException {
-        action.run();
-    }
-
     private void startStep(Step step) {
         context.executor().accept(Duration.ZERO, () -> runStep(step));
     }

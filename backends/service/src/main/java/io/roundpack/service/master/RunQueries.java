@@ -157,9 +157,7 @@ final class RunQueries {
         if (metadata.hasSharesLimits()) {
             status.setSharesLimits(metadata.getSharesLimits());
         }
-        if (metadata.hasGapLimit()) {
-            status.setGapLimit(metadata.getGapLimit());
-        }
+
         if (metadata.hasBoundLimit()) {
             status.setBoundLimit(metadata.getBoundLimit());
         }

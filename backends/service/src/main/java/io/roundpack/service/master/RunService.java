@@ -31,7 +31,6 @@ import io.roundpack.service.proto.RunRequest;
 import io.roundpack.service.proto.RunServiceGrpc;
 import io.roundpack.service.proto.RunStatus;
 import io.roundpack.service.proto.RunUpdate;
-import io.roundpack.service.proto.SetMaxGapRequest;
 import io.roundpack.service.proto.SubmitRunRequest;
 import io.roundpack.service.proto.WatchRunRequest;
 import io.roundpack.store.BlobUnavailableException;
@@ -149,18 +148,6 @@ final class RunService extends RunServiceGrpc.RunServiceImplBase implements Rpc.
         Deadline deadline =
                 statusReporter.clock().resolveDeadline(request.getRemainingMillis(), request.getLatestDeadline());
         serveCall(writeBudget, request, response, () -> writeAsLeader(() -> supervisor.resumeRun(request, deadline)));
-    }
-
-    @Override
-    public void setMaxGap(SetMaxGapRequest request, StreamObserver<RunStatus> response) {
-        serveCall(
-                writeBudget,
-                request,
-                response,
-                () -> callAsLeader(writeThreads, () -> {
-                    supervisor.setMaxGap(request);
-                    return queries.getStatus(request.getRunId());
-                }));
     }
 
     @Override

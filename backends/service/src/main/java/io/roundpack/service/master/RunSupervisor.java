@@ -8,16 +8,12 @@ import io.grpc.Deadline;
 import io.grpc.Status;
 import io.roundpack.engine.StopReason;
 import io.roundpack.rpc.DaemonThreads;
-import io.roundpack.service.client.GapChanges;
 import io.roundpack.service.client.RunDefinitions;
 import io.roundpack.service.proto.CancelRunRequest;
 import io.roundpack.service.proto.DeleteRunRequest;
-import io.roundpack.service.proto.GapChange;
-import io.roundpack.service.proto.GapLimit;
 import io.roundpack.service.proto.ResumeRunRequest;
 import io.roundpack.service.proto.RunDefinition;
 import io.roundpack.service.proto.RunMetadata;
-import io.roundpack.service.proto.SetMaxGapRequest;
 import io.roundpack.service.proto.SubmitRunRequest;
 import io.roundpack.store.Blob;
 import io.roundpack.store.WriteRejectedException;
@@ -190,29 +186,6 @@ final class RunSupervisor implements LeadershipListener, Closeable {
                     ResumeRules.applyRequest(request, run, metadata).toByteString());
             getDrivers().addRun(reopened, /* suspected= */ false);
             watches.signalStatusChange(run.runId());
-        }
-    }
-
-    void setMaxGap(SetMaxGapRequest request) throws IOException {
-        String runId = request.getRunId();
-        try (RunLock unused = lockRun(runId)) {
-            RunMetadata metadata = RunMetadata.parseFrom(getRun(runId).metadata());
-            List<GapChange> changes = metadata.getGapLimit().getChangesList();
-            if (!GapChanges.listIds(changes).equals(request.getExpectedChangeIdsList())) {
-                return;
-            }
-            RunMetadata changed = metadata.toBuilder()
-                    .setGapLimit(
-                            GapLimit.newBuilder().addAllChanges(GapChanges.appendChange(changes, request.getChange())))
-                    .build();
-            RunService.Action update = () -> catalog.replaceMetadata(runId, changed.toByteString());
-            Optional<HostedDriver> driver = getDrivers().findDriver(runId);
-            if (driver.isPresent()) {
-                driver.get().runWithoutClosing(update);
-            } else {
-                update.run();
-            }
-            watches.signalStatusChange(runId);
         }
     }
 

@@ -14,11 +14,8 @@ import io.roundpack.batch.cluster.scheduler.SchedulerOptions;
 import io.roundpack.engine.StopReason;
 import io.roundpack.rpc.Credentials;
 import io.roundpack.rpc.DaemonThreads;
-import io.roundpack.service.proto.CancelRunRequest;
-import io.roundpack.service.proto.GapChange;
 import io.roundpack.service.proto.ResumeRunRequest;
 import io.roundpack.service.proto.RunMetadata;
-import io.roundpack.service.proto.SetMaxGapRequest;
 import io.roundpack.service.proto.SubmitRunRequest;
 import io.roundpack.store.CrashPoints;
 import io.roundpack.store.replicated.Replica;
@@ -33,7 +30,6 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -71,39 +67,6 @@ class ConcurrentCloseTest {
         RunMetadata metadata = RunMetadata.parseFrom(run.metadata());
         assertThat(metadata.getResumeIdsCount()).isEqualTo(expectedReopenCount);
         assertThat(metadata.getReopenCount()).isEqualTo(expectedReopenCount);
-    }
-
-    @Test
-    void aNewLimitOnTheGapKeepsTheStop() throws Exception {
-        RunSupervisor supervisor = startSupervisor(StopReason.OPTIMAL);
-
-        RunInfo run = changeClosingRun(
-                supervisor,
-                () -> supervisor.setMaxGap(SetMaxGapRequest.newBuilder()
-                        .setRunId("run")
-                        .setChange(GapChange.newBuilder().setMaxGap(7))
-                        .build()));
-
-        assertThat(run.isOpen()).isFalse();
-        assertThat(RunMetadata.parseFrom(run.metadata())
-                        .getGapLimit()
-                        .getChanges(0)
-                        .getMaxGap())
-                .isEqualTo(7);
-    }
-
-    @Test
-    void aNewLimitOnTheGapEndsTheWatchesOfItsRun() throws Exception {
-        RunSupervisor supervisor = startSupervisor(StopReason.OPTIMAL);
-        var unused = changeClosingRun(
-                supervisor,
-                () -> supervisor.cancelRun(
-                        CancelRunRequest.newBuilder().setRunId("run").build()));
-        RunWatches.Watch watch = watches.addWatch("run", TimeUnit.HOURS.toMillis(1), 0);
-
-        supervisor.setMaxGap(SetMaxGapRequest.newBuilder().setRunId("run").build());
-
-        assertThat(watch.end()).isCompletedWithValue(true);
     }
 
     /** Returns the run after {@code change}, which starts during its closing. */
