@@ -123,7 +123,8 @@ public final class PackingRules {
                 yield Optional.of(
                         new PoolClaim(source, bound, certificate.getPool().getFiltersList(), claim.getNodeList()));
             }
-            case ARGUMENT_NOT_SET -> throw new VerificationException("the certificate for %d has no argument", bound);
+            case HOST_TYPES, ARGUMENT_NOT_SET ->
+                throw new VerificationException("the certificate for %d has no argument", bound);
         };
     }
 
