@@ -25,6 +25,10 @@
     </dependency>
     <dependency>
       <groupId>io.roundpack</groupId>
+      <artifactId>roundpack-formats-input</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.roundpack</groupId>
       <artifactId>roundpack-batch-slurm</artifactId>
     </dependency>
     <dependency>

@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>io.roundpack</groupId>
-      <artifactId>roundpack-formats-input</artifactId>
+      <artifactId>roundpack-formats-output</artifactId>
     </dependency>
     <dependency>
       <groupId>io.roundpack</groupId>

@@ -3,6 +3,7 @@ package io.roundpack.output;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.roundpack.check.InputCheck;
 import io.roundpack.store.DirectoryRunStore;
 import io.roundpack.store.RunReader;
 import io.roundpack.verifier.VerificationException;
@@ -48,12 +49,14 @@ public record ResultLedger(Path directory, RunReader store, AuditedRun run, Audi
 
     /** Audits the result files, and throws {@link VerificationException} if one is missing, damaged or inconsistent. */
     public AuditedOutput auditFiles() throws IOException {
-        return AuditedOutput.auditFiles(directory, run, current, roundLineCount);
+        AuditedOutput output = auditPlanFiles();
+        InputCheck.checkNextHosts(directory, output.plan());
+        return output;
     }
 
     /** As {@link #auditFiles}, without next-hosts.csv, which users edit. */
     @CanIgnoreReturnValue
     public AuditedOutput auditPlanFiles() throws IOException {
-        return AuditedOutput.auditPlanFiles(directory, run, current, roundLineCount);
+        return AuditedOutput.auditFiles(directory, run, current, roundLineCount);
     }
 }

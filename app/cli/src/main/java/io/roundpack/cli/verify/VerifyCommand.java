@@ -4,6 +4,7 @@ import static io.roundpack.verifier.VerificationException.checkCondition;
 
 import com.google.errorprone.annotations.FormatMethod;
 import io.roundpack.check.BoundCheck;
+import io.roundpack.check.InputCheck;
 import io.roundpack.check.ProofTasks;
 import io.roundpack.cli.ClusterOptions;
 import io.roundpack.cli.Console;
@@ -116,6 +117,7 @@ public final class VerifyCommand implements Callable<Integer> {
             }
         }
         FleetAudit.auditFleet(directory, index, plans);
+        InputCheck.checkNextHosts(directory, plans);
         Map<String, Object> total = Json.readObject(directory.resolve(FleetFiles.RESULT_FILE_NAME));
         if (total.containsKey("migrations_lower_bound")
                 && !total.containsKey("proof_check")
@@ -205,7 +207,8 @@ public final class VerifyCommand implements Callable<Integer> {
 
     /** Releases differ in how they read a file, so a run of an earlier one need not follow from it. */
     private static void checkInputFile(AuditedOutput output, Path file, Path runDirectory) throws IOException {
-        Optional<String> difference = output.compareInputFile(file);
+        Optional<String> difference =
+                InputCheck.compareInputFile(file, output.plan().getWorkload());
         if (difference.isEmpty()) {
             printFormatted("Checked the input: %s and the recorded options yield instance.json.", file);
             return;

@@ -4,7 +4,6 @@ import static io.roundpack.verifier.VerificationException.checkCondition;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
-import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import io.roundpack.formats.output.InstanceJson;
 import io.roundpack.formats.output.PlanCsv;
@@ -12,7 +11,6 @@ import io.roundpack.model.BadInputException;
 import io.roundpack.model.Instance;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Workload;
-import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.records.ledger.BlobReference;
 import io.roundpack.records.ledger.Manifest;
 import io.roundpack.records.ledger.NodeCertificate;
@@ -27,7 +25,6 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -54,17 +51,6 @@ public record AuditedOutput(Plan plan, Manifest manifest, int lowerBound) {
 
     /** As {@link #auditFiles(Path, AuditedRun)}, but rounds.jsonl may follow {@code current}, which has replaced {@code run}, and only its first {@code roundLineCount} lines are read. */
     public static AuditedOutput auditFiles(Path directory, AuditedRun run, AuditedRun current, long roundLineCount)
-            throws IOException {
-        AuditedOutput output = auditPlanFiles(directory, run, current, roundLineCount);
-        Workload workload = output.plan.getWorkload();
-        if (workload.hasCurrentHosts() && workload.getSource().clusterCount() == 1) {
-            PlanAudit.checkNextHosts(directory, List.of(output.plan));
-        }
-        return output;
-    }
-
-    /** As {@link #auditFiles(Path, AuditedRun, AuditedRun, long)}, without next-hosts.csv, which users edit. */
-    public static AuditedOutput auditPlanFiles(Path directory, AuditedRun run, AuditedRun current, long roundLineCount)
             throws IOException {
         JsonRecord result = JsonRecord.parseObject(RESULT_FILE_NAME, readText(directory, RESULT_FILE_NAME));
         result.checkField("format_version", RESULT_FORMAT_VERSION);
@@ -181,7 +167,8 @@ public record AuditedOutput(Plan plan, Manifest manifest, int lowerBound) {
                 RootPrices.formatCertificate(run.rules().getInstance(), certificate));
     }
 
-    static void checkContent(Path directory, String fileName, byte[] expected) throws IOException {
+    /** Throws {@link VerificationException} unless the file has exactly the {@code expected} bytes. */
+    public static void checkContent(Path directory, String fileName, byte[] expected) throws IOException {
         int offset = Arrays.mismatch(readFile(directory, fileName), expected);
         checkCondition(
                 offset < 0, "%s differs at byte %d from what the ledger and the placement imply", fileName, offset);
@@ -219,28 +206,5 @@ public record AuditedOutput(Plan plan, Manifest manifest, int lowerBound) {
         record.checkField(
                 "state_digest",
                 HexFormat.of().formatHex(manifest.getStateDigest().toByteArray()));
-    }
-
-    /**
-     * Checks that {@code inputFile} has the bytes of the run's input.
-     *
-     * @return how reading it with the run's options differs from instance.json, if it does
-     */
-    public Optional<String> compareInputFile(Path inputFile) throws IOException {
-        Workload workload = plan.getWorkload();
-        String sha256 = MoreFiles.asByteSource(inputFile).hash(Hashing.sha256()).toString();
-        checkCondition(
-                sha256.equals(workload.getSource().sha256()),
-                "%s is not the run's input: its SHA-256 is %s, expected %s",
-                inputFile,
-                sha256,
-                workload.getSource().sha256());
-        try {
-            return WorkloadReader.yieldsWorkload(inputFile, workload)
-                    ? Optional.empty()
-                    : Optional.of("The file yields other VMs, hosts, clusters or rules.");
-        } catch (BadInputException e) {
-            return Optional.of(String.valueOf(e.getMessage()));
-        }
     }
 }

@@ -108,7 +108,6 @@ public final class FleetAudit {
                             + " the whole directory",
                     expected.getKey());
         }
-        PlanAudit.checkNextHosts(directory, plans);
         for (String fileName : FleetFiles.TABLE_FILE_NAMES) {
             checkCondition(
                     expectedFiles.containsKey(fileName) || Files.notExists(directory.resolve(fileName)),

@@ -7,7 +7,6 @@ import io.roundpack.formats.output.PlanCsv;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.HostAction;
 import io.roundpack.model.Plan;
-import io.roundpack.model.input.NextHostsCsv;
 import io.roundpack.verifier.VerificationException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -85,19 +84,9 @@ final class PlanAudit {
         return plan;
     }
 
-    /** Releases before 0.3.0 did not write the file. */
-    static void checkNextHosts(Path directory, List<Plan> plans) throws IOException {
-        if (Files.exists(directory.resolve(NextHostsCsv.FILE_NAME), LinkOption.NOFOLLOW_LINKS)) {
-            checkContent(directory, NextHostsCsv.FILE_NAME, NextHostsCsv.formatHosts(plans));
-        }
-    }
-
     private static void checkNoPlan(Path directory, JsonRecord result) {
-        for (String name : List.of(
-                PlanCsv.MIGRATIONS_FILE_NAME,
-                PlanCsv.HOSTS_FILE_NAME,
-                PlanCsv.UNPLANNED_FILE_NAME,
-                NextHostsCsv.FILE_NAME)) {
+        for (String name :
+                List.of(PlanCsv.MIGRATIONS_FILE_NAME, PlanCsv.HOSTS_FILE_NAME, PlanCsv.UNPLANNED_FILE_NAME)) {
             checkCondition(
                     Files.notExists(directory.resolve(name), LinkOption.NOFOLLOW_LINKS),
                     "%s exists, but the input has no current hosts",
