@@ -1,6 +1,7 @@
 package io.roundpack.model;
 
 import com.google.common.collect.ImmutableMap;
+import io.roundpack.model.schema.InputSchema;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param blankAsZero resource names
  * @param hostsFile the path of the host inventory
  * @param hostsIgnoredColumns the headers that are ignored in that file alone
+ * @param schema the content of --schema, with the entries of the options that have no component here
  */
 public record ReadOptions(
         @Nullable String sheet,
@@ -36,7 +38,8 @@ public record ReadOptions(
         @Nullable String hostsSheet,
         Map<String, String> hostsColumns,
         Map<String, String> hostsUnits,
-        List<String> hostsIgnoredColumns) {
+        List<String> hostsIgnoredColumns,
+        InputSchema schema) {
 
     public static final ReadOptions DEFAULT = new Builder().build();
 
@@ -76,7 +79,8 @@ public record ReadOptions(
                 .setHostsSheet(hostsSheet)
                 .setHostsColumns(hostsColumns)
                 .setHostsUnits(hostsUnits)
-                .setHostsIgnoredColumns(hostsIgnoredColumns);
+                .setHostsIgnoredColumns(hostsIgnoredColumns)
+                .setSchema(schema);
     }
 
     public static final class Builder {
@@ -98,6 +102,7 @@ public record ReadOptions(
         private Map<String, String> hostsColumns = Map.of();
         private Map<String, String> hostsUnits = Map.of();
         private List<String> hostsIgnoredColumns = List.of();
+        private InputSchema schema = InputSchema.EMPTY;
 
         public Builder setSheet(@Nullable String sheet) {
             this.sheet = sheet;
@@ -189,6 +194,11 @@ public record ReadOptions(
             return this;
         }
 
+        public Builder setSchema(InputSchema schema) {
+            this.schema = schema;
+            return this;
+        }
+
         public ReadOptions build() {
             return new ReadOptions(
                     sheet,
@@ -208,7 +218,8 @@ public record ReadOptions(
                     hostsSheet,
                     hostsColumns,
                     hostsUnits,
-                    hostsIgnoredColumns);
+                    hostsIgnoredColumns,
+                    schema);
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.roundpack.cli.input;
 
 import io.roundpack.model.ReadOptions;
+import io.roundpack.model.schema.InputSchema;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -136,6 +137,7 @@ final class ReadOptionsMixin {
                 hostsSheet,
                 InputOptionsMixin.parsePairs("--hosts-column", hostsColumns),
                 InputOptionsMixin.parsePairs("--hosts-unit", hostsUnits),
-                hostsIgnoredColumns);
+                hostsIgnoredColumns,
+                InputSchema.EMPTY);
     }
 }

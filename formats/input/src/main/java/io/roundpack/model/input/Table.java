@@ -183,6 +183,23 @@ final class Table {
         rows.replaceAll(row -> MergedCells.unmergeCaption(row, resourceColumns));
     }
 
+    List<String> listHeaders() {
+        return header.fields();
+    }
+
+    boolean hasValue(int index) {
+        return rows.stream().anyMatch(row -> !row.getField(index).isEmpty());
+    }
+
+    /** Returns the texts of a column in file order, each once, without the empty one. */
+    List<String> listDistinctTexts(int index) {
+        return rows.stream()
+                .map(row -> row.getField(index))
+                .filter(text -> !text.isEmpty())
+                .distinct()
+                .toList();
+    }
+
     List<Row> getRows() {
         return rows;
     }

@@ -7,6 +7,7 @@ import io.roundpack.model.InputOptions;
 import io.roundpack.model.InputSource;
 import io.roundpack.model.ReadOptions;
 import io.roundpack.model.SkippedCluster;
+import io.roundpack.model.schema.InputSchema;
 import java.math.BigDecimal;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -127,6 +128,7 @@ final class SourceJson {
         putUnlessDefault(fields, "hosts_columns", reading.hostsColumns());
         putUnlessDefault(fields, "hosts_units", reading.hostsUnits());
         putUnlessDefault(fields, "hosts_ignored_columns", reading.hostsIgnoredColumns());
+        putUnlessDefault(fields, "schema", SchemaTree.formatSchema(reading.schema()));
         return fields;
     }
 
@@ -188,6 +190,10 @@ final class SourceJson {
                         fields.findText("hosts_sheet"),
                         fields.findTextMap("hosts_columns"),
                         fields.findTextMap("hosts_units"),
-                        fields.findTexts("hosts_ignored_columns")));
+                        fields.findTexts("hosts_ignored_columns"),
+                        fields.hasField("schema")
+                                ? SchemaTree.parseSchema(
+                                        fields.getObject("schema").values())
+                                : InputSchema.EMPTY));
     }
 }

@@ -1,0 +1,39 @@
+package io.roundpack.model.input;
+
+import static io.roundpack.model.Names.normalizeName;
+
+import io.roundpack.model.InputOptions;
+import io.roundpack.model.ReadOptions;
+import io.roundpack.model.schema.ColumnSchema;
+import io.roundpack.model.schema.InputSchema;
+import io.roundpack.model.schema.ResourceKind;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Collects what the user declares, in the schema and in the options that stand for its entries. */
+final class Declarations {
+    private Declarations() {}
+
+    /** Returns the schema of {@code options}, with the entries of --column, --ignore-column and their --hosts- forms. */
+    static InputSchema resolveSchema(InputOptions options) {
+        ReadOptions reading = options.reading();
+        InputSchema.Builder schema = reading.schema().toBuilder();
+        options.columns().forEach((field, header) -> schema.addVmColumn(new ColumnSchema(header, field)));
+        reading.ignoredColumns().forEach(header -> schema.addVmColumn(new ColumnSchema(header, ColumnSchema.IGNORE)));
+        reading.hostsColumns().forEach((field, header) -> schema.addHostColumn(new ColumnSchema(header, field)));
+        reading.hostsIgnoredColumns()
+                .forEach(header -> schema.addHostColumn(new ColumnSchema(header, ColumnSchema.IGNORE)));
+        return schema.build();
+    }
+
+    /** Returns the names that make a column a resource: those of --host, of the schema's resources and the canonical ones. */
+    static List<String> listResourceNames(InputOptions options) {
+        Map<String, String> namesByKey = new LinkedHashMap<>();
+        Stream.of(options.host(), options.reading().schema().resources(), ResourceKind.CANONICAL_KINDS)
+                .flatMap(names -> names.keySet().stream())
+                .forEach(name -> namesByKey.putIfAbsent(normalizeName(name), name));
+        return List.copyOf(namesByKey.values());
+    }
+}
