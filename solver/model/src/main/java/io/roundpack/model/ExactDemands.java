@@ -65,7 +65,7 @@ public final class ExactDemands {
                         0, instance.getDemand(item, dimension) - maxVmCount * getMaxError(workload, dimension));
             }
         }
-        return new Instance(instance.copyCapacities(), demands, groups);
+        return new Instance(instance.copyCapacities(), demands, groups, instance.getHostSupply());
     }
 
     /**
@@ -126,21 +126,22 @@ public final class ExactDemands {
     }
 
     /**
-     * Lowers demands of each item that exceeds {@code resource} only through rounding, until it equals the capacity. The
-     * item then shares a host only with demands of 0, so a placement still fits the exact demands.
+     * Lowers demands of each item that exceeds its pinned host, or else the largest one, only through rounding, until it
+     * equals that capacity. The item then shares a host only with demands of 0, so a placement still fits the exact demands.
      *
-     * @param quantities returns the exact demand of a VM, in the unit of {@code resource}
+     * @param quantities returns the exact demand of a VM, in the resource's unit
      */
-    public static void fitItems(List<Vm> vms, int dimension, Resource resource, Function<Vm, BigDecimal> quantities) {
+    public static void fitItems(List<Vm> vms, int dimension, HostSizes sizes, Function<Vm, BigDecimal> quantities) {
         int[] itemByVm = ItemMerger.assignItems(vms);
-        BigDecimal usableQuantity = resource.computeUsableQuantity();
         for (List<Integer> indexes : IntStream.range(0, vms.size())
                 .boxed()
                 .collect(groupingBy(index -> itemByVm[index]))
                 .values()) {
             List<Vm> members = indexes.stream().map(vms::get).toList();
-            BigInteger excess =
-                    Workload.sumDemands(members, dimension).subtract(resource.scaleQuantity(usableQuantity));
+            Resource resource = sizes.getResources(sizes.findHostIndex(ItemMerger.findPinnedHost(members)))
+                    .get(dimension);
+            BigInteger excess = Workload.sumDemands(members, dimension)
+                    .subtract(resource.scaleQuantity(resource.computeUsableQuantity()));
             if (excess.signum() <= 0 || !fitsExactly(members, resource, quantities)) {
                 continue;
             }
@@ -163,10 +164,12 @@ public final class ExactDemands {
     public static BitSet findLoweredItems(Workload workload) {
         Instance instance = workload.getInstance();
         BitSet items = new BitSet();
+        int[] pinnedHosts = workload.computePinnedItemHosts();
         for (int vmIndex = 0; vmIndex < workload.getVms().size(); vmIndex++) {
             int item = workload.getItemOfVm(vmIndex);
+            long[] capacities = instance.copyCapacities(workload.getTypeOfHost(pinnedHosts[item]));
             for (int dimension = 0; dimension < instance.getDimensionCount(); dimension++) {
-                if (instance.getDemand(item, dimension) == instance.getCapacity(dimension)
+                if (instance.getDemand(item, dimension) == capacities[dimension]
                         && computeDeficit(workload, List.of(workload.getVms().get(vmIndex)), dimension) > 0) {
                     items.set(item);
                 }
@@ -213,8 +216,8 @@ public final class ExactDemands {
                 vmsByHost.put(hostByVm.get(vmIndex), vm);
             }
         }
-        List<Resource> resources = workload.getResources();
         for (String host : vmsByHost.keySet()) {
+            List<Resource> resources = workload.getHostResources(host);
             IntStream.range(0, resources.size()).forEach(dimension -> {
                 Resource resource = resources.get(dimension);
                 if (!fitsExactly(

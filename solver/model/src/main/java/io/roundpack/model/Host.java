@@ -1,14 +1,18 @@
 package io.roundpack.model;
 
+import com.google.common.collect.ImmutableSortedSet;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Set;
 
 /**
  * A host that exists before the plan is carried out.
  *
- * @param capacities one for each resource, in its unit; empty if the host has the size that the workload plans for
+ * @param capacities one for each resource, in its unit; empty if the host has those of the workload's resources
+ * @param labels entries such as {@code licence=oracle}, which are compared exactly
+ * @param keepOn whether the host is on after every plan, unless it accepts no VMs
  */
-public record Host(String name, State state, List<BigDecimal> capacities) {
+public record Host(String name, State state, List<BigDecimal> capacities, Set<String> labels, boolean keepOn) {
     /** In the order in which a plan prefers empty hosts. */
     public enum State {
         ON,
@@ -26,6 +30,11 @@ public record Host(String name, State state, List<BigDecimal> capacities) {
 
     public Host {
         capacities = capacities.stream().map(Resource::normalizeQuantity).toList();
+        labels = ImmutableSortedSet.copyOf(labels);
+    }
+
+    public Host(String name, State state, List<BigDecimal> capacities) {
+        this(name, state, capacities, Set.of(), false);
     }
 
     public Host(String name, State state) {
@@ -37,6 +46,28 @@ public record Host(String name, State state, List<BigDecimal> capacities) {
     }
 
     public Host withState(State newState) {
-        return new Host(name, newState, capacities);
+        return new Host(name, newState, capacities, labels, keepOn);
+    }
+
+    public Host withCapacities(List<BigDecimal> newCapacities) {
+        return new Host(name, state, newCapacities, labels, keepOn);
+    }
+
+    public Host withLabels(Set<String> newLabels) {
+        return new Host(name, state, capacities, newLabels, keepOn);
+    }
+
+    public Host withKeepOn(boolean newKeepOn) {
+        return new Host(name, state, capacities, labels, newKeepOn);
+    }
+
+    /** Returns whether the host counts among a plan's hosts even without VMs. */
+    public boolean mustBeOn() {
+        return keepOn && acceptsVms();
+    }
+
+    /** Returns whether the host has all {@code requiredLabels}, and {@code allowedHosts} is empty or names it. */
+    boolean meetsRules(Set<String> requiredLabels, Set<String> allowedHosts) {
+        return labels.containsAll(requiredLabels) && (allowedHosts.isEmpty() || allowedHosts.contains(name));
     }
 }

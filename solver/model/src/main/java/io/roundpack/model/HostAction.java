@@ -6,6 +6,7 @@ import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,11 +16,11 @@ import java.util.Set;
 /** What a plan does with one host: a row of hosts.csv. */
 public record HostAction(String hostName, Kind kind) {
     public enum Kind {
-        /** The host is on and runs VMs. */
+        /** The host is on, and runs VMs or is kept on by a rule. */
         KEEP,
-        /** The host does not exist, and is needed for VMs or as a spare. */
+        /** The host does not exist, and is needed for VMs, by a rule or as a spare. */
         ADD,
-        /** The host is off, and is needed for VMs or as a spare. */
+        /** The host is off, and is needed for VMs, by a rule or as a spare. */
         POWER_ON,
         /** The host stays on without VMs. */
         SPARE,
@@ -41,6 +42,20 @@ public record HostAction(String hostName, Kind kind) {
         }
     }
 
+    /**
+     * Returns the number of hosts that are on apart from the spares. Where hosts differ, a plan that adds one counts all
+     * existing hosts, as {@link HostSupply#computeObjective} does.
+     */
+    static int countHosts(Workload workload, List<String> usedHosts) {
+        Set<String> names = new HashSet<>(usedHosts);
+        boolean countsAllHosts = !workload.hasIdenticalHosts()
+                && usedHosts.stream().anyMatch(name -> workload.findHostIndex(name) == Workload.NO_HOST);
+        workload.getHosts().stream()
+                .filter(host -> countsAllHosts ? host.acceptsVms() : host.mustBeOn())
+                .forEach(host -> names.add(host.name()));
+        return Math.max(names.size(), workload.getMinHostCount());
+    }
+
     /** Lists {@code usedHosts}, then the other existing hosts, then the spares and temporary hosts that do not exist. A host among {@code targetHosts} is the first choice for a spare that is not on. */
     static List<HostAction> listActions(Workload workload, List<String> usedHosts, List<String> targetHosts) {
         Map<String, Host.State> states = new HashMap<>();
@@ -56,21 +71,24 @@ public record HostAction(String hostName, Kind kind) {
         temporaryNames.removeAll(usedNames);
         List<Host> emptyHosts = workload.getHosts().stream()
                 .filter(host -> !usedNames.contains(host.name()))
-                .sorted(Comparator.comparing(Host::state)
+                .sorted(Comparator.comparing((Host host) -> !host.mustBeOn())
+                        .thenComparing(Host::state)
                         .thenComparing(host -> host.state() == Host.State.OFF && !temporaryNames.contains(host.name())))
                 .toList();
         Set<String> stoppedVmHosts = workload.getUnplannedVms().stream()
                 .filter(vm -> vm.kind() == UnplannedVm.Kind.STOPPED)
                 .map(UnplannedVm::host)
                 .collect(toSet());
-        int missingSpareCount = workload.getSpareHostCount();
+        // The empty hosts that rules keep on come before the spares.
+        int missingCount = countHosts(workload, usedHosts) - usedHosts.size() + workload.getSpareHostCount();
         for (Host host : emptyHosts) {
-            boolean isSpare = missingSpareCount > 0 && host.acceptsVms();
-            missingSpareCount -= isSpare ? 1 : 0;
+            boolean isNeeded = missingCount > 0 && host.acceptsVms();
+            Kind stayOn = missingCount > workload.getSpareHostCount() ? Kind.KEEP : Kind.SPARE;
+            missingCount -= isNeeded ? 1 : 0;
             Kind powerOff = stoppedVmHosts.contains(host.name()) ? Kind.POWER_OFF_AFTER_RELOCATION : Kind.POWER_OFF;
             Kind kind = switch (host.state()) {
-                case ON -> isSpare ? Kind.SPARE : powerOff;
-                case OFF -> isSpare ? Kind.POWER_ON : temporaryNames.contains(host.name()) ? Kind.TEMPORARY : Kind.OFF;
+                case ON -> isNeeded ? stayOn : powerOff;
+                case OFF -> isNeeded ? Kind.POWER_ON : temporaryNames.contains(host.name()) ? Kind.TEMPORARY : Kind.OFF;
                 case MAINTENANCE -> Kind.MAINTENANCE;
                 case UNAVAILABLE -> Kind.UNCHANGED;
             };
@@ -78,10 +96,10 @@ public record HostAction(String hostName, Kind kind) {
         }
         temporaryNames.removeAll(states.keySet());
         for (String name : temporaryNames) {
-            actions.add(new HostAction(name, missingSpareCount-- > 0 ? Kind.ADD : Kind.TEMPORARY));
+            actions.add(new HostAction(name, missingCount-- > 0 ? Kind.ADD : Kind.TEMPORARY));
         }
         Iterator<String> newNames = HostLabels.generateNewNames(workload, Sets.union(usedNames, temporaryNames));
-        for (; missingSpareCount > 0; missingSpareCount--) {
+        for (; missingCount > 0; missingCount--) {
             actions.add(new HostAction(newNames.next(), Kind.ADD));
         }
         // A fleet lists them in its own hosts.csv.

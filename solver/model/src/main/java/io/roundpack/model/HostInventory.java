@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 
 /** Combines the hosts that the rows name with those that --hosts lists. */
-final class HostInventory {
+public final class HostInventory {
     private HostInventory() {}
 
     /**
@@ -19,7 +19,7 @@ final class HostInventory {
      *
      * @throws BadInputException if a VM's host is unlisted or off, or a VM is pinned to a host that accepts none
      */
-    static List<Host> listHosts(List<Vm> vms, List<Host> inventory, List<UnplannedVm> unplannedVms) {
+    public static List<Host> listHosts(List<Vm> vms, List<Host> inventory, List<UnplannedVm> unplannedVms) {
         Map<String, List<Vm>> vmsByHost = new LinkedHashMap<>();
         for (Vm vm : vms) {
             if (vm.currentHost() != null) {

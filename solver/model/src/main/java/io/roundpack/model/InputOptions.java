@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param units the unit of a column's plain numbers
  * @param overcommit factors such as {@code 4}
  * @param headroom fractions such as {@code 10%}, or quantities such as {@code 2GiB}
+ * @param minHosts the hosts of each cluster that stay on, with or without VMs, apart from the spare ones
  * @param decimalMark null to derive it from the file's numbers
  */
 public record InputOptions(
@@ -22,6 +23,7 @@ public record InputOptions(
         Map<String, String> overcommit,
         Map<String, String> headroom,
         int spareHosts,
+        int minHosts,
         @Nullable DecimalMark decimalMark,
         ReadOptions reading) {
 
@@ -43,41 +45,57 @@ public record InputOptions(
         if (spareHosts < 0) {
             throw new BadInputException("--spare-hosts (" + spareHosts + ") must not be negative.");
         }
+        if (minHosts < 0) {
+            throw new BadInputException("--min-hosts (" + minHosts + ") must not be negative.");
+        }
     }
 
     public static InputOptions forHost(Map<String, String> host) {
-        return new InputOptions(host, Map.of(), Map.of(), Map.of(), Map.of(), 0, null, ReadOptions.DEFAULT);
+        return new InputOptions(host, Map.of(), Map.of(), Map.of(), Map.of(), 0, 0, null, ReadOptions.DEFAULT);
     }
 
     public InputOptions withHost(Map<String, String> newHost) {
-        return new InputOptions(newHost, columns, units, overcommit, headroom, spareHosts, decimalMark, reading);
+        return new InputOptions(
+                newHost, columns, units, overcommit, headroom, spareHosts, minHosts, decimalMark, reading);
     }
 
     public InputOptions withColumns(Map<String, String> newColumns) {
-        return new InputOptions(host, newColumns, units, overcommit, headroom, spareHosts, decimalMark, reading);
+        return new InputOptions(
+                host, newColumns, units, overcommit, headroom, spareHosts, minHosts, decimalMark, reading);
     }
 
     public InputOptions withUnits(Map<String, String> newUnits) {
-        return new InputOptions(host, columns, newUnits, overcommit, headroom, spareHosts, decimalMark, reading);
+        return new InputOptions(
+                host, columns, newUnits, overcommit, headroom, spareHosts, minHosts, decimalMark, reading);
     }
 
     public InputOptions withOvercommit(Map<String, String> newOvercommit) {
-        return new InputOptions(host, columns, units, newOvercommit, headroom, spareHosts, decimalMark, reading);
+        return new InputOptions(
+                host, columns, units, newOvercommit, headroom, spareHosts, minHosts, decimalMark, reading);
     }
 
     public InputOptions withHeadroom(Map<String, String> newHeadroom) {
-        return new InputOptions(host, columns, units, overcommit, newHeadroom, spareHosts, decimalMark, reading);
+        return new InputOptions(
+                host, columns, units, overcommit, newHeadroom, spareHosts, minHosts, decimalMark, reading);
     }
 
     public InputOptions withSpareHosts(int newSpareHosts) {
-        return new InputOptions(host, columns, units, overcommit, headroom, newSpareHosts, decimalMark, reading);
+        return new InputOptions(
+                host, columns, units, overcommit, headroom, newSpareHosts, minHosts, decimalMark, reading);
+    }
+
+    public InputOptions withMinHosts(int newMinHosts) {
+        return new InputOptions(
+                host, columns, units, overcommit, headroom, spareHosts, newMinHosts, decimalMark, reading);
     }
 
     public InputOptions withDecimalMark(@Nullable DecimalMark newDecimalMark) {
-        return new InputOptions(host, columns, units, overcommit, headroom, spareHosts, newDecimalMark, reading);
+        return new InputOptions(
+                host, columns, units, overcommit, headroom, spareHosts, minHosts, newDecimalMark, reading);
     }
 
     public InputOptions withReading(ReadOptions newReading) {
-        return new InputOptions(host, columns, units, overcommit, headroom, spareHosts, decimalMark, newReading);
+        return new InputOptions(
+                host, columns, units, overcommit, headroom, spareHosts, minHosts, decimalMark, newReading);
     }
 }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Reduces VMs and their rules to items, and rejects the rules that no placement can satisfy.
  *
  * <p>The VMs that are pinned to one host are one item, together with their affinity groups, and all such items share a
- * conflict group. Hosts are identical, so every placement of the items can be renamed to one that keeps the pins, and
+ * conflict group. The hosts of a type are interchangeable, so every placement of the items can be renamed to one that keeps the pins, and
  * every placement that keeps the pins is one of the items. A bound for the items therefore holds for the VMs.
  */
 final class ItemMerger {
@@ -63,7 +63,7 @@ final class ItemMerger {
         return null;
     }
 
-    static Instance createInstance(List<Resource> resources, List<List<Vm>> vmsByItem) {
+    static Instance createInstance(List<Resource> resources, List<List<Vm>> vmsByItem, HostSupply supply) {
         long[] capacities =
                 resources.stream().mapToLong(Resource::computeUsableCapacity).toArray();
         long[][] demands = new long[vmsByItem.size()][capacities.length];
@@ -91,7 +91,7 @@ final class ItemMerger {
             }
         }
         BadInputException.checkNoProblems(problems);
-        return new Instance(capacities, demands, conflictGroups);
+        return new Instance(capacities, demands, conflictGroups, supply);
     }
 
     private static List<Object> mergeConflictGroups(List<Vm> members, List<String> problems) {
@@ -120,10 +120,12 @@ final class ItemMerger {
     }
 
     /** Says why {@code subset} of an item's {@code members} must share a host. */
-    private static String describeCause(List<Vm> members, List<Vm> subset) {
+    static String describeCause(List<Vm> members, List<Vm> subset) {
         String host = findPinnedHost(members);
         if (host == null) {
-            return describeAffinity(subset);
+            return members.get(0).affinityGroup() == null
+                    ? "a host is required for " + describeVms(subset)
+                    : describeAffinity(subset);
         }
         return (subset.stream().allMatch(Vm::pinned) ? "pins" : "pins and affinity groups") + " require host "
                 + quoteText(host) + " for " + describeVms(subset);
@@ -134,7 +136,7 @@ final class ItemMerger {
                 + describeVms(members);
     }
 
-    private static String describeVms(List<Vm> vms) {
+    static String describeVms(List<Vm> vms) {
         return "VMs " + joinEntries(vms.stream().map(Vm::formatReference).toList());
     }
 }

@@ -25,6 +25,7 @@ public final class Plan {
     private final List<String> hostByVm;
     private final List<String> hostNames;
     private final Placement placement;
+    private final int hostCount;
 
     private final Supplier<HostFailures> hostFailures = Suppliers.memoize(() -> RestartSearch.analyzeFailures(this));
     private final Supplier<List<UnplannedAction>> unplannedActions;
@@ -44,13 +45,14 @@ public final class Plan {
         this.hostByVm = plan.hostByVm;
         this.hostNames = plan.hostNames;
         this.placement = plan.placement;
+        this.hostCount = plan.hostCount;
         this.orderedMigrations = orderedMigrations;
     }
 
     /**
      * Creates a plan from the host name of each VM, in file order.
      *
-     * @throws BadInputException if the plan violates a capacity, a group, a pin or a host state
+     * @throws BadInputException if the plan violates a capacity, a group, a pin, a rule on hosts or a host state
      */
     public Plan(Workload workload, List<String> hostByVm) {
         this.workload = workload;
@@ -58,12 +60,13 @@ public final class Plan {
         this.hostNames = List.copyOf(new LinkedHashSet<>(hostByVm));
         this.orderedMigrations = null;
         this.unplannedActions = Suppliers.memoize(() -> List.copyOf(UnplannedAction.listActions(this)));
-        checkPinsAndHostStates(workload, hostByVm);
+        checkHostRules(workload, hostByVm);
         this.placement = createPlacement(workload, hostByVm);
         placement.findViolation(workload.getInstance()).ifPresent(violation -> {
             throw new BadInputException(describeViolation(violation));
         });
         ExactDemands.checkLoads(workload, hostByVm);
+        this.hostCount = HostAction.countHosts(workload, hostNames);
     }
 
     /** Names the hosts of a solution with {@link #createHostNames}. */
@@ -90,12 +93,20 @@ public final class Plan {
         return index -> names.computeIfAbsent(index, unused -> newNames.next());
     }
 
-    private static void checkPinsAndHostStates(Workload workload, List<String> hostByVm) {
+    private static void checkHostRules(Workload workload, List<String> hostByVm) {
         for (int vmIndex = 0; vmIndex < hostByVm.size(); vmIndex++) {
             Vm vm = workload.getVms().get(vmIndex);
             if (vm.pinned() && !hostByVm.get(vmIndex).equals(vm.currentHost())) {
                 throw new BadInputException("VM " + quoteText(vm.name()) + " is pinned to its current host but is on "
                         + quoteText(hostByVm.get(vmIndex)) + ".");
+            }
+        }
+        for (int vmIndex = 0; vmIndex < hostByVm.size(); vmIndex++) {
+            if (!workload.acceptsVm(workload.findHostIndex(hostByVm.get(vmIndex)), vmIndex)) {
+                throw new BadInputException(
+                        "VM " + quoteText(workload.getVms().get(vmIndex).name()) + " is on "
+                                + quoteText(hostByVm.get(vmIndex))
+                                + ", which its required_labels, its allowed_hosts or the host's physical size rule out.");
             }
         }
         Set<String> usedHosts = Set.copyOf(hostByVm);
@@ -124,16 +135,18 @@ public final class Plan {
             }
             labelByItem[item] = label;
         }
-        return new Placement(labelByItem);
+        return new Placement(labelByItem, label -> workload.getTypeOfHost(workload.findHostIndex(hostByVm.get(label))));
     }
 
     private String describeViolation(Placement.Violation violation) {
         if (violation instanceof Placement.Overload overload) {
-            Resource resource = workload.getResources().get(overload.dimension());
+            Resource resource = workload.getHostResources(hostNames.get(placement.getHostOfItem(overload.item())))
+                    .get(overload.dimension());
             return describeHostOfItem(overload.item()) + " is overloaded: its " + resource.name()
                     + " exceeds the usable capacity (" + resource.formatQuantity(resource.computeUsableQuantity())
                     + ").";
         }
+        // Named hosts that passed checkHostRules neither bar an item nor exceed the count of their type.
         Placement.Conflict conflict = (Placement.Conflict) violation;
         return describeHostOfItem(conflict.firstItem()) + " violates an anti_affinity_group: it holds both "
                 + workload.describeItem(conflict.firstItem()) + " and " + workload.describeItem(conflict.secondItem())
@@ -148,9 +161,14 @@ public final class Plan {
         return workload;
     }
 
-    /** Returns the number of hosts that run a VM, which excludes spare hosts. */
+    /** Returns the number of hosts that run a VM or that a rule keeps on, which excludes spare hosts. */
     public int getHostCount() {
-        return hostNames.size();
+        return hostCount;
+    }
+
+    /** Returns the placement of the items. Its hosts are those of {@link #getHostNames}. */
+    public Placement getPlacement() {
+        return placement;
     }
 
     /** Returns the hosts that run a VM, in the order of their first VMs. */
@@ -243,9 +261,11 @@ public final class Plan {
     /** Returns the hosts that are on after the plan and run no VM, if stopped VMs may be relocated to them. */
     public List<String> listSpareTargets() {
         Set<String> usedHosts = Set.copyOf(hostNames);
-        Set<HostAction.Kind> kinds = Set.of(HostAction.Kind.SPARE, HostAction.Kind.POWER_ON, HostAction.Kind.ADD);
+        Set<HostAction.Kind> kinds =
+                Set.of(HostAction.Kind.KEEP, HostAction.Kind.SPARE, HostAction.Kind.POWER_ON, HostAction.Kind.ADD);
         return listHostActions().stream()
-                .filter(action -> workload.getSource().relocatesToSpares() && kinds.contains(action.kind()))
+                .filter(action -> (workload.getSource().relocatesToSpares() || hostCount > hostNames.size())
+                        && kinds.contains(action.kind()))
                 .map(HostAction::hostName)
                 .filter(name -> !usedHosts.contains(name))
                 .toList();
@@ -264,10 +284,10 @@ public final class Plan {
         return listHosts(HostAction.Kind.ADD);
     }
 
-    /** Returns the hosts that the plan needs, if only for a time, although --hosts lists all that exist. */
+    /** Returns the hosts that the plan needs, if only for a time, although it may {@linkplain Workload#canAddHosts add none}. */
     public List<String> listMissingHosts() {
         Set<String> existingNames = Set.copyOf(workload.getCurrentHostNames());
-        return workload.getInventory().isEmpty()
+        return workload.canAddHosts()
                 ? List.of()
                 : listHostActions().stream()
                         .filter(action -> action.kind() != HostAction.Kind.UNCHANGED)

@@ -1,17 +1,20 @@
 package io.roundpack.model;
 
+import com.google.common.collect.ImmutableSortedSet;
 import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A row that names a host of the workload, but is not part of the placement.
  *
- * @param demands what it takes from its host, in each resource's unit. An immovable row has them only if it fits its
- *     host, but not the planned size.
+ * @param demands what it takes from its host, in each resource's unit. Those of an immovable row are not counted.
  * @param pinned whether it is a stopped VM that may get no other host
+ * @param requiredLabels the entries of {@link Host#labels} that its host must have
+ * @param allowedHosts the names of the hosts on which it may be; empty for all
  */
 public record UnplannedVm(
         String name,
@@ -21,7 +24,9 @@ public record UnplannedVm(
         List<BigDecimal> demands,
         @Nullable String affinityGroup,
         List<String> antiAffinityGroups,
-        boolean pinned) {
+        boolean pinned,
+        Set<String> requiredLabels,
+        Set<String> allowedHosts) {
     public enum Kind {
         /** A VM that is not running, or a template. Its only demand is storage. */
         STOPPED,
@@ -34,13 +39,42 @@ public record UnplannedVm(
     }
 
     public UnplannedVm {
+        requiredLabels = ImmutableSortedSet.copyOf(requiredLabels);
+        allowedHosts = ImmutableSortedSet.copyOf(allowedHosts);
         demands = demands.stream().map(Resource::normalizeQuantity).toList();
         antiAffinityGroups = List.copyOf(antiAffinityGroups);
+    }
+
+    /** Creates a VM without rules on hosts. */
+    public UnplannedVm(
+            String name,
+            int row,
+            Kind kind,
+            String host,
+            List<BigDecimal> demands,
+            @Nullable String affinityGroup,
+            List<String> antiAffinityGroups,
+            boolean pinned) {
+        this(name, row, kind, host, demands, affinityGroup, antiAffinityGroups, pinned, Set.of(), Set.of());
     }
 
     /** Creates a VM without rules. */
     public UnplannedVm(String name, int row, Kind kind, String host, List<BigDecimal> demands) {
         this(name, row, kind, host, demands, null, List.of(), false);
+    }
+
+    public UnplannedVm withHostRules(Set<String> newRequiredLabels, Set<String> newAllowedHosts) {
+        return new UnplannedVm(
+                name,
+                row,
+                kind,
+                host,
+                demands,
+                affinityGroup,
+                antiAffinityGroups,
+                pinned,
+                newRequiredLabels,
+                newAllowedHosts);
     }
 
     /** Returns the total demand of each host's agents for one resource. */

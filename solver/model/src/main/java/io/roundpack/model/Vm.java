@@ -1,8 +1,10 @@
 package io.roundpack.model;
 
+import com.google.common.collect.ImmutableSortedSet;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param currentHost null for a VM that is not running yet
  * @param pinned whether the VM must stay on {@code currentHost}
  * @param exactDemands the input's quantities, in each resource's unit, if any of {@code demands} is rounded; else empty
+ * @param requiredLabels the entries of {@link Host#labels} that its host must have
+ * @param allowedHosts the names of the hosts on which it may be; empty for all
  */
 public record Vm(
         String name,
@@ -24,8 +28,12 @@ public record Vm(
         List<String> antiAffinityGroups,
         @Nullable String currentHost,
         boolean pinned,
-        List<BigDecimal> exactDemands) {
+        List<BigDecimal> exactDemands,
+        Set<String> requiredLabels,
+        Set<String> allowedHosts) {
     public Vm {
+        requiredLabels = ImmutableSortedSet.copyOf(requiredLabels);
+        allowedHosts = ImmutableSortedSet.copyOf(allowedHosts);
         exactDemands = exactDemands.stream().map(Resource::normalizeQuantity).toList();
         demands = List.copyOf(demands);
         antiAffinityGroups = List.copyOf(antiAffinityGroups);
@@ -48,7 +56,7 @@ public record Vm(
             List<String> antiAffinityGroups,
             @Nullable String currentHost,
             boolean pinned) {
-        this(name, row, demands, affinityGroup, antiAffinityGroups, currentHost, pinned, List.of());
+        this(name, row, demands, affinityGroup, antiAffinityGroups, currentHost, pinned, List.of(), Set.of(), Set.of());
     }
 
     /** Creates a VM that is not pinned. */
@@ -70,14 +78,58 @@ public record Vm(
     Vm withDemand(int dimension, long demand) {
         List<Long> newDemands = new ArrayList<>(demands);
         newDemands.set(dimension, demand);
-        return new Vm(name, row, newDemands, affinityGroup, antiAffinityGroups, currentHost, pinned, exactDemands);
+        return new Vm(
+                name,
+                row,
+                newDemands,
+                affinityGroup,
+                antiAffinityGroups,
+                currentHost,
+                pinned,
+                exactDemands,
+                requiredLabels,
+                allowedHosts);
+    }
+
+    public Vm withHostRules(Set<String> newRequiredLabels, Set<String> newAllowedHosts) {
+        return new Vm(
+                name,
+                row,
+                demands,
+                affinityGroup,
+                antiAffinityGroups,
+                currentHost,
+                pinned,
+                exactDemands,
+                newRequiredLabels,
+                newAllowedHosts);
     }
 
     public Vm withPin() {
-        return new Vm(name, row, demands, affinityGroup, antiAffinityGroups, currentHost, true, exactDemands);
+        return new Vm(
+                name,
+                row,
+                demands,
+                affinityGroup,
+                antiAffinityGroups,
+                currentHost,
+                true,
+                exactDemands,
+                requiredLabels,
+                allowedHosts);
     }
 
     public Vm withExactDemands(List<BigDecimal> quantities) {
-        return new Vm(name, row, demands, affinityGroup, antiAffinityGroups, currentHost, pinned, quantities);
+        return new Vm(
+                name,
+                row,
+                demands,
+                affinityGroup,
+                antiAffinityGroups,
+                currentHost,
+                pinned,
+                quantities,
+                requiredLabels,
+                allowedHosts);
     }
 }

@@ -4,16 +4,21 @@ import static io.roundpack.model.BadInputException.quoteText;
 
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.primitives.ImmutableIntArray;
+import io.roundpack.model.schema.InputSchema;
+import io.roundpack.model.schema.ResourceKind;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,15 +30,22 @@ public final class Workload {
     /** The current host index of an item that is not running yet. */
     public static final int NO_HOST = -1;
 
+    /** The type of a host that accepts no VMs. */
+    public static final int NO_TYPE = -1;
+
     private final InputSource source;
     private final List<Resource> resources;
     private final List<Vm> vms;
     private final int[] itemByVm;
     private final List<List<Vm>> vmsByItem = new ArrayList<>();
-    private final Map<String, Integer> currentHostIndexes = new LinkedHashMap<>();
     private final List<Host> inventory;
     private final List<UnplannedVm> unplannedVms;
     private final List<Host> hosts;
+    private final HostSizes sizes;
+    private final List<BitSet> hostsByVm;
+    private final List<BitSet> hostsByItem;
+    private final HostTypes types;
+    private final @Nullable String smallestSizeLimit;
     private final Instance instance;
 
     /** Creates a workload in which exactly the current hosts of {@code vms} exist. */
@@ -49,10 +61,10 @@ public final class Workload {
     /**
      * Creates a workload.
      *
-     * @param resources the size that is planned for: no host that accepts VMs may be smaller
+     * @param resources the policy, and the size of each host that has no capacities of its own
      * @param inventory all existing hosts; empty if they are the hosts of {@code vms} and of the immovable VMs
-     * @throws BadInputException if there is no VM, a name is repeated, a VM contradicts {@code inventory}, or no
-     *     placement exists
+     * @throws BadInputException if there is no VM, a name is repeated, a VM contradicts {@code inventory}, or rules
+     *     contradict each other
      */
     public Workload(
             InputSource source,
@@ -60,15 +72,42 @@ public final class Workload {
             List<Vm> vms,
             List<Host> inventory,
             List<UnplannedVm> unplannedVms) {
+        this(source, resources, vms, inventory, unplannedVms, /* hasOneSize= */ false);
+    }
+
+    /**
+     * Restores a stored workload that has no rules on hosts, and in which every host is filled up to {@code resources}.
+     * Releases up to 0.7.0 stored no other, and their ledgers refer to that instance.
+     */
+    public static Workload restoreWithOneSize(
+            InputSource source,
+            List<Resource> resources,
+            List<Vm> vms,
+            List<Host> inventory,
+            List<UnplannedVm> unplannedVms) {
+        return new Workload(source, resources, vms, inventory, unplannedVms, /* hasOneSize= */ true);
+    }
+
+    private Workload(
+            InputSource source,
+            List<Resource> givenResources,
+            List<Vm> vms,
+            List<Host> givenInventory,
+            List<UnplannedVm> unplannedVms,
+            boolean hasOneSize) {
         this.source = source;
-        this.resources = List.copyOf(resources);
         this.vms = List.copyOf(vms);
-        this.inventory = List.copyOf(inventory);
         this.unplannedVms = List.copyOf(unplannedVms);
         checkNames(vms);
-        hosts = HostInventory.listHosts(vms, inventory, unplannedVms);
-        HostInventory.checkCapacities(resources, hosts, unplannedVms);
-        hosts.forEach(host -> currentHostIndexes.put(host.name(), currentHostIndexes.size()));
+        List<Host> givenHosts = HostInventory.listHosts(vms, givenInventory, unplannedVms);
+        sizes = hasOneSize
+                ? HostSizes.computePlannedSizes(givenResources, givenHosts)
+                : HostSizes.computeSizes(givenResources, givenHosts, unplannedVms);
+        resources = sizes.getAddedResources();
+        UnaryOperator<Host> normalizer =
+                host -> hasOneSize ? host : host.withCapacities(sizes.listCapacities(findHostIndex(host.name())));
+        hosts = givenHosts.stream().map(normalizer).toList();
+        inventory = givenInventory.stream().map(normalizer).toList();
         itemByVm = ItemMerger.assignItems(vms);
         for (int vmIndex = 0; vmIndex < vms.size(); vmIndex++) {
             if (itemByVm[vmIndex] == vmsByItem.size()) {
@@ -77,7 +116,26 @@ public final class Workload {
             vmsByItem.get(itemByVm[vmIndex]).add(vms.get(vmIndex));
         }
         vmsByItem.replaceAll(List::copyOf);
-        instance = ItemMerger.createInstance(resources, vmsByItem);
+        if (hasOneSize) {
+            HostInventory.checkCapacities(resources, hosts, unplannedVms);
+            BitSet allHosts = new BitSet();
+            allHosts.set(0, hosts.size());
+            hostsByVm = Collections.nCopies(vms.size(), allHosts);
+            hostsByItem = Collections.nCopies(vmsByItem.size(), allHosts);
+            types = new HostTypes(hosts);
+            smallestSizeLimit = SmallestHostSize.describeLimit(resources, hosts, unplannedVms)
+                    .orElse(null);
+        } else {
+            HostRestrictions restrictions = new HostRestrictions(hosts, sizes, listPhysicalDimensions());
+            hostsByVm = vms.stream().map(restrictions::findHosts).toList();
+            hostsByItem = vmsByItem.stream().map(restrictions::findCommonHosts).toList();
+            int[] pinnedHosts = computePinnedItemHosts();
+            new RuleConflicts(hosts, sizes, restrictions, vmsByItem, hostsByItem, pinnedHosts)
+                    .checkRules(unplannedVms, getMinHostCount());
+            types = new HostTypes(hosts, sizes, vms, hostsByVm, hostsByItem, pinnedHosts, getMinHostCount());
+            smallestSizeLimit = null;
+        }
+        instance = ItemMerger.createInstance(resources, vmsByItem, types.getSupply());
     }
 
     private Workload(Workload workload, InputSource source) {
@@ -86,13 +144,18 @@ public final class Workload {
         vms = workload.vms;
         itemByVm = workload.itemByVm;
         vmsByItem.addAll(workload.vmsByItem);
-        currentHostIndexes.putAll(workload.currentHostIndexes);
         inventory = workload.inventory;
         unplannedVms = workload.unplannedVms;
         hosts = workload.hosts;
+        sizes = workload.sizes;
+        hostsByVm = workload.hostsByVm;
+        hostsByItem = workload.hostsByItem;
+        types = workload.types;
+        smallestSizeLimit = workload.smallestSizeLimit;
         instance = workload.instance;
     }
 
+    /** Replaces the description of the input. Its options and its {@link #getMinHostCount} must be the same. */
     public Workload withSource(InputSource newSource) {
         return new Workload(this, newSource);
     }
@@ -116,6 +179,7 @@ public final class Workload {
         return source;
     }
 
+    /** Returns the resources of an added host: in each, the size of the host with the greatest usable capacity. */
     public List<Resource> getResources() {
         return resources;
     }
@@ -169,60 +233,105 @@ public final class Workload {
         return unplannedVms;
     }
 
-    /** Returns the resources at the real size of a host. One that does not exist has the planned size. */
-    public List<Resource> getHostResources(String hostName) {
-        Integer index = currentHostIndexes.get(hostName);
-        List<BigDecimal> capacities =
-                index == null ? List.of() : hosts.get(index).capacities();
-        return capacities.isEmpty()
-                ? resources
-                : IntStream.range(0, resources.size())
-                        .mapToObj(dimension -> resources.get(dimension).withHostCapacity(capacities.get(dimension)))
-                        .toList();
+    /** Returns the index of a host in {@link #getHosts()}, or {@link #NO_HOST} if it does not exist. */
+    public int findHostIndex(@Nullable String hostName) {
+        return sizes.findHostIndex(hostName);
     }
 
-    /** Returns the caveat that every statement of a bound needs if some hosts have more room than is planned for. */
+    /** Returns the resources of a host, with its own capacities and agents. An added one has {@link #getResources()}. */
+    public List<Resource> getHostResources(String hostName) {
+        return getHostResources(findHostIndex(hostName));
+    }
+
+    /** As {@link #getHostResources(String)}. Here and below, an index of no existing host stands for an added one. */
+    public List<Resource> getHostResources(int host) {
+        return sizes.getResources(host);
+    }
+
+    /** Returns whether the hosts that accept VMs are interchangeable, so that all have the unlimited type. */
+    public boolean hasIdenticalHosts() {
+        return types.getSupply().getTypeCount() == 1;
+    }
+
+    /** Returns the type of a host in the instance's {@link HostSupply}, or {@link #NO_TYPE}. */
+    public int getTypeOfHost(int host) {
+        return types.getType(host);
+    }
+
+    /** Returns the indexes of the existing hosts of a type, in ascending order. */
+    public ImmutableIntArray getHostsOfType(int type) {
+        return types.getHosts(type);
+    }
+
+    /**
+     * Returns whether a VM may be on a host by its required labels, its allowed hosts and the host's physical size.
+     * The host's state, its usable capacity and pins are not considered. An added host accepts every VM.
+     */
+    public boolean acceptsVm(int host, int vmIndex) {
+        return containsHost(hostsByVm.get(vmIndex), host);
+    }
+
+    /** Returns whether {@link #acceptsVm} holds for all VMs of {@code item}. */
+    public boolean acceptsItem(int host, int item) {
+        return containsHost(hostsByItem.get(item), host);
+    }
+
+    /** Returns whether the required labels and the allowed hosts of {@code vm} admit a host. */
+    public boolean acceptsUnplannedVm(int host, UnplannedVm vm) {
+        return host < 0 || host >= hosts.size() || hosts.get(host).meetsRules(vm.requiredLabels(), vm.allowedHosts());
+    }
+
+    private boolean containsHost(BitSet hostSet, int host) {
+        return host < 0 || host >= hosts.size() || hostSet.get(host);
+    }
+
+    /**
+     * Returns the overcommitted dimensions in which one VM must not exceed a host's physical capacity: CPUs, memory, and
+     * any resource whose kind is not declared.
+     */
+    public List<Integer> listPhysicalDimensions() {
+        InputSchema schema = source.options().reading().schema();
+        return IntStream.range(0, resources.size())
+                .filter(dimension -> resources.get(dimension).overcommit().compareTo(BigDecimal.ONE) > 0)
+                .filter(dimension -> schema.findResourceKind(
+                                resources.get(dimension).name())
+                        .map(kind -> kind == ResourceKind.CPU || kind == ResourceKind.MEMORY)
+                        .orElse(true))
+                .boxed()
+                .toList();
+    }
+
+    /** Returns the value of --min-hosts. */
+    public int getMinHostCount() {
+        return source.options().minHosts();
+    }
+
+    /**
+     * Returns whether a plan may rely on hosts that do not exist. That takes an input which neither lists all hosts nor
+     * distinguishes them, so that any host of the size of --host serves.
+     */
+    public boolean canAddHosts() {
+        return inventory.isEmpty()
+                && hasIdenticalHosts()
+                && vms.stream().allMatch(vm -> vm.allowedHosts().isEmpty());
+    }
+
+    /**
+     * Returns the limit of the bounds if a release up to 0.7.0 stored this workload, and planned its unequal hosts as
+     * the smallest one. It is empty for every workload that is read from an input.
+     */
     public Optional<String> describeHostSizes() {
-        List<String> sizes = new ArrayList<>();
-        for (int dimension = 0; dimension < resources.size(); dimension++) {
-            Resource resource = resources.get(dimension);
-            Map<String, BigDecimal> agentDemands = UnplannedVm.sumAgentDemands(unplannedVms, dimension);
-            boolean hasLargerHost = false;
-            // A host that accepts no VM has capacities only if its excluded rows exceed the planned size.
-            for (Host host : hosts) {
-                hasLargerHost |= !host.capacities().isEmpty()
-                        && host.capacities().get(dimension).compareTo(resource.hostCapacity()) > 0;
-                hasLargerHost |= host.state() == Host.State.ON
-                        && agentDemands
-                                        .getOrDefault(host.name(), BigDecimal.ZERO)
-                                        .compareTo(resource.agentDemand())
-                                < 0;
-            }
-            // An immovable row has demands only if it fits its host, which was closed for the planned size alone.
-            for (UnplannedVm vm : unplannedVms) {
-                hasLargerHost |= vm.kind() == UnplannedVm.Kind.IMMOVABLE
-                        && vm.demands().get(dimension).signum() > 0;
-            }
-            if (hasLargerHost) {
-                sizes.add(resource.name() + " " + resource.formatQuantity(resource.computeUsableQuantity()));
-            }
-        }
-        return sizes.isEmpty()
-                ? Optional.empty()
-                : Optional.of(
-                        "The hosts differ in capacity or in their agents, so each is filled only up to the smallest"
-                                + " usable capacity (" + String.join(", ", sizes)
-                                + "). The lower bounds hold for that size only.");
+        return Optional.ofNullable(smallestSizeLimit);
     }
 
     /** Returns whether any host exists. It need not run a VM. */
     public boolean hasCurrentHosts() {
-        return !currentHostIndexes.isEmpty();
+        return !hosts.isEmpty();
     }
 
     /** Returns the names of {@link #getHosts()}. */
     public List<String> getCurrentHostNames() {
-        return List.copyOf(currentHostIndexes.keySet());
+        return hosts.stream().map(Host::name).toList();
     }
 
     /** Returns for each item the index of its pinned host, else of the host that runs most of its VMs, or {@link #NO_HOST}. */
@@ -236,7 +345,7 @@ public final class Workload {
     }
 
     private int findPinnedHost(List<Vm> members) {
-        return currentHostIndexes.getOrDefault(ItemMerger.findPinnedHost(members), NO_HOST);
+        return findHostIndex(ItemMerger.findPinnedHost(members));
     }
 
     /** Returns what the VMs of {@code item} are, such as {@code affinity_group "db"}, for messages. */
@@ -261,7 +370,7 @@ public final class Workload {
         Multiset<Integer> indexes = LinkedHashMultiset.create();
         for (Vm vm : members) {
             if (vm.currentHost() != null) {
-                indexes.add(currentHostIndexes.getOrDefault(vm.currentHost(), NO_HOST));
+                indexes.add(findHostIndex(vm.currentHost()));
             }
         }
         return indexes.elementSet().stream()
@@ -276,7 +385,8 @@ public final class Workload {
                 && resources.equals(workload.resources)
                 && vms.equals(workload.vms)
                 && inventory.equals(workload.inventory)
-                && unplannedVms.equals(workload.unplannedVms);
+                && unplannedVms.equals(workload.unplannedVms)
+                && Objects.equals(smallestSizeLimit, workload.smallestSizeLimit);
     }
 
     @Override

@@ -68,6 +68,12 @@ public final class InputOptionsMixin {
             description = "Empty hosts to keep powered on, in addition to the proven count (default: 0).")
     private int spareHostCount;
 
+    @Option(
+            names = "--min-hosts",
+            paramLabel = "N",
+            description = "Keeps at least N hosts of each cluster on, with or without VMs (default: 0).")
+    private int minHostCount;
+
     @Mixin
     private ReadOptionsMixin reading = new ReadOptionsMixin();
 
@@ -84,6 +90,7 @@ public final class InputOptionsMixin {
                 parsePairs("--overcommit", overcommit),
                 parsePairs("--headroom", headroom),
                 spareHostCount,
+                minHostCount,
                 decimalMark,
                 reading.toReadOptions());
     }

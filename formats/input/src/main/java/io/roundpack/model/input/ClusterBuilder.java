@@ -3,17 +3,17 @@ package io.roundpack.model.input;
 import static io.roundpack.model.BadInputException.quoteText;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Maps;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.ExactDemands;
 import io.roundpack.model.Host;
+import io.roundpack.model.HostInventory;
+import io.roundpack.model.HostSizes;
 import io.roundpack.model.InputSource;
 import io.roundpack.model.Resource;
 import io.roundpack.model.UnplannedVm;
 import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
 import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -23,11 +23,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses the host size that one cluster is planned for, and builds its workload. */
+/** Builds the workload of one cluster. */
 final class ClusterBuilder {
     private final List<ResourceColumn> columns;
     private final List<Vm> vms;
@@ -47,34 +45,29 @@ final class ClusterBuilder {
      * @throws BadInputException if the cluster has no placement
      */
     Workload buildWorkload(InputSource source, RowRoles roles) {
-        Set<String> filledHosts = removeFilledHosts(roles);
+        closeOverloadedHosts(roles);
         vms.replaceAll(vm -> vm.currentHost() != null && roles.isPinned(vm.row()) ? vm.withPin() : vm);
         checkUnplannedGroups();
-        List<Resource> resources = selectResources();
+        List<Resource> resources =
+                columns.stream().map(ResourceColumn::resource).toList();
+        HostSizes sizes =
+                HostSizes.computeSizes(resources, HostInventory.listHosts(vms, inventory, unplannedVms), unplannedVms);
         for (int dimension = 0; dimension < columns.size(); dimension++) {
             ResourceColumn column = columns.get(dimension);
             if (column.isRounded()) {
-                ExactDemands.fitFractions(
-                        vms, dimension, listSizes(resources.get(dimension), dimension), column::parseQuantity);
-                ExactDemands.fitItems(vms, dimension, resources.get(dimension), column::parseQuantity);
+                ExactDemands.fitFractions(vms, dimension, sizes.listUsableSizes(dimension), column::parseQuantity);
+                ExactDemands.fitItems(vms, dimension, sizes, column::parseQuantity);
             }
         }
         if (columns.stream().anyMatch(ResourceColumn::isRounded)) {
             vms.replaceAll(vm -> vm.withExactDemands(parseQuantities(vm)));
         }
-        checkDemands(resources);
-        return new Workload(
-                source,
-                resources,
-                vms,
-                inventory.stream()
-                        .map(host -> limitCapacities(host, resources, filledHosts))
-                        .toList(),
-                unplannedVms);
+        checkDemands(sizes.getAddedResources());
+        return new Workload(source, resources, vms, inventory, unplannedVms);
     }
 
-    /** Closes and returns the hosts whose excluded rows alone exceed their own size, and then the planned size. */
-    private Set<String> removeFilledHosts(RowRoles roles) {
+    /** Closes the hosts whose excluded rows alone exceed their size, and takes those rows out of the placement. */
+    private void closeOverloadedHosts(RowRoles roles) {
         Map<String, List<Vm>> excludedVms = new LinkedHashMap<>();
         for (Vm vm : vms) {
             if (vm.currentHost() != null && roles.isExcluded(vm.row())) {
@@ -83,25 +76,15 @@ final class ClusterBuilder {
                         .add(vm);
             }
         }
-        Set<String> overloadedHosts = findOverloadedHosts(excludedVms);
-        closeHosts(overloadedHosts);
-        List<Resource> resources = selectResources();
-        excludedVms
-                .entrySet()
-                .removeIf(entry -> !overloadedHosts.contains(entry.getKey()) && fitsHost(entry.getValue(), resources));
-        closeHosts(excludedVms.keySet());
-        // Workload.describeHostSizes recognizes a host that is not overloaded by the demands of its rows.
+        excludedVms.keySet().retainAll(findOverloadedHosts(excludedVms));
+        inventory.replaceAll(
+                host -> excludedVms.containsKey(host.name()) ? host.withState(Host.State.UNAVAILABLE) : host);
         List<BigDecimal> noDemands = Collections.nCopies(columns.size(), BigDecimal.ZERO);
-        excludedVms.forEach((host, hostVms) -> hostVms.forEach(vm -> unplannedVms.add(new UnplannedVm(
-                vm.name(),
-                vm.row(),
-                UnplannedVm.Kind.IMMOVABLE,
-                host,
-                overloadedHosts.contains(host) ? noDemands : parseQuantities(vm)))));
+        excludedVms.forEach((host, hostVms) -> hostVms.forEach(vm ->
+                unplannedVms.add(new UnplannedVm(vm.name(), vm.row(), UnplannedVm.Kind.IMMOVABLE, host, noDemands))));
         unplannedVms.sort(Comparator.comparingInt(UnplannedVm::row));
         vms.removeIf(vm -> roles.isExcluded(vm.row()) && excludedVms.containsKey(vm.currentHost()));
         checkAffinityGroups(Iterables.concat(excludedVms.values()));
-        return excludedVms.keySet();
     }
 
     /** Returns the hosts whose VMs of {@code vmsByHost} exceed their own size, less their own agents. */
@@ -127,31 +110,8 @@ final class ClusterBuilder {
         return hosts;
     }
 
-    private boolean fitsHost(List<Vm> hostVms, List<Resource> resources) {
-        return IntStream.range(0, resources.size())
-                .allMatch(dimension -> ExactDemands.fitsExactly(
-                        hostVms, resources.get(dimension), columns.get(dimension)::parseQuantity));
-    }
-
-    private void closeHosts(Set<String> names) {
-        inventory.replaceAll(host -> names.contains(host.name()) ? host.withState(Host.State.UNAVAILABLE) : host);
-    }
-
     private List<BigDecimal> parseQuantities(Vm vm) {
         return columns.stream().map(column -> column.parseQuantity(vm)).toList();
-    }
-
-    /** Returns the resource at the planned size, and then at the real size of each host that accepts VMs. */
-    private List<Resource> listSizes(Resource resource, int dimension) {
-        return Stream.concat(
-                        Stream.of(resource),
-                        inventory.stream()
-                                .filter(host ->
-                                        host.acceptsVms() && !host.capacities().isEmpty())
-                                .map(host -> resource.withHostCapacity(
-                                        host.capacities().get(dimension))))
-                .distinct()
-                .toList();
     }
 
     /** No VM of the placement can join or stay with one of {@code immovableVms}. */
@@ -206,90 +166,22 @@ final class ClusterBuilder {
         }
     }
 
-    /** Returns for each resource the smallest capacity of a usable host, and the largest demand of one host's agents. */
-    private List<Resource> selectResources() {
-        Map<String, Host> hostByName = Maps.uniqueIndex(inventory, Host::name);
-        List<Resource> resources = new ArrayList<>();
-        for (ResourceColumn column : columns) {
-            int dimension = resources.size();
-            Map<String, BigDecimal> agentDemands = UnplannedVm.sumAgentDemands(unplannedVms, dimension);
-            inventory.stream().filter(host -> !host.acceptsVms()).forEach(host -> agentDemands.remove(host.name()));
-            Resource largest = column.resource()
-                    .withAgentDemand(agentDemands.values().stream().reduce(BigDecimal.ZERO, BigDecimal::max));
-            Resource smallest = inventory.stream()
-                    .filter(host -> host.acceptsVms() && !host.capacities().isEmpty())
-                    .map(host -> host.capacities().get(dimension))
-                    .min(Comparator.naturalOrder())
-                    .map(largest::withHostCapacity)
-                    .orElse(largest);
-            // An instance needs a positive capacity, even of a GPU that no VM of this cluster uses.
-            boolean isAbsent = getCapacity(smallest).signum() <= 0
-                    && Workload.sumDemands(vms, dimension).signum() == 0
-                    && unplannedVms.stream()
-                            .noneMatch(vm -> vm.kind() == UnplannedVm.Kind.STOPPED
-                                    && mayUsePlannedHost(vm, hostByName.get(vm.host()))
-                                    && vm.demands().get(dimension).signum() > 0);
-            resources.add(isAbsent ? largest : smallest);
-        }
-        return resources;
-    }
-
-    private static boolean mayUsePlannedHost(UnplannedVm vm, @Nullable Host host) {
-        return host == null || host.acceptsVms() || (host.state() == Host.State.MAINTENANCE && !vm.pinned());
-    }
-
-    private static BigInteger getCapacity(Resource resource) {
-        return resource.scaleQuantity(resource.computeUsableQuantity());
-    }
-
+    /** Reports the cells that exceed {@code resources}, which no host does. */
     private void checkDemands(List<Resource> resources) {
         InputErrors errors = new InputErrors();
         Map<Integer, Cell> oversizeNames = new HashMap<>();
         for (int dimension = 0; dimension < resources.size(); dimension++) {
             Resource resource = resources.get(dimension);
-            if (getCapacity(resource).signum() <= 0) {
-                errors.addColumnError("the smallest host has " + resource.formatQuantity(resource.hostCapacity())
-                        + " of "
-                        + quoteText(resource.name()) + ", which leaves room for no VM after headroom and agents."
-                        + " Put hosts of another kind in a cluster of their own.");
-                continue;
-            }
             long capacity = resource.computeUsableCapacity();
             for (Vm vm : vms) {
                 if (vm.demands().get(dimension) > capacity) {
-                    errors.addError(createOversizeError(vm, resource, dimension));
+                    errors.addError(CapacityPolicy.createOversizeError(
+                            columns.get(dimension).getCell(vm.row()), resource));
                     oversizeNames.put(vm.row(), new Cell(vm.row(), ColumnHeaders.NAME, vm.name(), false));
                 }
             }
         }
         errors.setRowNames(List.copyOf(oversizeNames.values()));
         errors.throwIfAny();
-    }
-
-    private RowException createOversizeError(Vm vm, Resource resource, int dimension) {
-        Cell cell = columns.get(dimension).getCell(vm.row());
-        boolean hasLargerHost = inventory.stream()
-                .anyMatch(host -> host.acceptsVms()
-                        && !host.capacities().isEmpty()
-                        && host.capacities().get(dimension).compareTo(resource.hostCapacity()) > 0);
-        return hasLargerHost
-                ? cell.createError(
-                        "exceeds the usable capacity (" + resource.formatQuantity(resource.computeUsableQuantity())
-                                + ") of the smallest host, which the cluster is planned for. Put hosts of another size in a"
-                                + " cluster of their own, or pass --exclude for the VM.")
-                : CapacityPolicy.createOversizeError(cell, resource);
-    }
-
-    /** Keeps the capacities only of a host that is larger than the planned size, and is usable or was closed for that size. */
-    private static Host limitCapacities(Host host, List<Resource> resources, Set<String> filledHosts) {
-        List<BigDecimal> capacities = new ArrayList<>();
-        boolean isLarger = false;
-        for (BigDecimal capacity : host.capacities()) {
-            BigDecimal plannedCapacity = resources.get(capacities.size()).hostCapacity();
-            isLarger |= capacity.compareTo(plannedCapacity) > 0;
-            capacities.add(capacity.max(plannedCapacity));
-        }
-        boolean isRelevant = host.acceptsVms() || filledHosts.contains(host.name());
-        return new Host(host.name(), host.state(), isLarger && isRelevant ? capacities : List.of());
     }
 }

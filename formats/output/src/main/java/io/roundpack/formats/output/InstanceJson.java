@@ -7,6 +7,8 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Host;
+import io.roundpack.model.HostSupply;
+import io.roundpack.model.InputSource;
 import io.roundpack.model.Instance;
 import io.roundpack.model.Resource;
 import io.roundpack.model.UnplannedVm;
@@ -17,7 +19,9 @@ import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +32,10 @@ import org.jspecify.annotations.Nullable;
 public final class InstanceJson {
     public static final String FILE_NAME = "instance.json";
 
-    private static final int FORMAT_VERSION = 1;
+    /** Every host is filled up to the same size, and accepts every VM. */
+    private static final int ONE_SIZE_VERSION = 1;
+
+    private static final int HOST_TYPES_VERSION = 2;
     private static final JSON CODEC =
             JSON.std.with(JSON.Feature.USE_BIG_DECIMAL_FOR_FLOATS).without(JSON.Feature.USE_DEFERRED_MAPS);
 
@@ -37,7 +44,8 @@ public final class InstanceJson {
     public static byte[] formatWorkload(Workload workload) {
         Instance instance = workload.getInstance();
         Map<String, Object> fields = new LinkedHashMap<>();
-        fields.put("format_version", FORMAT_VERSION);
+        int version = selectVersion(workload);
+        fields.put("format_version", version);
         fields.put("source", SourceJson.formatSource(workload.getSource()));
         fields.put(
                 "resources",
@@ -65,12 +73,11 @@ public final class InstanceJson {
         fields.put(
                 "items",
                 IntStream.range(0, instance.getItemCount())
-                        .mapToObj(item -> ImmutableMap.of(
-                                "demands",
-                                instance.copyDemands(item),
-                                "conflict_groups",
-                                instance.copyConflictGroups(item)))
+                        .mapToObj(item -> formatItem(instance, item))
                         .toList());
+        if (version == HOST_TYPES_VERSION) {
+            putHostSupply(fields, workload);
+        }
         try {
             return CODEC.asBytes(fields);
         } catch (IOException e) {
@@ -87,23 +94,26 @@ public final class InstanceJson {
         try {
             JsonFields document = new JsonFields(CODEC.mapFrom(content));
             int version = document.getNumber("format_version").intValueExact();
-            if (version != FORMAT_VERSION) {
-                throw new BadInputException("format_version (" + version + ") must be " + FORMAT_VERSION + ".");
+            if (version != ONE_SIZE_VERSION && version != HOST_TYPES_VERSION) {
+                throw new BadInputException("format_version (" + version + ") must be " + ONE_SIZE_VERSION + " or "
+                        + HOST_TYPES_VERSION + ".");
             }
-            Workload workload = new Workload(
-                    SourceJson.parseSource(document.getObject("source")),
-                    document.getObjects("resources").stream()
-                            .map(InstanceJson::parseResource)
-                            .toList(),
-                    document.getObjects("vms").stream()
-                            .map(InstanceJson::parseVm)
-                            .toList(),
-                    document.findObjects("hosts").stream()
-                            .map(InstanceJson::parseHost)
-                            .toList(),
-                    document.findObjects("unplanned_vms").stream()
-                            .map(InstanceJson::parseUnplannedVm)
-                            .toList());
+            InputSource source = SourceJson.parseSource(document.getObject("source"));
+            List<Resource> resources = document.getObjects("resources").stream()
+                    .map(InstanceJson::parseResource)
+                    .toList();
+            List<Vm> vms = document.getObjects("vms").stream()
+                    .map(InstanceJson::parseVm)
+                    .toList();
+            List<Host> hosts = document.findObjects("hosts").stream()
+                    .map(InstanceJson::parseHost)
+                    .toList();
+            List<UnplannedVm> unplannedVms = document.findObjects("unplanned_vms").stream()
+                    .map(InstanceJson::parseUnplannedVm)
+                    .toList();
+            Workload workload = version == ONE_SIZE_VERSION
+                    ? Workload.restoreWithOneSize(source, resources, vms, hosts, unplannedVms)
+                    : new Workload(source, resources, vms, hosts, unplannedVms);
             byte[] expected = formatWorkload(workload);
             if (!Arrays.equals(expected, content) && !CODEC.mapFrom(expected).equals(document.values())) {
                 throw new BadInputException("capacities, items or vm_items do not derive from resources and vms.");
@@ -112,6 +122,70 @@ public final class InstanceJson {
         } catch (IOException | RuntimeException e) {
             throw new BadInputException(FILE_NAME + ": " + e.getMessage(), e);
         }
+    }
+
+    /** Returns the lowest version that holds {@code workload}, so that readers of version 1 serve identical hosts. */
+    private static int selectVersion(Workload workload) {
+        List<Host> hosts = workload.getHosts();
+        boolean hasRules = workload.getMinHostCount() > 0
+                || hosts.stream()
+                        .anyMatch(host -> host.keepOn() || !host.labels().isEmpty())
+                || workload.getVms().stream()
+                        .anyMatch(vm -> !vm.requiredLabels().isEmpty()
+                                || !vm.allowedHosts().isEmpty())
+                || workload.getUnplannedVms().stream()
+                        .anyMatch(vm -> !vm.requiredLabels().isEmpty()
+                                || !vm.allowedHosts().isEmpty());
+        boolean hasOwnSizes = workload.describeHostSizes().isEmpty()
+                && IntStream.range(0, hosts.size())
+                        .anyMatch(host -> !workload.getHostResources(host).equals(workload.getResources()));
+        return hasRules || hasOwnSizes ? HOST_TYPES_VERSION : ONE_SIZE_VERSION;
+    }
+
+    private static Map<String, Object> formatItem(Instance instance, int item) {
+        Map<String, Object> fields = new LinkedHashMap<>();
+        fields.put("demands", instance.copyDemands(item));
+        fields.put("conflict_groups", instance.copyConflictGroups(item));
+        putUnlessDefault(fields, "restriction", instance.getHostSupply().getRestriction(item));
+        return fields;
+    }
+
+    private static void putHostSupply(Map<String, Object> fields, Workload workload) {
+        HostSupply supply = workload.getInstance().getHostSupply();
+        putUnlessDefault(fields, "physical_dimensions", workload.listPhysicalDimensions());
+        putUnlessDefault(fields, "min_host_count", supply.getMinHostCount());
+        putUnlessDefault(
+                fields,
+                "host_types",
+                IntStream.range(1, supply.getTypeCount())
+                        .mapToObj(type -> ImmutableMap.of(
+                                "capacities",
+                                        supply.getExistingType(type)
+                                                .capacities()
+                                                .toArray(),
+                                "min_count", supply.getExistingType(type).minCount(),
+                                "max_count", supply.getExistingType(type).maxCount(),
+                                "hosts",
+                                        workload.getHostsOfType(type).stream()
+                                                .mapToObj(host -> workload.getHosts()
+                                                        .get(host)
+                                                        .name())
+                                                .toList()))
+                        .toList());
+        putUnlessDefault(
+                fields,
+                "restrictions",
+                IntStream.range(1, supply.getRestrictionCount())
+                        .mapToObj(restriction -> IntStream.range(1, supply.getTypeCount())
+                                .filter(type -> supply.isTypeAllowed(restriction, type))
+                                .toArray())
+                        .toList());
+    }
+
+    private static void putHostRules(
+            Map<String, @Nullable Object> fields, Set<String> requiredLabels, Set<String> allowedHosts) {
+        putUnlessDefault(fields, "required_labels", List.copyOf(requiredLabels));
+        putUnlessDefault(fields, "allowed_hosts", List.copyOf(allowedHosts));
     }
 
     private static Map<String, Object> formatResource(Resource resource) {
@@ -149,6 +223,7 @@ public final class InstanceJson {
         fields.put("anti_affinity_groups", vm.antiAffinityGroups());
         fields.put("current_host", vm.currentHost());
         fields.put("pinned", vm.pinned() ? true : null);
+        putHostRules(fields, vm.requiredLabels(), vm.allowedHosts());
         return fields;
     }
 
@@ -163,7 +238,9 @@ public final class InstanceJson {
                 fields.getList("anti_affinity_groups", String.class),
                 fields.findText("current_host"),
                 fields.isTrue("pinned"),
-                fields.findNumbers("exact_demands"));
+                fields.findNumbers("exact_demands"),
+                Set.copyOf(fields.findTexts("required_labels")),
+                Set.copyOf(fields.findTexts("allowed_hosts")));
     }
 
     static Map<String, Object> formatHost(Host host) {
@@ -171,6 +248,8 @@ public final class InstanceJson {
         fields.put("name", host.name());
         fields.put("state", Ascii.toLowerCase(host.state().name()));
         putUnlessDefault(fields, "capacities", host.capacities());
+        putUnlessDefault(fields, "labels", List.copyOf(host.labels()));
+        putUnlessDefault(fields, "keep_on", host.keepOn());
         return fields;
     }
 
@@ -178,7 +257,9 @@ public final class InstanceJson {
         return new Host(
                 fields.getText("name"),
                 Host.State.valueOf(Ascii.toUpperCase(fields.getText("state"))),
-                fields.findNumbers("capacities"));
+                fields.findNumbers("capacities"),
+                Set.copyOf(fields.findTexts("labels")),
+                fields.isTrue("keep_on"));
     }
 
     private static Map<String, Object> formatUnplannedVm(UnplannedVm vm) {
@@ -191,6 +272,7 @@ public final class InstanceJson {
         putUnlessDefault(fields, "affinity_group", vm.affinityGroup());
         putUnlessDefault(fields, "anti_affinity_groups", vm.antiAffinityGroups());
         putUnlessDefault(fields, "pinned", vm.pinned());
+        putHostRules(fields, vm.requiredLabels(), vm.allowedHosts());
         return fields;
     }
 
@@ -203,6 +285,8 @@ public final class InstanceJson {
                 fields.findNumbers("demands"),
                 fields.findText("affinity_group"),
                 fields.findTexts("anti_affinity_groups"),
-                fields.isTrue("pinned"));
+                fields.isTrue("pinned"),
+                Set.copyOf(fields.findTexts("required_labels")),
+                Set.copyOf(fields.findTexts("allowed_hosts")));
     }
 }

@@ -108,6 +108,7 @@ final class SourceJson {
         fields.put("overcommit", options.overcommit());
         fields.put("headroom", options.headroom());
         fields.put("spare_hosts", options.spareHosts());
+        putUnlessDefault(fields, "min_hosts", options.minHosts());
         putUnlessDefault(fields, "decimal_mark", options.decimalMark());
         ReadOptions reading = options.reading();
         putUnlessDefault(fields, "sheet", reading.sheet());
@@ -169,6 +170,7 @@ final class SourceJson {
                 fields.getTextMap("overcommit"),
                 fields.getTextMap("headroom"),
                 fields.getNumber("spare_hosts").intValueExact(),
+                fields.findCount("min_hosts"),
                 decimalMark == null ? null : InputOptions.DecimalMark.valueOf(decimalMark),
                 new ReadOptions(
                         fields.findText("sheet"),

@@ -1,0 +1,123 @@
+package io.roundpack.model;
+
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Computes the existing hosts on which a VM may run, by its required labels, its allowed hosts and its size. States,
+ * pins and usable capacities are not considered. VMs with equal rules share one set, which callers must not change.
+ *
+ * <p>Overcommit applies to a sum of demands. So in CPUs and memory a host must physically have what the VM alone needs,
+ * or else as much as the VM's current host.
+ */
+final class HostRestrictions {
+    private final HostSizes sizes;
+    private final BitSet allHosts = new BitSet();
+    private final Map<String, BitSet> hostsByLabel = new HashMap<>();
+    private final Map<MinCapacity, BitSet> hostsByMinCapacity = new HashMap<>();
+    private final Map<Rules, BitSet> hostsByRules = new HashMap<>();
+
+    /** The smallest physical capacity of each dimension that the rule covers. No smaller demand restricts a VM. */
+    private final List<MinCapacity> smallestCapacities = new ArrayList<>();
+
+    /** A physical capacity, in the resource's unit. */
+    record MinCapacity(int dimension, BigDecimal quantity) {}
+
+    private record Rules(Set<String> requiredLabels, Set<String> allowedHosts, List<MinCapacity> minCapacities) {}
+
+    HostRestrictions(List<Host> hosts, HostSizes sizes, List<Integer> physicalDimensions) {
+        this.sizes = sizes;
+        allHosts.set(0, hosts.size());
+        for (int host = 0; host < hosts.size(); host++) {
+            for (String label : hosts.get(host).labels()) {
+                hostsByLabel.computeIfAbsent(label, key -> new BitSet()).set(host);
+            }
+        }
+        List<Resource> resources = sizes.getAddedResources();
+        physicalDimensions.forEach(dimension -> smallestCapacities.add(new MinCapacity(
+                dimension,
+                allHosts.stream()
+                        .mapToObj(host -> getCapacity(host, dimension))
+                        .reduce(resources.get(dimension).hostCapacity(), BigDecimal::min))));
+    }
+
+    BitSet findHosts(Vm vm) {
+        return findHosts(new Rules(vm.requiredLabels(), vm.allowedHosts(), listMinCapacities(vm)));
+    }
+
+    /** Returns the hosts that accept all of {@code vms}, which is not empty. */
+    BitSet findCommonHosts(List<Vm> vms) {
+        BitSet hosts = findHosts(vms.get(0));
+        for (Vm vm : vms.subList(1, vms.size())) {
+            BitSet vmHosts = findHosts(vm);
+            if (!vmHosts.equals(hosts)) {
+                hosts = (BitSet) hosts.clone();
+                hosts.and(vmHosts);
+            }
+        }
+        return hosts;
+    }
+
+    /** Returns whether an added host is physically large enough for {@code vm}. */
+    boolean fitsAddedHost(Vm vm) {
+        return listMinCapacities(vm).stream()
+                .allMatch(capacity ->
+                        getCapacity(Workload.NO_HOST, capacity.dimension()).compareTo(capacity.quantity()) >= 0);
+    }
+
+    /** Returns the physical capacities that {@code vm} needs, where an existing or an added host has less. */
+    List<MinCapacity> listMinCapacities(Vm vm) {
+        List<MinCapacity> minCapacities = new ArrayList<>();
+        for (MinCapacity smallest : smallestCapacities) {
+            int dimension = smallest.dimension();
+            BigDecimal quantity = ExactDemands.sumQuantities(
+                    List.of(vm), dimension, sizes.getAddedResources().get(dimension));
+            int currentHost = sizes.findHostIndex(vm.currentHost());
+            if (currentHost != Workload.NO_HOST) {
+                quantity = quantity.min(getCapacity(currentHost, dimension));
+            }
+            if (quantity.compareTo(smallest.quantity()) > 0) {
+                minCapacities.add(new MinCapacity(dimension, Resource.normalizeQuantity(quantity)));
+            }
+        }
+        return minCapacities;
+    }
+
+    private BitSet findHosts(Rules rules) {
+        return hostsByRules.computeIfAbsent(rules, this::computeHosts);
+    }
+
+    private BitSet computeHosts(Rules rules) {
+        BitSet hosts = new BitSet();
+        if (rules.allowedHosts().isEmpty()) {
+            hosts.or(allHosts);
+        }
+        for (String name : rules.allowedHosts()) {
+            int host = sizes.findHostIndex(name);
+            if (host != Workload.NO_HOST) {
+                hosts.set(host);
+            }
+        }
+        rules.requiredLabels().forEach(label -> hosts.and(hostsByLabel.getOrDefault(label, new BitSet())));
+        rules.minCapacities()
+                .forEach(capacity -> hosts.and(hostsByMinCapacity.computeIfAbsent(capacity, this::computeHosts)));
+        return hosts;
+    }
+
+    private BitSet computeHosts(MinCapacity capacity) {
+        BitSet hosts = new BitSet();
+        allHosts.stream()
+                .filter(host -> getCapacity(host, capacity.dimension()).compareTo(capacity.quantity()) >= 0)
+                .forEach(hosts::set);
+        return hosts;
+    }
+
+    private BigDecimal getCapacity(int host, int dimension) {
+        return sizes.getResources(host).get(dimension).hostCapacity();
+    }
+}
