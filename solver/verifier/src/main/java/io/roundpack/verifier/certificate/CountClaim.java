@@ -4,25 +4,30 @@ import io.roundpack.model.Instance;
 import io.roundpack.records.ledger.StepRecord;
 import io.roundpack.records.packing.BoundCertificate;
 import io.roundpack.verifier.VerificationException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** The claim of a price certificate with {@code count_branching}, which the streams of docs/count-tree.md prove. */
+/** The claims of a certificate with {@code count_branching}, which the streams of docs/count-tree.md prove. */
 public final class CountClaim implements Claim {
     private final Instance instance;
     private final BoundCertificate certificate;
-    private final Knapsack knapsack;
+    /** One for each child of the root. */
+    private final List<Envelope> envelopes;
 
-    CountClaim(Instance instance, BoundCertificate certificate, Knapsack knapsack) {
+    CountClaim(Instance instance, BoundCertificate certificate, List<Envelope> envelopes) {
         this.instance = instance;
         this.certificate = certificate;
-        this.knapsack = knapsack;
+        this.envelopes = envelopes;
     }
 
     @Override
     public int getRootChildCount() {
-        return 1;
+        return envelopes.size();
     }
 
     /**
@@ -32,18 +37,39 @@ public final class CountClaim implements Claim {
      * @throws VerificationException if a stream is not a proof
      */
     public long provePaths(CountTreeProducer.Factory producers, List<List<StepRecord>> paths) {
-        CountRows rows =
-                new CountRows(instance, knapsack, certificate.getPrices().getCountBranching());
         return callProducer(() -> {
             CountTreeProducer producer = producers.openTree(instance, certificate);
+            Map<Integer, CountNode> roots = new HashMap<>();
             long stepCount = 0;
-            for (List<StepRecord> path : paths) {
-                CountProof proof = new CountProof(new CountNode(knapsack, rows), path);
+            for (List<StepRecord> path :
+                    paths.stream().flatMap(this::expandPath).toList()) {
+                int claimIndex = path.isEmpty() ? 0 : path.get(0).getChildIndex();
+                CountProof proof =
+                        new CountProof(new CountNode(roots.computeIfAbsent(claimIndex, this::createRoot)), path);
                 producer.writeProof(path, proof::checkStep);
                 stepCount += proof.checkEnd();
             }
             return stepCount;
         });
+    }
+
+    /** With host types, the empty path stands for the tree of each claim. */
+    private Stream<List<StepRecord>> expandPath(List<StepRecord> path) {
+        if (!path.isEmpty() || !certificate.hasHostTypes()) {
+            return Stream.of(path);
+        }
+        return IntStream.range(0, envelopes.size())
+                .mapToObj(claimIndex -> List.of(StepRecord.newBuilder()
+                        .setChildCount(envelopes.size())
+                        .setChildIndex(claimIndex)
+                        .build()));
+    }
+
+    private CountNode createRoot(int claimIndex) {
+        Envelope envelope = envelopes.get(claimIndex);
+        Knapsack knapsack = envelope.createKnapsack();
+        return new CountNode(
+                knapsack, new CountRows(instance, knapsack, envelope.argument().getCountBranching()));
     }
 
     /** A producer may fail in any way on a false certificate. That is a verdict, which a batch job must not retry. */

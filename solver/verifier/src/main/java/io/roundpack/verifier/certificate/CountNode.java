@@ -38,7 +38,8 @@ final class CountNode {
         upperBounds = knapsack.copyLimits;
     }
 
-    private CountNode(CountNode parent) {
+    /** Creates a copy, whose changes leave {@code parent} as it is. */
+    CountNode(CountNode parent) {
         knapsack = parent.knapsack;
         rows = parent.rows;
         positions = parent.positions;

@@ -38,7 +38,7 @@ final class CountRows {
         scaledDemands = new int[scaledCapacities.length][];
         for (int index = 0; index < scaledCapacities.length; index++) {
             int dimension = index;
-            long capacity = instance.getCapacity(dimension);
+            long capacity = knapsack.capacities[dimension];
             int shift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(capacity) - CAPACITY_BIT_COUNT);
             scaledCapacities[dimension] = capacity >> shift;
             scaledDemands[dimension] = Arrays.stream(knapsack.demands)

@@ -34,7 +34,7 @@ public final class Knapsack implements Claim {
 
     final List<MultiplierVector> multipliers;
 
-    /** Requires an {@code argument} that {@link PriceArguments} accepts, and a threshold below its total price. */
+    /** Requires a validated {@code argument} whose types fit {@code table}, and a {@code threshold} in [0, 2^63 - 2]. */
     Knapsack(TypeTable table, PriceArgument argument, long threshold) {
         this.threshold = threshold;
         types = Ints.toArray(argument.getOrderList());

@@ -19,6 +19,7 @@ import io.roundpack.records.packing.PoolDefinition;
 import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.verifier.VerificationException;
 import java.math.BigInteger;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -58,11 +59,16 @@ public final class PackingRules {
         }
     }
 
-    /** Returns whether the bound tree of a serialized {@link BoundCertificate} is a count tree. */
-    public static boolean isCountTree(ByteString certificate) {
-        return parsePayload(certificate, BoundCertificate.parser(), "certificate")
-                .getPrices()
-                .hasCountBranching();
+    /** Returns how many count trees the bound tree of a serialized {@link BoundCertificate} consists of; 0 for other trees. */
+    public static int countCountTrees(ByteString certificate) {
+        return countCountTrees(parsePayload(certificate, BoundCertificate.parser(), "certificate"));
+    }
+
+    private static int countCountTrees(BoundCertificate certificate) {
+        if (HostTypeArguments.hasCountTrees(certificate.getHostTypes())) {
+            return HostTypeArguments.listClaims(certificate.getHostTypes()).size();
+        }
+        return certificate.getPrices().hasCountBranching() ? 1 : 0;
     }
 
     public Instance getInstance() {
@@ -95,7 +101,7 @@ public final class PackingRules {
         int bound = certificate.getBound();
         checkCondition(claim.getBound() <= bound, "bound %d rests on a certificate for %d", claim.getBound(), bound);
         checkCondition(
-                claim.getNodeCount() == 0 || !certificate.getPrices().hasCountBranching(),
+                claim.getNodeCount() == 0 || countCountTrees(certificate) == 0,
                 "a certificate with count_branching must belong to the root, not to a node at depth %d",
                 claim.getNodeCount());
         TypeTable types = new TypeTable(rootTypes, claim.getNodeList());
@@ -109,11 +115,11 @@ public final class PackingRules {
                 yield Optional.empty();
             }
             case PRICES -> {
-                Knapsack knapsack = PriceArguments.deriveClaim(types, certificate.getPrices(), bound);
+                Envelope envelope = PriceArguments.deriveClaim(types, certificate.getPrices(), bound);
                 yield Optional.of(
                         certificate.getPrices().hasCountBranching()
-                                ? new CountClaim(instance, certificate, knapsack)
-                                : knapsack);
+                                ? new CountClaim(instance, certificate, List.of(envelope))
+                                : envelope.createKnapsack());
             }
             case POOL -> {
                 PoolSource source = pools.asMap()
@@ -123,8 +129,8 @@ public final class PackingRules {
                 yield Optional.of(
                         new PoolClaim(source, bound, certificate.getPool().getFiltersList(), claim.getNodeList()));
             }
-            case HOST_TYPES, ARGUMENT_NOT_SET ->
-                throw new VerificationException("the certificate for %d has no argument", bound);
+            case HOST_TYPES -> HostTypeArguments.deriveClaim(instance, types, certificate);
+            case ARGUMENT_NOT_SET -> throw new VerificationException("the certificate for %d has no argument", bound);
         };
     }
 

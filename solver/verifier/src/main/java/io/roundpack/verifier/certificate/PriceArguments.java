@@ -22,37 +22,23 @@ final class PriceArguments {
     private PriceArguments() {}
 
     /** Validates a price argument, and returns the claim from which {@code bound} follows. */
-    static Knapsack deriveClaim(TypeTable node, PriceArgument argument, int bound) {
+    static Envelope deriveClaim(TypeTable node, PriceArgument argument, int bound) {
         TypeTable table = argument.getProjectedDimensionsCount() == 0
                 ? node
                 : node.projectTypes(argument.getProjectedDimensionsList());
         checkCondition(bound >= 2, "the bound of a price certificate (%d) must be at least 2", bound);
-        return new Knapsack(table, argument, (checkArgument(table, argument) - 1) / (bound - 1));
+        return new Envelope(table, argument, (checkArgument(table, argument) - 1) / (bound - 1));
     }
 
     /** Validates a price argument about {@code table}, and returns its total price net of penalties. */
     @CanIgnoreReturnValue
     static long checkArgument(TypeTable table, PriceArgument argument) {
-        checkCondition(
-                argument.getPricesCount() == table.getTypeCount()
-                        && argument.getPricesList().stream().allMatch(price -> price >= 0),
-                "prices must hold one non-negative value for each of the %d types",
-                table.getTypeCount());
-        List<Integer> pricedTypes = IntStream.range(0, table.getTypeCount())
-                .filter(type -> argument.getPrices(type) > 0 && table.getCount(type) > 0)
-                .boxed()
-                .toList();
+        List<Integer> pricedTypes = listPricedTypes(table, argument.getPricesList());
         checkCondition(
                 argument.getOrderList().stream().sorted().toList().equals(pricedTypes),
                 "order must list each of the %d types with a positive price and count once",
                 pricedTypes.size());
-        long totalPrice = pricedTypes.stream()
-                .mapToLong(type -> LongMath.saturatedMultiply(argument.getPrices(type), table.getCount(type)))
-                .reduce(0, LongMath::saturatedAdd);
-        checkCondition(
-                totalPrice >= 1 && totalPrice < Long.MAX_VALUE,
-                "the total price (%d) must be positive and below 2^63 - 1",
-                totalPrice);
+        long totalPrice = computeTotalPrice(table, argument.getPricesList());
         long totalPenalty = argument.getCutsList().stream()
                 .mapToLong(cut -> computePenalty(table, cut))
                 .reduce(0, LongMath::saturatedAdd);
@@ -66,6 +52,30 @@ final class PriceArguments {
         }
         checkUsableCapacities(table, argument);
         return totalPrice - totalPenalty;
+    }
+
+    /** Validates {@code prices}, and returns the types with a positive price and count. */
+    static List<Integer> listPricedTypes(TypeTable table, List<Long> prices) {
+        checkCondition(
+                prices.size() == table.getTypeCount() && prices.stream().allMatch(price -> price >= 0),
+                "prices must hold one non-negative value for each of the %d types",
+                table.getTypeCount());
+        return IntStream.range(0, table.getTypeCount())
+                .filter(type -> prices.get(type) > 0 && table.getCount(type) > 0)
+                .boxed()
+                .toList();
+    }
+
+    /** Requires {@code prices} that {@link #listPricedTypes} accepts. */
+    static long computeTotalPrice(TypeTable table, List<Long> prices) {
+        long totalPrice = IntStream.range(0, table.getTypeCount())
+                .mapToLong(type -> LongMath.saturatedMultiply(prices.get(type), table.getCount(type)))
+                .reduce(0, LongMath::saturatedAdd);
+        checkCondition(
+                totalPrice >= 1 && totalPrice < Long.MAX_VALUE,
+                "the total price (%d) must be positive and below 2^63 - 1",
+                totalPrice);
+        return totalPrice;
     }
 
     /** Validates a cut, and returns what it deducts from the total price of the node. */

@@ -37,6 +37,8 @@ public final class RootPrices {
         } else if (certificate.hasConflictGroup()) {
             fields.put("argument", "conflict_group");
             fields.put("group", certificate.getConflictGroup().getGroup());
+        } else if (certificate.hasHostTypes()) {
+            fields.put("argument", "host_types");
         } else if (certificate.hasPool()) {
             fields.put("argument", "pool");
             fields.put("min_dual_value", certificate.getPool().getDefinition().getMinDualValue());

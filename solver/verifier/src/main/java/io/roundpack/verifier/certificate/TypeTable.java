@@ -20,6 +20,8 @@ final class TypeTable {
     private final long[] capacities;
     private final long[][] demands;
     private final int[] counts;
+    /** The restriction indexes of the items in one copy of each type. A host type must be allowed by all of them. */
+    private final int[][] restrictions;
     /** A symmetric relation. Rows are shared between tables, so a row is copied before its first change. */
     private final BitSet[] conflicts;
 
@@ -37,10 +39,12 @@ final class TypeTable {
         capacities = instance.copyCapacities();
         demands = new long[typeCount][];
         counts = new int[typeCount];
+        restrictions = new int[typeCount][];
         conflicts = instance.getConflictGroups().computeTypeConflicts(typeByItem, typeCount);
         for (int item = 0; item < typeByItem.length; item++) {
             int type = typeByItem[item];
             demands[type] = instance.copyDemands(item);
+            restrictions[type] = new int[] {instance.getHostSupply().getRestriction(item)};
             counts[type]++;
         }
     }
@@ -51,20 +55,26 @@ final class TypeTable {
         capacities = root.capacities;
         demands = Arrays.copyOf(root.demands, typeCount + path.size());
         counts = Arrays.copyOf(root.counts, demands.length);
+        restrictions = Arrays.copyOf(root.restrictions, demands.length);
         conflicts = Arrays.copyOf(root.conflicts, demands.length);
         path.forEach(this::applyDecision);
     }
 
-    private TypeTable(long[] capacities, long[][] demands, int[] counts) {
+    private TypeTable(long[] capacities, long[][] demands, int[] counts, int[][] restrictions, BitSet[] conflicts) {
         this.typeCount = counts.length;
         this.capacities = capacities;
         this.demands = demands;
         this.counts = counts;
-        conflicts = new BitSet[typeCount];
-        Arrays.fill(conflicts, new BitSet());
+        this.restrictions = restrictions;
+        this.conflicts = conflicts;
     }
 
-    /** Returns the relaxation without conflicts in which only {@code dimensions} have demands. */
+    /** Returns the same types on a host with positive {@code hostCapacities}, which some of them may exceed. */
+    TypeTable withCapacities(long[] hostCapacities) {
+        return new TypeTable(hostCapacities, demands, Arrays.copyOf(counts, typeCount), restrictions, conflicts);
+    }
+
+    /** Returns the relaxation without conflicts and restrictions in which only {@code dimensions} have demands. */
     TypeTable projectTypes(List<Integer> dimensions) {
         long[][] projectedDemands = new long[typeCount][capacities.length];
         int[] projectedCounts = new int[typeCount];
@@ -75,7 +85,9 @@ final class TypeTable {
                 projectedDemands[type][dimension] = demands[type][dimension];
             }
         }
-        return new TypeTable(capacities, projectedDemands, projectedCounts);
+        BitSet[] noConflicts = new BitSet[typeCount];
+        Arrays.fill(noConflicts, new BitSet());
+        return new TypeTable(capacities, projectedDemands, projectedCounts, new int[typeCount][0], noConflicts);
     }
 
     /** Returns for each type the lowest id with the same demands in {@code dimensions}. */
@@ -97,12 +109,14 @@ final class TypeTable {
 
     /** Returns the root type of each item. */
     static int[] groupItems(Instance instance) {
-        record TypeKey(List<Long> demands, List<Integer> conflictGroups) {}
+        record TypeKey(List<Long> demands, List<Integer> conflictGroups, int restriction) {}
         Map<TypeKey, Integer> types = new HashMap<>();
         int[] typeByItem = new int[instance.getItemCount()];
         for (int item = 0; item < typeByItem.length; item++) {
             TypeKey key = new TypeKey(
-                    Longs.asList(instance.copyDemands(item)), Ints.asList(instance.copyConflictGroups(item)));
+                    Longs.asList(instance.copyDemands(item)),
+                    Ints.asList(instance.copyConflictGroups(item)),
+                    instance.getHostSupply().getRestriction(item));
             typeByItem[item] = types.computeIfAbsent(key, unused -> types.size());
         }
         return typeByItem;
@@ -136,6 +150,7 @@ final class TypeTable {
         counts[first]--;
         counts[second]--;
         counts[composite] = 1;
+        restrictions[composite] = Ints.concat(restrictions[first], restrictions[second]);
         demands[composite] = new long[capacities.length];
         Arrays.setAll(demands[composite], dimension -> demands[first][dimension] + demands[second][dimension]);
         BitSet inherited = copyRow(first);
@@ -190,6 +205,10 @@ final class TypeTable {
 
     int getCount(int type) {
         return counts[type];
+    }
+
+    int[] getRestrictions(int type) {
+        return restrictions[type];
     }
 
     BitSet getConflicts(int type) {

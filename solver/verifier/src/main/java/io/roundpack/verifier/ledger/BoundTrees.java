@@ -12,6 +12,7 @@ import io.roundpack.records.ledger.SubtreeList;
 import io.roundpack.records.ledger.TaskKindRecord;
 import io.roundpack.records.ledger.TaskRecord;
 import io.roundpack.records.ledger.TreeSubtrees;
+import io.roundpack.verifier.certificate.PackingRules;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -23,6 +24,7 @@ final class BoundTrees {
     static final class Tree {
         final BoundTreeRecord record;
         final TreeShape shape;
+        final boolean hasCountTrees;
         final int openRound;
         int endRound = Integer.MAX_VALUE;
         boolean isProven;
@@ -35,6 +37,7 @@ final class BoundTrees {
         private Tree(BoundTreeRecord record, int openRound) {
             this.record = record;
             shape = TreeShape.deriveShape(record);
+            hasCountTrees = PackingRules.countCountTrees(record.getDefinition()) > 0;
             this.openRound = openRound;
         }
     }
@@ -60,7 +63,7 @@ final class BoundTrees {
             Tree tree = getLiveTree(closed.getTreeId(), round);
             tree.estimatedNodeCount += nodeCount / ledger.getClosedBoundSubtreesCount();
             tree.estimatedWorkUnits += workUnits / ledger.getClosedBoundSubtreesCount();
-            if (tree.shape.equals(TreeShape.COUNT_TREE)) {
+            if (tree.hasCountTrees) {
                 tree.closedSubtrees.add(closed.getSubtrees());
             }
         }

@@ -20,6 +20,7 @@ import io.roundpack.verifier.certificate.Knapsack;
 import io.roundpack.verifier.certificate.PackingRules;
 import io.roundpack.verifier.certificate.PoolChecker;
 import io.roundpack.verifier.certificate.PoolClaim;
+import io.roundpack.verifier.certificate.PricingClaims;
 import io.roundpack.verifier.proto.ProofTask;
 import io.roundpack.verifier.proto.StoredBoundShard;
 import io.roundpack.verifier.proto.TreePath;
@@ -165,6 +166,9 @@ public final class ProofChecker {
         }
         if (claim instanceof CountClaim countClaim) {
             return countClaim.provePaths(countTrees, Lists.transform(shard.getPathsList(), TreePath::getStepsList));
+        }
+        if (claim instanceof PricingClaims pricingClaims) {
+            return pricingClaims.searchShard(shard.getShardIndex(), shard.getShardCount());
         }
         return ((Knapsack) claim).searchShard(shard.getShardIndex(), shard.getShardCount());
     }

@@ -44,7 +44,7 @@ final class ProofShards {
     }
 
     private static long getShardNodeCount(ByteString certificate) {
-        return PackingRules.isCountTree(certificate) ? COUNT_NODES_PER_SHARD : PRICING_NODES_PER_SHARD;
+        return PackingRules.countCountTrees(certificate) > 0 ? COUNT_NODES_PER_SHARD : PRICING_NODES_PER_SHARD;
     }
 
     /** Each shard of a count tree gets consecutive paths, because the producer repeats only the ancestors that they do not share. */
@@ -52,11 +52,11 @@ final class ProofShards {
         NodeCertificate certificate = bound.certificate();
         int maxShardCount = (int) Longs.constrainToRange(
                 bound.estimatedNodeCount() / getShardNodeCount(certificate.getCertificate()), 1, MAX_SHARD_COUNT);
+        int treeCount = PackingRules.countCountTrees(certificate.getCertificate());
+        TreeShape shape = TreeShape.createCountTreeShape(treeCount);
         List<List<Step>> paths =
-                maxShardCount > 1 && !bound.closedSubtrees().isEmpty() ? listPaths(bound) : List.of(List.of());
-        int shardCount = PackingRules.isCountTree(certificate.getCertificate())
-                ? Math.min(maxShardCount, paths.size())
-                : maxShardCount;
+                maxShardCount > 1 && !bound.closedSubtrees().isEmpty() ? listPaths(bound, shape) : List.of(List.of());
+        int shardCount = treeCount > 0 ? Math.min(maxShardCount, paths.size()) : maxShardCount;
         return IntStream.range(0, shardCount)
                 .mapToObj(shardIndex -> {
                     StoredBoundShard.Builder shard = StoredBoundShard.newBuilder()
@@ -65,7 +65,7 @@ final class ProofShards {
                             .setShardCount(shardCount);
                     int start = (int) ((long) paths.size() * shardIndex / shardCount);
                     int end = (int) ((long) paths.size() * (shardIndex + 1) / shardCount);
-                    paths.subList(start, end).forEach(path -> shard.addPaths(encodePath(path)));
+                    paths.subList(start, end).forEach(path -> shard.addPaths(encodePath(path, shape)));
                     return ProofTask.newBuilder().setShard(shard).build();
                 })
                 .iterator();
@@ -75,17 +75,15 @@ final class ProofShards {
      * Returns the closed nodes in depth-first order. Tasks of bounded work closed them, so they are as dense as the work. That
      * they cover the root is checked here, so that a proof does not rest on the audit of each round.
      */
-    private static List<List<Step>> listPaths(StoredBound bound) {
+    private static List<List<Step>> listPaths(StoredBound bound, TreeShape shape) {
         List<List<Step>> paths = new ArrayList<>();
-        SubtreeSet root = new SubtreeSet(TreeShape.COUNT_TREE);
+        SubtreeSet root = new SubtreeSet(shape);
         root.addPath(List.of());
-        SubtreeSet cover = new SubtreeSet(TreeShape.COUNT_TREE);
+        SubtreeSet cover = new SubtreeSet(shape);
         try {
             for (SubtreeList subtrees : bound.closedSubtrees()) {
-                for (SubtreeCursor cursor = new SubtreeCursor(subtrees, TreeShape.COUNT_TREE); cursor.moveToNext(); ) {
-                    // Two siblings are all the children of their parent.
-                    List<Step> path = cursor.getPath();
-                    paths.add(List.copyOf(path.subList(0, path.size() - cursor.getSiblingCount() + 1)));
+                for (SubtreeCursor cursor = new SubtreeCursor(subtrees, shape); cursor.moveToNext(); ) {
+                    paths.addAll(listSiblingPaths(cursor));
                 }
             }
             paths.forEach(cover::addPath);
@@ -100,12 +98,24 @@ final class ProofShards {
         return paths;
     }
 
-    private static TreePath.Builder encodePath(List<Step> path) {
+    private static List<List<Step>> listSiblingPaths(SubtreeCursor cursor) {
+        List<Step> path = cursor.getPath();
+        if (path.size() != 1) {
+            // Below the root, two siblings are all the children of their parent.
+            return List.of(List.copyOf(path.subList(0, path.size() - cursor.getSiblingCount() + 1)));
+        }
+        Step first = path.get(0);
+        return IntStream.range(first.childIndex(), first.childIndex() + cursor.getSiblingCount())
+                .mapToObj(childIndex -> List.of(new Step(first.branching(), childIndex)))
+                .toList();
+    }
+
+    private static TreePath.Builder encodePath(List<Step> path, TreeShape shape) {
         TreePath.Builder encoded = TreePath.newBuilder();
         for (int depth = 0; depth < path.size(); depth++) {
             encoded.addStepsBuilder()
                     .setBranching(path.get(depth).branching())
-                    .setChildCount(TreeShape.COUNT_TREE.getChildCount(depth))
+                    .setChildCount(shape.getChildCount(depth))
                     .setChildIndex(path.get(depth).childIndex());
         }
         return encoded;

@@ -6,13 +6,16 @@ import io.roundpack.verifier.certificate.PackingRules;
 /** The number of children of a tree's root, and of each of its other nodes. */
 record TreeShape(int rootChildCount, int innerChildCount) {
     static final TreeShape BINARY = new TreeShape(2, 2);
-    static final TreeShape COUNT_TREE = new TreeShape(1, 2);
 
     static TreeShape deriveShape(BoundTreeRecord tree) {
         int rootChildCount = tree.getRootChildCount();
-        return PackingRules.isCountTree(tree.getDefinition())
-                ? COUNT_TREE
-                : new TreeShape(rootChildCount, rootChildCount);
+        int treeCount = PackingRules.countCountTrees(tree.getDefinition());
+        return treeCount > 0 ? createCountTreeShape(treeCount) : new TreeShape(rootChildCount, rootChildCount);
+    }
+
+    /** Returns the shape whose root has one child for each of {@code treeCount} count trees. */
+    static TreeShape createCountTreeShape(int treeCount) {
+        return new TreeShape(treeCount, 2);
     }
 
     int getChildCount(int depth) {

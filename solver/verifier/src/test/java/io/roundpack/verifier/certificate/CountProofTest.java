@@ -97,7 +97,8 @@ class CountProofTest {
         PriceArgument argument = TextFormat.parse(
                 "prices:[1,1,1] order:[0,1,2] count_branching {rows {start:1 end:3 weights:[2,5]}}",
                 PriceArgument.class);
-        Knapsack knapsack = PriceArguments.deriveClaim(new TypeTable(INSTANCE), argument, 2);
+        Knapsack knapsack =
+                PriceArguments.deriveClaim(new TypeTable(INSTANCE), argument, 2).createKnapsack();
         long[] costs = {100, 100};
 
         new CountRows(INSTANCE, knapsack, argument.getCountBranching()).subtractWeights(2, 3, new int[] {0, 2}, costs);
@@ -282,7 +283,8 @@ class CountProofTest {
     private static CountProof createProof(List<StepRecord> path) throws IOException {
         PriceArgument argument =
                 TextFormat.parse(CERTIFICATE, BoundCertificate.class).getPrices();
-        Knapsack knapsack = PriceArguments.deriveClaim(new TypeTable(INSTANCE), argument, 2);
+        Knapsack knapsack =
+                PriceArguments.deriveClaim(new TypeTable(INSTANCE), argument, 2).createKnapsack();
         return new CountProof(
                 new CountNode(knapsack, new CountRows(INSTANCE, knapsack, argument.getCountBranching())), path);
     }

@@ -89,7 +89,10 @@ class PackingRulesTest {
     }
 
     static void proveCertificate(PackingRules rules, String path, String certificateText) throws IOException {
-        BoundCertificate certificate = TextFormat.parse(certificateText, BoundCertificate.class);
+        proveCertificate(rules, path, TextFormat.parse(certificateText, BoundCertificate.class));
+    }
+
+    static void proveCertificate(PackingRules rules, String path, BoundCertificate certificate) {
         NodeCertificate.Builder claim = NodeCertificate.newBuilder()
                 .setBound(certificate.getBound())
                 .setCertificate(certificate.toByteString());
@@ -103,6 +106,8 @@ class PackingRulesTest {
         rules.checkArithmetic(claim.build()).ifPresent(openClaim -> {
             if (openClaim instanceof PoolClaim poolClaim) {
                 new PoolChecker().proveClaim(poolClaim);
+            } else if (openClaim instanceof PricingClaims pricingClaims) {
+                pricingClaims.searchShard(0, 1);
             } else {
                 ((Knapsack) openClaim).searchShard(0, 1);
             }
