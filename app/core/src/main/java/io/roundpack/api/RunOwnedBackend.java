@@ -13,14 +13,7 @@ import java.io.IOException;
 record RunOwnedBackend(BatchBackend backend, String runId, RunStore store) implements BatchBackend {
     @Override
     public JobResult runJob(Job job) throws IOException, InterruptedException {
-        return backend.runJob(new Job(
-                runId,
-                store.acquireEpoch(),
-                job.codeVersion(),
-                job.tasks(),
-                job.sharedInputs(),
-                job.combineInput(),
-                job.timeLimit()));
+        return backend.runJob(job.withOwner(runId, store.acquireEpoch()));
     }
 
     @Override

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.protobuf.ByteString;
 import io.grpc.Deadline;
 import io.roundpack.check.CheckedBound.Status;
@@ -21,27 +20,19 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Proves the lower bounds of a result as {@code verify --full} does, in the background: first that on hosts, then that
- * on moves, each if it fits what is left of a budget.
+ * Proves the lower bounds of a result as {@code verify --full} does, in the background, until a budget ends.
  */
 public final class BoundCheck implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(BoundCheck.class);
-    private static final ThreadFactory THREAD_FACTORY = new ThreadFactoryBuilder()
-            .setNameFormat("proof-check")
-            .setDaemon(true)
-            .build();
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
     private final Workload workload;
     private final int ledgerBound;
@@ -49,7 +40,7 @@ public final class BoundCheck implements AutoCloseable {
     private final Optional<JobRunner> jobRunner;
     private final Deadline deadline;
     private final Stopwatch stopwatch = Stopwatch.createStarted();
-    /** Each yields the time until its claims were proved, or nothing if they do not fit the budget. */
+    /** Each yields the time until its claims were proved, or nothing if this build or the budget does not allow that. */
     private final FutureTask<Optional<Duration>> hostProof;
 
     private final FutureTask<Optional<Duration>> moveProof;
@@ -57,16 +48,13 @@ public final class BoundCheck implements AutoCloseable {
     /** Completes when the budget ends or the check is closed. */
     private final CompletableFuture<Void> expiration = new CompletableFuture<>();
 
-    /** The estimate of the proofs that fit. */
-    private Duration plannedTime = Duration.ZERO;
-
-    private int jobCount;
+    private boolean needsSearch;
 
     /**
      * Starts to check the bounds of the last round of {@code run}, whose bound on hosts is {@code ledgerBound}.
      *
      * @param isLedgerBoundProved whether an earlier check has proved {@code ledgerBound}
-     * @param jobRunner runs a large check; without one, every check runs in this process
+     * @param jobRunner runs the jobs that race this process in a long check
      */
     public BoundCheck(
             Workload workload,
@@ -79,14 +67,14 @@ public final class BoundCheck implements AutoCloseable {
         this.workload = workload;
         this.ledgerBound = ledgerBound;
         this.budget = budget;
-        this.jobRunner = jobRunner;
+        this.jobRunner = jobRunner.filter(runner -> budget.allowsJob());
         this.deadline = Deadline.after(budget.wallTime().toNanos(), NANOSECONDS);
         hostProof = planProof(
                 isLedgerBoundProved ? run.selectMoveClaims(List.of()) : selectClaims(workload, run, ledgerBound));
         moveProof = planMoveProof(run);
         if (!hostProof.isDone() || !moveProof.isDone()) {
             // No search and no backend can then delay the result. A task that is done does not run again.
-            THREAD_FACTORY
+            ProofRace.THREAD_FACTORY
                     .newThread(() -> List.of(hostProof, moveProof).forEach(FutureTask::run))
                     .start();
             // The caller may be busy with the plan when the budget ends, and then needs the cores.
@@ -126,68 +114,18 @@ public final class BoundCheck implements AutoCloseable {
         if (!claims.needsSearch()) {
             return runNow(() -> Optional.of(stopwatch.elapsed()));
         }
-        Duration estimate = claims.estimateProofTime();
-        ProofBudget rest = budget.deductCheck(plannedTime, jobCount);
-        LOGGER.info("The proof check has an estimate of {} and {}", estimate, rest);
         ProofTasks tasks = new ProofTasks(claims);
-        int threadCount = Math.min(budget.slotCount(), Runtime.getRuntime().availableProcessors());
-        boolean usesJob = jobRunner.isPresent() && rest.fitsBatchJob(estimate);
-        boolean fitsInProcess = rest.fitsCheck(estimate, threadCount, Duration.ZERO);
-        if (tasks.getSkippedSubtreeCount() > 0 || !(usesJob || fitsInProcess)) {
+        if (tasks.getSkippedSubtreeCount() > 0 || deadline.isExpired()) {
             return runNow(Optional::empty);
         }
-        Duration jobTimeout = rest.computeJobTimeout(estimate);
-        boolean fitsAfterJob = rest.fitsCheck(estimate, threadCount, jobTimeout);
-        plannedTime = plannedTime.plus(estimate);
-        jobCount += usesJob ? 1 : 0;
+        needsSearch = true;
+        int threadCount = Math.min(budget.slotCount(), Runtime.getRuntime().availableProcessors());
         return new FutureTask<>(() -> {
-            if (!usesJob) {
-                var unused = tasks.checkInProcess(threadCount);
-            } else if (fitsInProcess) {
-                checkWithFallback(tasks, fitsAfterJob ? jobTimeout : Duration.ZERO, threadCount);
-            } else {
-                var unused = tasks.checkInJobs(jobRunner.orElseThrow(), budget.wallTime());
-            }
+            var unused = jobRunner.isPresent()
+                    ? tasks.checkWithJobs(threadCount, jobRunner.get(), budget.computeJobTimeLimit())
+                    : tasks.checkInProcess(threadCount);
             return Optional.of(stopwatch.elapsed());
         });
-    }
-
-    /** Checks in batch jobs, and also in this process once they have failed or exceeded {@code jobTimeout}. The first verdict counts. */
-    private void checkWithFallback(ProofTasks tasks, Duration jobTimeout, int threadCount)
-            throws InterruptedException, ExecutionException {
-        CountDownLatch jobFailure = new CountDownLatch(1);
-        Callable<Optional<VerificationException>> jobs = () -> {
-            try {
-                return findDefect(() -> tasks.checkInJobs(jobRunner.orElseThrow(), budget.wallTime()));
-            } catch (IOException | RuntimeException e) {
-                LOGGER.info("The job of the proof check has no result: {}", e.getMessage());
-                jobFailure.countDown();
-                throw e;
-            }
-        };
-        Callable<Optional<VerificationException>> fallback = () -> {
-            var unused = jobFailure.await(jobTimeout.toNanos(), NANOSECONDS);
-            LOGGER.info("The proof check also starts in this process");
-            return findDefect(() -> tasks.checkInProcess(threadCount));
-        };
-        ExecutorService executor = Executors.newCachedThreadPool(THREAD_FACTORY);
-        try {
-            Optional<VerificationException> defect = executor.invokeAny(List.of(jobs, fallback));
-            if (defect.isPresent()) {
-                throw defect.get();
-            }
-        } finally {
-            executor.shutdownNow();
-        }
-    }
-
-    private static Optional<VerificationException> findDefect(Callable<?> check) throws Exception {
-        try {
-            check.call();
-            return Optional.empty();
-        } catch (VerificationException e) {
-            return Optional.of(e);
-        }
     }
 
     private static FutureTask<Optional<Duration>> runNow(Callable<Optional<Duration>> verdict) {
@@ -196,8 +134,9 @@ public final class BoundCheck implements AutoCloseable {
         return task;
     }
 
+    /** Returns whether the check may start a batch job. */
     public boolean usesJob() {
-        return jobCount > 0;
+        return needsSearch && jobRunner.isPresent();
     }
 
     /** Waits for the end of the check or of its budget. {@code isStopRequested} ends the wait within a second. */
@@ -226,7 +165,7 @@ public final class BoundCheck implements AutoCloseable {
             do {
                 try {
                     return proof.get(
-                            Math.min(ProofBudget.MIN_TIME.toNanos(), deadline.timeRemaining(NANOSECONDS)), NANOSECONDS);
+                            Math.min(POLL_INTERVAL.toNanos(), deadline.timeRemaining(NANOSECONDS)), NANOSECONDS);
                 } catch (TimeoutException e) {
                     LOGGER.debug("The proof check has {} left", deadline);
                 }

@@ -12,7 +12,7 @@ import java.util.List;
 @FunctionalInterface
 public interface JobRunner {
     /**
-     * Returns the result of each task.
+     * Returns the result of each task, which two machines have confirmed unless the workers are local.
      *
      * @throws IOException if the job is incomplete
      */

@@ -1,7 +1,6 @@
 package io.roundpack.check;
 
 import static io.roundpack.verifier.VerificationException.checkCondition;
-import static io.roundpack.verifier.VerificationException.checkValue;
 
 import com.google.protobuf.ByteString;
 import io.roundpack.engine.state.Blobs;
@@ -36,7 +35,10 @@ final class ProofJobs {
         while (tasks.hasNext()) {
             JobRequest job = createNextJob(run, tasks, timeLimit);
             List<ByteString> results = runner.runJob(job);
-            checkValue("the number of task results", results.size(), job.getTaskInputsCount());
+            if (results.size() != job.getTaskInputsCount()) {
+                throw new IOException(
+                        "A job of " + job.getTaskInputsCount() + " tasks has " + results.size() + " results.");
+            }
             for (ByteString content : results) {
                 ProofResult result = ProofResult.parseFrom(content);
                 checkCondition(result.getProved(), "%s", result.getFailure());

@@ -55,21 +55,32 @@ public final class ProofTasks {
      * @throws VerificationException if a claim is false
      */
     public ProofCounts checkInProcess(int threadCount) throws InterruptedException {
+        return checkInProcess(iterateTasks(), threadCount);
+    }
+
+    /** Checks some of {@link #iterateTasks}. Concurrent calls may share {@code tasks}. */
+    ProofCounts checkInProcess(Iterator<ProofTask> tasks, int threadCount) throws InterruptedException {
         return new ProofChecker(
                         run.rules(),
                         run.records().blobs(),
                         TaskCode.createTaskFunction()::replayTask,
                         SolverCountTree::new,
                         SolverHostTrees::new)
-                .checkTasks(iterateTasks(), threadCount);
+                .checkTasks(tasks, threadCount);
     }
 
-    /** As {@link #checkInProcess}, in batch jobs that each have {@code timeLimit}. */
+    /** As {@link #checkInProcess}, in batch jobs that each have {@code timeLimit}. An incomplete job is no verdict. */
     public ProofCounts checkInJobs(JobRunner runner, Duration timeLimit) throws IOException, InterruptedException {
         return ProofJobs.proveBounds(run, iterateTasks(), runner, timeLimit);
     }
 
-    private Iterator<ProofTask> iterateTasks() {
+    /** As {@link #checkInProcess}, but batch jobs that each have {@code timeLimit} may reach the verdict first. */
+    public ProofCounts checkWithJobs(int threadCount, JobRunner runner, Duration timeLimit)
+            throws InterruptedException {
+        return ProofRace.checkTasks(this, threadCount, runner, timeLimit);
+    }
+
+    Iterator<ProofTask> iterateTasks() {
         return Iterators.filter(
                 run.iterateProofTasks(),
                 task -> !task.hasClosingTask()

@@ -9,22 +9,18 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ProofBudgetTest {
     @ParameterizedTest
     @CsvSource(textBlock = """
-            # remaining, launch and check milliseconds; fits a job of eight slots; fits two cores
-            1800000, 0,     100,    false, true
-            1800000, 0,     600,    true,  true
-            1800000, 30000, 900000, true,  true
-            10000,   0,     60000,  true,  false
-            10000,   0,     81000,  false, false
-            10000,   30000, 2000,   false, true
+            # remaining, launch, permitted worker and expected milliseconds
+            10000, 0,    1000000, 10000
+            10000, 2000, 1000000, 10000
+            10000, 2000, 8000,    3000
             """)
-    void aCheckMayTakeAllTheTimeToTheDeadline(
-            long remainingMillis, long launchMillis, long checkMillis, boolean fitsJob, boolean fitsProcess) {
-        ProofBudget budget =
-                ProofBudget.forDeadline(Duration.ofMillis(remainingMillis), 8, Duration.ofMillis(launchMillis));
+    void aJobEndsAtTheDeadlineOrWithItsWorkerTime(
+            long remainingMillis, long launchMillis, long maxMillis, long expectedMillis) {
+        ProofBudget budget = ProofBudget.forDeadline(
+                        Duration.ofMillis(remainingMillis), 8, Duration.ofMillis(launchMillis))
+                .limitWorkerTime(Duration.ZERO, Duration.ofMillis(maxMillis));
 
-        assertThat(budget.fitsBatchJob(Duration.ofMillis(checkMillis))).isEqualTo(fitsJob);
-        assertThat(budget.fitsCheck(Duration.ofMillis(checkMillis), 2, Duration.ZERO))
-                .isEqualTo(fitsProcess);
+        assertThat(budget.computeJobTimeLimit()).hasMillis(expectedMillis);
     }
 
     @ParameterizedTest

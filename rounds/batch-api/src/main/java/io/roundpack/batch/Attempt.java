@@ -26,7 +26,7 @@ public record Attempt(
     public enum Outcome {
         /** Supplied the task's result. A task has at most one such attempt. */
         SUCCEEDED,
-        /** Completed with the same output as the attempt that succeeded. */
+        /** Completed, but another attempt supplied the result. Unless the job needs confirmation, the outputs are equal. */
         DUPLICATE,
         /** The task function threw, or an input was unavailable. */
         FAILED,
@@ -36,5 +36,9 @@ public record Attempt(
         PREEMPTED,
         /** Stopped because another attempt succeeded or the job ended. */
         CANCELLED
+    }
+
+    public Attempt withTaskIndex(int newTaskIndex) {
+        return new Attempt(newTaskIndex, worker, start, end, inputTime, runTime, speculative, outcome, error);
     }
 }

@@ -18,6 +18,8 @@ import java.util.List;
  * @param maxSlotWait a backend may extend {@code timeLimit} by up to this while tasks wait for other owners' slots
  * @param stalledWork the worker time that the owner has used since it last made progress; guides only scheduling
  * @param minWorkerCount a backend that cannot run this many tasks at once may abandon those that have not started
+ * @param needsConfirmation whether a task has a result only once {@link ResultVotes#REQUIRED_MACHINE_COUNT} machines
+ *     have returned it. The job is incomplete if too few machines exist
  */
 public record Job(
         String owner,
@@ -29,7 +31,34 @@ public record Job(
         Duration timeLimit,
         Duration maxSlotWait,
         Duration stalledWork,
-        int minWorkerCount) {
+        int minWorkerCount,
+        boolean needsConfirmation) {
+    /** Creates a job that trusts the first result of each task. */
+    public Job(
+            String owner,
+            long epoch,
+            String codeVersion,
+            List<Task> tasks,
+            List<Blob> sharedInputs,
+            ByteString combineInput,
+            Duration timeLimit,
+            Duration maxSlotWait,
+            Duration stalledWork,
+            int minWorkerCount) {
+        this(
+                owner,
+                epoch,
+                codeVersion,
+                tasks,
+                sharedInputs,
+                combineInput,
+                timeLimit,
+                maxSlotWait,
+                stalledWork,
+                minWorkerCount,
+                false);
+    }
+
     /** Creates a job of a new owner. */
     public Job(
             String owner,
@@ -61,7 +90,8 @@ public record Job(
                 limit,
                 maxSlotWait,
                 stalledWork,
-                minWorkerCount);
+                minWorkerCount,
+                needsConfirmation);
     }
 
     public Job withMaxSlotWait(Duration wait) {
@@ -75,7 +105,8 @@ public record Job(
                 timeLimit,
                 wait,
                 stalledWork,
-                minWorkerCount);
+                minWorkerCount,
+                needsConfirmation);
     }
 
     public Job withStalledWork(Duration work) {
@@ -89,6 +120,52 @@ public record Job(
                 timeLimit,
                 maxSlotWait,
                 work,
-                minWorkerCount);
+                minWorkerCount,
+                needsConfirmation);
+    }
+
+    public Job withOwner(String newOwner, long newEpoch) {
+        return new Job(
+                newOwner,
+                newEpoch,
+                codeVersion,
+                tasks,
+                sharedInputs,
+                combineInput,
+                timeLimit,
+                maxSlotWait,
+                stalledWork,
+                minWorkerCount,
+                needsConfirmation);
+    }
+
+    public Job withTasks(List<Task> newTasks) {
+        return new Job(
+                owner,
+                epoch,
+                codeVersion,
+                newTasks,
+                sharedInputs,
+                combineInput,
+                timeLimit,
+                maxSlotWait,
+                stalledWork,
+                minWorkerCount,
+                needsConfirmation);
+    }
+
+    public Job withConfirmation(boolean isNeeded) {
+        return new Job(
+                owner,
+                epoch,
+                codeVersion,
+                tasks,
+                sharedInputs,
+                combineInput,
+                timeLimit,
+                maxSlotWait,
+                stalledWork,
+                minWorkerCount,
+                isNeeded);
     }
 }

@@ -267,7 +267,7 @@ public final class VerifyCommand implements Callable<Integer> {
     private ProofCounts runTasks(ProofTasks tasks) throws IOException, InterruptedException {
         if (cluster.hasMasters()) {
             try (ClusterClient client = cluster.getCluster().openClient()) {
-                return tasks.checkInJobs(client::runJob, JOB_TIME_LIMIT);
+                return tasks.checkWithJobs(Runtime.getRuntime().availableProcessors(), client::runJob, JOB_TIME_LIMIT);
             }
         }
         return tasks.checkInProcess(Runtime.getRuntime().availableProcessors());

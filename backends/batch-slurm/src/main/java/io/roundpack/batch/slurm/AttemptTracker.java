@@ -207,14 +207,25 @@ final class AttemptTracker {
         }
         Optional<String> mismatch = AttemptPolicy.findMismatch(
                 CombineTree.Node.ofTask(attempt.id.taskIndex()),
-                computeChecksum(taskOutput),
-                computeChecksum(earlierOutput));
+                computeChecksum(taskOutput.result(), taskOutput.summary()),
+                computeChecksum(earlierOutput.result(), earlierOutput.summary()));
         hasMismatch |= mismatch.isPresent();
         attempt.recordOutcome(mismatch.isPresent() ? Outcome.FAILED : Outcome.DUPLICATE, mismatch.orElse(""), now);
     }
 
-    private static ByteString computeChecksum(TaskOutput output) {
-        return AttemptPolicy.computeChecksum(output.result(), BlobId.hashContent(output.summary()));
+    static ByteString computeChecksum(ByteString result, ByteString summary) {
+        return AttemptPolicy.computeChecksum(result, BlobId.hashContent(summary));
+    }
+
+    /** Returns {@link SlurmJobResult#nodeByTask}. */
+    List<String> listResultNodes() {
+        return attemptsByTask.stream()
+                .map(attempts -> attempts.stream()
+                        .filter(attempt -> attempt.outcome == Outcome.SUCCEEDED)
+                        .map(attempt -> attempt.node)
+                        .findFirst()
+                        .orElse(""))
+                .toList();
     }
 
     /** Marks running attempts as lost. {@code elements} must have been queried after their claims were recorded. */

@@ -30,6 +30,7 @@ final class JobMonitor {
     private static final int MAX_UNSPECIFIC_QUERY_COUNT = 15;
 
     private final Job job;
+    private final List<String> excludedNodes;
     private final OwnerFiles files;
     private final JobDirectory directory;
     private final SlurmClient client;
@@ -56,12 +57,14 @@ final class JobMonitor {
 
     JobMonitor(
             Job job,
+            List<String> excludedNodes,
             OwnerFiles files,
             JobDirectory directory,
             SlurmClient client,
             CapacityEstimate capacity,
             Duration queryInterval) {
         this.job = job;
+        this.excludedNodes = excludedNodes;
         this.files = files;
         this.directory = directory;
         this.client = client;
@@ -75,7 +78,7 @@ final class JobMonitor {
         cancelled = true;
     }
 
-    JobResult runJob() throws IOException, InterruptedException {
+    SlurmJobResult runJob() throws IOException, InterruptedException {
         directory.stageInputs(job.sharedInputs());
         directory.writeScript();
         enqueueAttempts();
@@ -99,7 +102,8 @@ final class JobMonitor {
                     // The tasks that failed on these nodes have succeeded on others.
                     capacity.recordFaultyNodes(tracker.listFaultyNodes(AttemptPolicy.MAX_FAILURE_COUNT));
                 }
-                return tracker.createResult(status.get(), stopwatch.elapsed());
+                return new SlurmJobResult(
+                        tracker.createResult(status.get(), stopwatch.elapsed()), tracker.listResultNodes());
             }
             if (queried) {
                 replaceElements();
@@ -271,6 +275,7 @@ final class JobMonitor {
                     directory,
                     countMissingElements(),
                     Stream.of(
+                                    excludedNodes,
                                     capacity.listFaultyNodes(),
                                     tracker.listFaultyNodes(1),
                                     unusedArrays.listFailedNodes(),

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -64,15 +65,21 @@ public final class SlurmBackend implements BatchBackend, Closeable {
 
     @Override
     public JobResult runJob(Job job) throws IOException, InterruptedException {
+        return job.needsConfirmation()
+                ? new ConfirmedJob(job).runJob(this::runPass)
+                : runPass(job, List.of()).result();
+    }
+
+    private SlurmJobResult runPass(Job job, List<String> excludedNodes) throws IOException, InterruptedException {
         jobLock.readLock().lock();
         try {
-            return closed ? createEmptyResult(job, JobResult.Status.CANCELLED) : monitorJob(job);
+            return closed ? createEmptyResult(job, JobResult.Status.CANCELLED) : monitorJob(job, excludedNodes);
         } finally {
             jobLock.readLock().unlock();
         }
     }
 
-    private JobResult monitorJob(Job job) throws IOException, InterruptedException {
+    private SlurmJobResult monitorJob(Job job, List<String> excludedNodes) throws IOException, InterruptedException {
         directoryCheck.checkOwnership();
         AtomicFiles.createDirectories(config.directory());
         OwnerFiles files = new OwnerFiles(config.directory(), job.owner());
@@ -87,17 +94,19 @@ public final class SlurmBackend implements BatchBackend, Closeable {
         }
         JobDirectory directory = files.createJobDirectory();
         undeletedJobs.add(directory);
-        JobMonitor monitor = new JobMonitor(job, files, directory, client, capacity, config.queryInterval());
+        JobMonitor monitor =
+                new JobMonitor(job, excludedNodes, files, directory, client, capacity, config.queryInterval());
         ownerByRunningJob.put(monitor, job.owner());
         if (closed) {
             monitor.cancelJob();
         }
         boolean hasBusyElements = true;
         try {
-            JobResult result = monitor.runJob();
+            SlurmJobResult slurmResult = monitor.runJob();
+            JobResult result = slurmResult.result();
             hasBusyElements = result.status() != JobResult.Status.COMPLETE
                     || result.attempts().stream().anyMatch(attempt -> attempt.outcome() != Attempt.Outcome.SUCCEEDED);
-            return result;
+            return slurmResult;
         } catch (IOException e) {
             // A later epoch ends this job by deleting its directory.
             if (files.hasEpochAbove(job.epoch())) {
@@ -110,8 +119,9 @@ public final class SlurmBackend implements BatchBackend, Closeable {
         }
     }
 
-    private static JobResult createEmptyResult(Job job, JobResult.Status status) {
-        return new AttemptTracker(job.tasks()).createResult(status, Duration.ZERO);
+    private static SlurmJobResult createEmptyResult(Job job, JobResult.Status status) {
+        AttemptTracker tracker = new AttemptTracker(job.tasks());
+        return new SlurmJobResult(tracker.createResult(status, Duration.ZERO), tracker.listResultNodes());
     }
 
     /**

@@ -351,6 +351,16 @@ class SlurmBackendTest {
     }
 
     @Test
+    void oneNodeDoesNotConfirmItsOwnResult() throws Exception {
+        try (SlurmBackend backend = createBackend(ECHO_COMMAND)) {
+            JobResult result = backend.runJob(createJob(1, LONG_LIMIT, "echo:a").withConfirmation(true));
+
+            assertThat(result.status()).isEqualTo(Status.INCOMPLETE);
+            assertThat(result.attempts()).hasSize(2);
+        }
+    }
+
+    @Test
     void laterRejectedSubmissionsAreRetried() throws Exception {
         try (SlurmBackend backend = createBackend(ECHO_COMMAND)) {
             backend.runJob(createJob(1, LONG_LIMIT, "echo:a"));

@@ -16,7 +16,7 @@ import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
-/** Runs the batch jobs that clients submit outside any run. Nothing about them is stored. */
+/** Runs the batch jobs that clients submit outside any run. Nothing about them is stored, and no later check covers their results, so two machines must confirm each. */
 public record ClientJobs(BatchMaster batchMaster) {
     private static final Duration EXPECTED_TASK_DURATION = Duration.ofSeconds(10);
 
@@ -29,13 +29,14 @@ public record ClientJobs(BatchMaster batchMaster) {
 
     public static Job createJob(JobRequest request) {
         return new Job(
-                "job-" + UUID.randomUUID(),
-                /* epoch= */ 1,
-                request.getCodeVersion(),
-                Lists.transform(request.getTaskInputsList(), input -> new Task(input, EXPECTED_TASK_DURATION)),
-                Lists.transform(request.getSharedInputsList(), Blob::of),
-                ByteString.EMPTY,
-                Duration.ofMillis(request.getTimeLimitMillis()));
+                        "job-" + UUID.randomUUID(),
+                        /* epoch= */ 1,
+                        request.getCodeVersion(),
+                        Lists.transform(request.getTaskInputsList(), input -> new Task(input, EXPECTED_TASK_DURATION)),
+                        Lists.transform(request.getSharedInputsList(), Blob::of),
+                        ByteString.EMPTY,
+                        Duration.ofMillis(request.getTimeLimitMillis()))
+                .withConfirmation(true);
     }
 
     public static JobResponse describeResult(JobResult result) {

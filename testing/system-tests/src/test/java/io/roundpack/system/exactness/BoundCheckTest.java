@@ -1,8 +1,10 @@
 package io.roundpack.system.exactness;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.google.common.collect.Iterables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.roundpack.check.BoundCheck;
 import io.roundpack.check.CheckedBound;
@@ -22,15 +24,19 @@ import io.roundpack.system.harness.Conditions;
 import io.roundpack.verifier.ledger.AuditedRun;
 import io.roundpack.verifier.ledger.AuditedRun.StoredBound;
 import io.roundpack.verifier.ledger.LedgerAudit;
+import io.roundpack.verifier.ledger.ProofChecker;
+import io.roundpack.verifier.proto.ProofResult;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,16 +45,18 @@ import org.junit.jupiter.api.io.TempDir;
 class BoundCheckTest {
     private static final int BOUND = 4;
     private static final Duration AMPLE_TIME = Duration.ofHours(1);
-    /** An estimate for which the check runs as a batch job. */
-    private static final long LARGE_NODE_COUNT = 40_000_000;
-    /** An estimate just above the least one for a batch job. */
-    private static final long SMALL_JOB_NODE_COUNT = 10_000;
 
     private static final JobRunner FAILING_RUNNER = request -> {
         throw new IOException("The cluster is unreachable.");
     };
 
+    private final CountDownLatch ownCheckRelease = new CountDownLatch(1);
     private LocalRun run;
+
+    @AfterEach
+    void releaseOwnCheck() {
+        ownCheckRelease.countDown();
+    }
 
     @BeforeEach
     void readInput(@TempDir Path parent) throws IOException {
@@ -56,40 +64,14 @@ class BoundCheckTest {
     }
 
     @Test
-    void smallCheckPassesWithoutAJob() throws Exception {
-        JobRunner runner = request -> {
-            throw new AssertionError("A small check needs no batch job.");
-        };
-
-        assertThat(checkBound(commitRounds(TaskCode.getVersion()), runner, AMPLE_TIME, false))
-                .isEqualTo(Status.PASSED);
-    }
-
-    @Test
     void readErrorDuringTheCheckIsNoVerdict() throws Exception {
         commitRounds(TaskCode.getVersion());
-        RunReader store = DirectoryRunStore.openReadOnly(run.directory().resolve("store"));
-        Thread caller = Thread.currentThread();
         AtomicInteger readsUntilError = new AtomicInteger(-1);
-        RunReader failingStore = new RunReader() {
-            @Override
-            public int countCommits() throws IOException {
-                return store.countCommits();
+        RunReader failingStore = openStore(() -> {
+            if (readsUntilError.getAndDecrement() == 0) {
+                throw new IOException("Input/output error");
             }
-
-            @Override
-            public Commit readCommit(int round) throws IOException {
-                return store.readCommit(round);
-            }
-
-            @Override
-            public ByteString readBlob(BlobId id) throws IOException {
-                if (!Thread.currentThread().equals(caller) && readsUntilError.getAndDecrement() == 0) {
-                    throw new IOException("Input/output error");
-                }
-                return store.readBlob(id);
-            }
-        };
+        });
         List<Status> statuses = new ArrayList<>();
 
         while (!statuses.contains(Status.PASSED)) {
@@ -108,40 +90,39 @@ class BoundCheckTest {
     }
 
     @Test
-    void checkWhoseJobFailsIsOwedIfOnlyTheJobFits() throws Exception {
-        AuditedRun audited = createLargeCheck(100 * LARGE_NODE_COUNT);
-        Duration estimate = audited.estimateProofTime();
-        int slotCount = 1_000_000;
-        ProofBudget budget = new ProofBudget(AMPLE_TIME.dividedBy(60), estimate, slotCount, Duration.ZERO);
+    void checkPassesWhateverWorkTheWorkersHaveReported() throws Exception {
+        AuditedRun audited = commitRounds(TaskCode.getVersion());
+        NodeCertificate certificate = Iterables.getLast(audited.storedBounds()).certificate();
+        StoredBound inflated = new StoredBound(certificate, true, 1L << 50, List.of());
 
-        try (BoundCheck check =
-                new BoundCheck(run.workload(), audited, BOUND, false, budget, Optional.of(FAILING_RUNNER))) {
-            assertThat(check.usesJob()).isTrue();
-            assertThat(check.awaitBound(() -> false).status()).isEqualTo(Status.OWED);
-        }
-    }
-
-    @Test
-    void checkWhoseJobFailsRunsInThisProcess() throws Exception {
-        assertThat(checkBound(createLargeCheck(), FAILING_RUNNER, AMPLE_TIME, false))
+        assertThat(checkBound(replaceBounds(audited, List.of(inflated)), FAILING_RUNNER, AMPLE_TIME, false))
                 .isEqualTo(Status.PASSED);
     }
 
     @Test
-    void checkRunsInThisProcessIfItsJobFailsAndCouldTimeOutOnlyAfterTheDeadline() throws Exception {
-        ProofBudget budget = ProofBudget.forDeadline(AMPLE_TIME, 2, AMPLE_TIME.dividedBy(2));
+    void jobDecidesACheckThatIsSlowInThisProcess() throws Exception {
+        JobRunner runner = request -> Collections.nCopies(
+                request.getTaskInputsCount(),
+                ProofResult.newBuilder().setProved(true).build().toByteString());
 
-        try (BoundCheck check =
-                new BoundCheck(run.workload(), createLargeCheck(), BOUND, false, budget, Optional.of(FAILING_RUNNER))) {
-            assertThat(check.usesJob()).isTrue();
-            assertThat(check.awaitBound(() -> false).status()).isEqualTo(Status.PASSED);
-        }
+        assertThat(checkBound(createBlockedCheck(), runner, AMPLE_TIME, false)).isEqualTo(Status.PASSED);
+    }
+
+    @Test
+    void checkWhoseJobFailsRunsInThisProcess() throws Exception {
+        JobRunner runner = request -> {
+            ownCheckRelease.countDown();
+            return FAILING_RUNNER.runJob(request);
+        };
+
+        assertThat(checkBound(createBlockedCheck(), runner, AMPLE_TIME, false)).isEqualTo(Status.PASSED);
     }
 
     @Test
     void checkWhoseJobFindsNoWorkerCancelsItAndRunsInThisProcess() throws Exception {
         CountDownLatch cancellation = new CountDownLatch(1);
         JobRunner runner = request -> {
+            ownCheckRelease.countDown();
             try {
                 new CountDownLatch(1).await();
                 return List.of();
@@ -150,8 +131,7 @@ class BoundCheckTest {
             }
         };
 
-        assertThat(checkBound(createLargeCheck(SMALL_JOB_NODE_COUNT), runner, AMPLE_TIME, false))
-                .isEqualTo(Status.PASSED);
+        assertThat(checkBound(createBlockedCheck(), runner, AMPLE_TIME, false)).isEqualTo(Status.PASSED);
         cancellation.await();
     }
 
@@ -167,11 +147,10 @@ class BoundCheckTest {
                 runningJobCount.decrementAndGet();
             }
         };
-        ProofBudget budget = ProofBudget.forDeadline(Duration.ofSeconds(1), 1_000_000, Duration.ZERO);
+        ProofBudget budget = ProofBudget.forDeadline(Duration.ofSeconds(1), 2, Duration.ZERO);
 
         try (BoundCheck check =
-                new BoundCheck(run.workload(), createLargeCheck(), BOUND, false, budget, Optional.of(runner))) {
-            assertThat(check.usesJob()).isTrue();
+                new BoundCheck(run.workload(), createBlockedCheck(), BOUND, false, budget, Optional.of(runner))) {
             assertThat(check.awaitBound(() -> false).status()).isEqualTo(Status.OWED);
             Conditions.waitUntil("the cancellation of the job", () -> runningJobCount.get() == 0);
         }
@@ -184,13 +163,16 @@ class BoundCheckTest {
             return List.of();
         };
 
-        assertThat(checkBound(createLargeCheck(), runner, AMPLE_TIME, true)).isEqualTo(Status.OWED);
+        assertThat(checkBound(createBlockedCheck(), runner, AMPLE_TIME, true)).isEqualTo(Status.OWED);
     }
 
     @Test
     void jobWithoutResultsProvesNothing() throws Exception {
-        assertThat(checkBound(createLargeCheck(), request -> List.of(), AMPLE_TIME, false))
-                .isEqualTo(Status.FAILED);
+        ProofTasks tasks = new ProofTasks(commitRounds(TaskCode.getVersion()));
+
+        assertThatIOException()
+                .isThrownBy(() -> tasks.checkInJobs(request -> List.of(), AMPLE_TIME))
+                .withMessageContaining("has 0 results");
     }
 
     @Test
@@ -220,14 +202,47 @@ class BoundCheckTest {
         return run.auditLedger();
     }
 
-    private AuditedRun createLargeCheck() throws IOException, InterruptedException {
-        return createLargeCheck(LARGE_NODE_COUNT);
+    /** Returns a check whose first read in this process waits for {@link #ownCheckRelease}, so that its job starts. */
+    private AuditedRun createBlockedCheck() throws IOException, InterruptedException {
+        commitRounds(TaskCode.getVersion());
+        RunReader store = openStore(() -> {
+            boolean isOwnCheck = StackWalker.getInstance()
+                    .walk(frames ->
+                            frames.anyMatch(frame -> frame.getClassName().equals(ProofChecker.class.getName())));
+            if (isOwnCheck) {
+                Uninterruptibles.awaitUninterruptibly(ownCheckRelease);
+            }
+        });
+        return replaceBounds(LedgerAudit.auditRun(store), List.of());
     }
 
-    private AuditedRun createLargeCheck(long nodeCount) throws IOException, InterruptedException {
-        AuditedRun audited = commitRounds(TaskCode.getVersion());
-        NodeCertificate certificate = Iterables.getLast(audited.storedBounds()).certificate();
-        return replaceBounds(audited, List.of(new StoredBound(certificate, true, nodeCount, List.of())));
+    private interface ReadHook {
+        void handleRead() throws IOException;
+    }
+
+    /** Opens the run's store, and calls {@code hook} before another thread reads a blob. */
+    private RunReader openStore(ReadHook hook) throws IOException {
+        RunReader store = DirectoryRunStore.openReadOnly(run.directory().resolve("store"));
+        Thread caller = Thread.currentThread();
+        return new RunReader() {
+            @Override
+            public int countCommits() throws IOException {
+                return store.countCommits();
+            }
+
+            @Override
+            public Commit readCommit(int round) throws IOException {
+                return store.readCommit(round);
+            }
+
+            @Override
+            public ByteString readBlob(BlobId id) throws IOException {
+                if (!Thread.currentThread().equals(caller)) {
+                    hook.handleRead();
+                }
+                return store.readBlob(id);
+            }
+        };
     }
 
     private static AuditedRun replaceBounds(AuditedRun audited, List<StoredBound> bounds) {

@@ -93,7 +93,7 @@ class MoveProofTest {
     }
 
     @Test
-    void theProofOfTheMovesIsOwedIfOnlyThatOfTheHostsFits() throws Exception {
+    void theProofOfTheMovesIsOwedIfOnlyThatOfTheHostsNeedsNoTime() throws Exception {
         LocalRun run = commitRounds(TRUE_LEAF);
 
         assertThat(checkBounds(run, Duration.ZERO))
@@ -149,8 +149,8 @@ class MoveProofTest {
         assertThat(new MoveBoundCheck(workload, certificates).computeBound(2)).isZero();
     }
 
-    private static CheckedBound checkBounds(LocalRun run, Duration workTime) throws IOException {
-        ProofBudget budget = new ProofBudget(Duration.ofMinutes(5), workTime, 2, Duration.ZERO);
+    private static CheckedBound checkBounds(LocalRun run, Duration time) throws IOException {
+        ProofBudget budget = ProofBudget.forDeadline(time, 2, Duration.ZERO);
         try (BoundCheck check = new BoundCheck(run.workload(), run.auditLedger(), 2, false, budget, Optional.empty())) {
             return check.awaitBound(() -> false);
         }

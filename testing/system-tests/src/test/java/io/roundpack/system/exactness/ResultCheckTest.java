@@ -17,6 +17,7 @@ import io.roundpack.check.CheckedBound;
 import io.roundpack.check.CheckedBound.Status;
 import io.roundpack.check.JobRunner;
 import io.roundpack.check.ProofBudget;
+import io.roundpack.check.ProofTasks;
 import io.roundpack.engine.RunLimits;
 import io.roundpack.engine.RunOptions;
 import io.roundpack.engine.SearchTaskFunction;
@@ -50,6 +51,7 @@ import io.roundpack.search.Solution;
 import io.roundpack.search.WorkBudget;
 import io.roundpack.store.DirectoryRunStore;
 import io.roundpack.store.InMemoryRunStore;
+import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.ledger.AuditedRun;
 import io.roundpack.verifier.ledger.LedgerAudit;
 import java.io.IOException;
@@ -132,13 +134,12 @@ class ResultCheckTest {
     }
 
     @Test
-    void aLargeCheckRunsAsABatchJob() throws Exception {
+    void aBatchJobOfLocalWorkersRefutesAFalseClaim() throws Exception {
         LocalRun run = LocalRun.readInput(parent, TIGHT_INPUT, HOST);
         AuditedRun large = createLargeFalseClaim(run);
         List<Integer> jobSizes = new ArrayList<>();
         Duration time = Duration.ofMinutes(5);
 
-        CheckedBound bound;
         try (LocalCluster cluster = LocalCluster.start(
                 new LocalClusterOptions(
                         LocalWorkerMain::createCommand, 1, 256 << 20, 256 << 20, parent.resolve("workers.log")),
@@ -147,19 +148,12 @@ class ResultCheckTest {
                 jobSizes.add(request.getTaskInputsCount());
                 return JobRunner.forBackend(cluster).runJob(request);
             };
-            bound = new BoundCheck(
-                            run.workload(),
-                            large,
-                            3,
-                            false,
-                            new ProofBudget(time, time, 2, Duration.ZERO),
-                            Optional.of(runner))
-                    .awaitBound(() -> false);
+            assertThatThrownBy(() -> new ProofTasks(large).checkInJobs(runner, time))
+                    .isInstanceOf(VerificationException.class)
+                    .hasMessageContaining("the prices are refuted");
         }
 
         assertThat(jobSizes).containsExactly(4);
-        assertThat(bound.status()).isEqualTo(Status.FAILED);
-        assertThat(bound.defect()).contains("the prices are refuted");
     }
 
     @ParameterizedTest

@@ -139,7 +139,9 @@ public final class LocalCluster implements BatchBackend, AutoCloseable {
         requireSlots(job.tasks().size());
         JobResult result;
         try {
-            result = master.runJob(job);
+            // These workers are part of the submitter: its child processes, on its machine, which no other worker can
+            // join.
+            result = master.runJob(job.withConfirmation(false));
         } catch (IOException e) {
             throw Objects.requireNonNullElse(failure, e);
         }

@@ -38,7 +38,7 @@ final class FairDispatcher {
     /** Leaves a stalled owner a share, and makes owners that have all stalled for long equal. */
     private static final double MIN_WEIGHT = 1.0 / 32;
 
-    /** A task excludes at most two workers by identity, so if the three best idle workers are unsuitable, all are. */
+    /** A task excludes at most two workers or machines by identity, so if the three best idle workers are unsuitable, all are. */
     private static final int CANDIDATE_WORKER_COUNT = 3;
 
     private static final class Owner {
@@ -157,7 +157,10 @@ final class FairDispatcher {
     }
 
     private boolean dispatchTaskOfJob(JobState job) {
-        for (WorkerState worker : group.getIdleWorkers(CANDIDATE_WORKER_COUNT)) {
+        List<WorkerState> candidates = job.job.needsConfirmation()
+                ? group.getIdleWorkersOfDistinctMachines(CANDIDATE_WORKER_COUNT)
+                : group.getIdleWorkers(CANDIDATE_WORKER_COUNT);
+        for (WorkerState worker : candidates) {
             Optional<TaskState> task = job.selector.selectTask(worker);
             if (task.isPresent()) {
                 job.startAttempt(task.get(), worker);

@@ -10,6 +10,7 @@ import io.roundpack.batch.AttemptPolicy;
 import io.roundpack.batch.Job;
 import io.roundpack.batch.JobResult;
 import io.roundpack.batch.JobResult.Status;
+import io.roundpack.batch.ResultVotes;
 import io.roundpack.batch.cluster.protocol.AttemptReport;
 import io.roundpack.batch.cluster.protocol.Summary;
 import java.time.Duration;
@@ -19,6 +20,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The progress of one job: which tasks wait, run, are finished or must be repeated.
@@ -27,6 +30,10 @@ import org.jspecify.annotations.Nullable;
  * required. {@link #updateQueue} restores this after each change to a node.
  */
 final class JobState {
+    private static final Logger LOGGER = LoggerFactory.getLogger(JobState.class);
+    /** With this many machines, a task runs out of them only if several are faulty. */
+    private static final int MAX_CHECKED_MACHINE_COUNT = 4;
+
     private static final long MAX_COMBINATION_RESERVE_NANOS =
             Duration.ofSeconds(1).toNanos();
 
@@ -59,6 +66,10 @@ final class JobState {
         replicator = new SummaryReplicator(context, group);
         graph = new TaskGraph(job, context.options.isEnabled(Feature.TREE_MERGE));
         graph.tasks.forEach(queue::addTask);
+        if (job.needsConfirmation()) {
+            graph.tasks.forEach(task -> task.votes = new ResultVotes());
+            checkConfirmingMachines();
+        }
 
         long nowNanos = context.getNowNanos();
         long limitNanos = TimeUnit.NANOSECONDS.convert(job.timeLimit());
@@ -110,6 +121,10 @@ final class JobState {
     private void handleOutput(AttemptState attempt, AttemptReport report) {
         TaskState task = attempt.task;
         AttemptReport.Output output = report.getOutput();
+        if (task.votes != null) {
+            handleVote(attempt, report, task.votes);
+            return;
+        }
         Optional<String> mismatch = task.output == null || task.hasAbandonedDescendant
                 ? Optional.empty()
                 : AttemptPolicy.findMismatch(task.node, output.getChecksum(), task.output.getChecksum());
@@ -132,10 +147,46 @@ final class JobState {
             updateQueue(task);
             return;
         }
-        if (output.getSummary().hasSource()) {
-            task.summaryHolders.add(attempt.worker);
+        acceptOutput(attempt, output);
+    }
+
+    private void handleVote(AttemptState attempt, AttemptReport report, ResultVotes votes) {
+        TaskState task = attempt.task;
+        AttemptReport.Output output = report.getOutput();
+        if (!task.isRunnable() || !votes.addVote(attempt.worker.getMachineId(), output.getChecksum())) {
+            attempts.endAttempt(attempt, Outcome.DUPLICATE, report);
+            updateQueue(task);
+            return;
         }
-        finishNode(task, output.getSummary());
+        for (String machineId : votes.listDissentingMachines(output.getChecksum())) {
+            LOGGER.warn(
+                    "The workers {} are on a machine that returned another output for {} than two other machines",
+                    group.listWorkerNames(machineId),
+                    task.node);
+        }
+        attempts.endAttempt(attempt, task.output == null ? Outcome.SUCCEEDED : Outcome.DUPLICATE, report);
+        task.output = output;
+        acceptOutput(attempt, output);
+    }
+
+    private void acceptOutput(AttemptState attempt, AttemptReport.Output output) {
+        if (output.getSummary().hasSource()) {
+            attempt.task.summaryHolders.add(attempt.worker);
+        }
+        finishNode(attempt.task, output.getSummary());
+    }
+
+    /** Ends the job if its results cannot be confirmed, so that the submitter need not wait for the time limit. */
+    private void checkConfirmingMachines() {
+        List<String> machineIds = group.listMachines(MAX_CHECKED_MACHINE_COUNT);
+        if (machineIds.size() < ResultVotes.REQUIRED_MACHINE_COUNT
+                || (machineIds.size() < MAX_CHECKED_MACHINE_COUNT
+                        && graph.tasks.stream()
+                                .anyMatch(task -> task.queued
+                                        && task.votes != null
+                                        && task.votes.getMachines().containsAll(machineIds)))) {
+            abortJob(Status.INCOMPLETE);
+        }
     }
 
     void handleLostAttempt(AttemptState attempt) {
@@ -176,6 +227,7 @@ final class JobState {
         node.reopened = true;
         node.summaryHolders.clear();
         node.completingWorkers.clear();
+        node.votes = node.votes == null ? null : new ResultVotes();
         node.children.forEach(this::recoverSummary);
         updateQueue(node);
         if (node.parent != null) {
@@ -236,12 +288,18 @@ final class JobState {
     }
 
     private void updateQueue(TaskState task) {
-        if (task.activeAttempts.size() + task.completingWorkers.size() < getRequiredCompletionCount(task)
-                && task.isRunnable()) {
+        if (task.activeAttempts.size() < countMissingCompletions(task) && task.isRunnable()) {
             queue.addTask(task);
         } else {
             queue.removeTask(task);
         }
+    }
+
+    private int countMissingCompletions(TaskState task) {
+        if (task.votes != null) {
+            return task.votes.getMachines().isEmpty() ? ResultVotes.REQUIRED_MACHINE_COUNT : 1;
+        }
+        return getRequiredCompletionCount(task) - task.completingWorkers.size();
     }
 
     private int getRequiredCompletionCount(TaskState task) {
@@ -256,6 +314,9 @@ final class JobState {
 
     /** Called at each tick. While tasks wait for slots, a tick counts only by the job's share of all slots. */
     void enforceTimeLimit() {
+        if (job.needsConfirmation()) {
+            checkConfirmingMachines();
+        }
         int slotCount = group.getAvailableSlotCount();
         if (queue.size() > 0 && !group.hasIdleWorker() && attempts.active.size() < slotCount) {
             long waitNanos = Scheduler.TICK_INTERVAL.toNanos() * (slotCount - attempts.active.size()) / slotCount;

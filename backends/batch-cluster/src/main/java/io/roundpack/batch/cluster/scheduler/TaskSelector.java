@@ -71,6 +71,9 @@ final class TaskSelector {
 
     /** Keeps retries off failing workers and duplicates off the original's worker, unless there is no other choice. */
     private boolean isEligible(TaskState task, WorkerState worker) {
+        if (task.hasVoteFrom(worker)) {
+            return false;
+        }
         if (task.failureCount + task.lossCount > 0 && worker.consecutiveFailureCount > 0) {
             return group.countHealthyWorkers(1) == 0;
         }

@@ -2,6 +2,7 @@ package io.roundpack.batch.cluster.scheduler;
 
 import com.google.protobuf.ByteString;
 import io.roundpack.batch.CombineTree;
+import io.roundpack.batch.ResultVotes;
 import io.roundpack.batch.cluster.protocol.AttemptReport;
 import io.roundpack.batch.cluster.protocol.Summary;
 import java.util.ArrayList;
@@ -22,6 +23,10 @@ final class TaskState {
     final List<WorkerState> completingWorkers = new ArrayList<>(1);
     /** The workers that have, or were told to fetch, a summary that is not inline. */
     final List<WorkerState> summaryHolders = new ArrayList<>(2);
+
+    /** Null unless the node is a task whose result needs confirmation. */
+    @Nullable
+    ResultVotes votes;
 
     @Nullable
     TaskState parent;
@@ -94,6 +99,15 @@ final class TaskState {
             }
         }
         return completingWorkers.contains(worker);
+    }
+
+    /** Returns whether a further attempt on the machine of {@code worker} could not help to confirm the result. */
+    boolean hasVoteFrom(WorkerState worker) {
+        return votes != null
+                && (votes.getMachines().contains(worker.getMachineId())
+                        || activeAttempts.stream()
+                                .anyMatch(
+                                        attempt -> attempt.worker.getMachineId().equals(worker.getMachineId())));
     }
 
     /** Returns the summary of a finished node, with the addresses from which {@code reader} can fetch it. */

@@ -2,6 +2,7 @@ package io.roundpack.batch.cluster.scheduler;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -91,6 +92,33 @@ final class WorkerGroup {
             idleWorkers.add(entries.next().worker());
         }
         return idleWorkers;
+    }
+
+    /** As {@link #getIdleWorkers}, with at most one worker of each machine. */
+    List<WorkerState> getIdleWorkersOfDistinctMachines(int maxCount) {
+        Set<String> machineIds = new HashSet<>();
+        return idleIndex.stream()
+                .map(IdleEntry::worker)
+                .filter(worker -> machineIds.add(worker.getMachineId()))
+                .limit(maxCount)
+                .toList();
+    }
+
+    /** Returns the machines that have an available worker, up to {@code maxCount}. */
+    List<String> listMachines(int maxCount) {
+        return workers.stream()
+                .filter(WorkerState::isAvailable)
+                .map(WorkerState::getMachineId)
+                .distinct()
+                .limit(maxCount)
+                .toList();
+    }
+
+    List<String> listWorkerNames(String machineId) {
+        return workers.stream()
+                .filter(worker -> worker.getMachineId().equals(machineId))
+                .map(worker -> worker.registration.getName())
+                .toList();
     }
 
     boolean hasIdleWorker() {

@@ -72,6 +72,10 @@ final class WorkerState {
         return isNew;
     }
 
+    String getMachineId() {
+        return registration.getMachineId();
+    }
+
     boolean isAvailable() {
         return connected && health == WorkerHealth.AVAILABLE;
     }

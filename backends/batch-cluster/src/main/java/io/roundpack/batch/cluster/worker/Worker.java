@@ -63,6 +63,7 @@ public final class Worker implements AutoCloseable {
         BlobCache cache = new BlobCache(fetcher, threadPool);
         Registration.Builder registration = Registration.newBuilder()
                 .setName(options.name())
+                .setMachineId(options.machineId())
                 .setCodeVersion(function.getCodeVersion())
                 .setSlotCount(options.slotCount());
         Server peerServer = null;

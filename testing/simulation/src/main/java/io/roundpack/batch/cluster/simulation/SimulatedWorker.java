@@ -41,6 +41,7 @@ public final class SimulatedWorker {
     private final Queue<Runnable> deferredActions = new ArrayDeque<>();
 
     private TaskFunction function;
+    private String machineId;
     private double slowdown;
     private @Nullable Session session;
     private boolean paused;
@@ -49,6 +50,7 @@ public final class SimulatedWorker {
         this.context = context;
         this.index = index;
         this.name = "worker-" + index;
+        machineId = name;
         this.function = function;
         this.slowdown = slowdown;
         events = context.events();
@@ -57,6 +59,12 @@ public final class SimulatedWorker {
     /** Applies to the attempts that start from now on. */
     public void setSlowdown(double newSlowdown) {
         slowdown = newSlowdown;
+    }
+
+    /** Restarts the process as one more worker on the machine of {@code other}. */
+    public void moveToMachineOf(SimulatedWorker other) {
+        machineId = other.machineId;
+        startProcess(function);
     }
 
     /** Starts the process with an empty cache, in place of the running one if there is one. */
@@ -106,6 +114,7 @@ public final class SimulatedWorker {
         session.sendToMaster(WorkerMessage.newBuilder()
                 .setRegistration(Registration.newBuilder()
                         .setName(name)
+                        .setMachineId(machineId)
                         .setCodeVersion(function.getCodeVersion())
                         .setSlotCount(context.hardware().slotsPerMachine())
                         .setPeerAddress(name)));

@@ -1,0 +1,93 @@
+package io.roundpack.check;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.roundpack.verifier.VerificationException;
+import io.roundpack.verifier.ledger.ProofChecker.ProofCounts;
+import io.roundpack.verifier.proto.ProofTask;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadFactory;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Checks a proof in this process and in batch jobs at once, and takes the first verdict. Both are trustworthy, since
+ * each result of a job is confirmed. No estimate selects between them: it would rest on the workers' own figures.
+ */
+final class ProofRace {
+    static final ThreadFactory THREAD_FACTORY = new ThreadFactoryBuilder()
+            .setNameFormat("proof-check")
+            .setDaemon(true)
+            .build();
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(ProofRace.class);
+    /** Most checks end within this time, and so need no job. */
+    private static final Duration JOB_DELAY = Duration.ofMillis(100);
+
+    private ProofRace() {}
+
+    /**
+     * Returns once all tasks are proved. This process uses one thread while the jobs run, because their workers may
+     * share its cores, and {@code threadCount} threads once they have ended without a verdict.
+     *
+     * @throws VerificationException if a claim is false
+     */
+    static ProofCounts checkTasks(ProofTasks tasks, int threadCount, JobRunner runner, Duration jobTimeLimit)
+            throws InterruptedException {
+        Iterator<ProofTask> ownTasks = tasks.iterateTasks();
+        ExecutorService executor = Executors.newCachedThreadPool(THREAD_FACTORY);
+        try {
+            CompletionService<ProofCounts> checks = new ExecutorCompletionService<>(executor);
+            Future<ProofCounts> firstThread = checks.submit(() -> tasks.checkInProcess(ownTasks, 1));
+            if (checks.poll(JOB_DELAY.toNanos(), NANOSECONDS) != null) {
+                return awaitCounts(firstThread);
+            }
+            Future<ProofCounts> jobs = checks.submit(() -> tasks.checkInJobs(runner, jobTimeLimit));
+            Future<ProofCounts> first = checks.take();
+            if (hasVerdict(first)) {
+                return awaitCounts(first);
+            }
+            if (first.equals(firstThread)) {
+                return awaitCounts(jobs);
+            }
+            if (threadCount == 1) {
+                return awaitCounts(firstThread);
+            }
+            var unused = checks.submit(() -> tasks.checkInProcess(ownTasks, threadCount - 1));
+            return awaitCounts(checks.take()).addCounts(awaitCounts(checks.take()));
+        } finally {
+            executor.shutdownNow();
+        }
+    }
+
+    private static boolean hasVerdict(Future<ProofCounts> check) throws InterruptedException {
+        try {
+            var unused = check.get();
+            return true;
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof VerificationException) {
+                return true;
+            }
+            LOGGER.info("One of the two proof checks has no verdict: {}", e.getMessage());
+            return false;
+        }
+    }
+
+    private static ProofCounts awaitCounts(Future<ProofCounts> check) throws InterruptedException {
+        try {
+            return check.get();
+        } catch (ExecutionException e) {
+            Throwables.throwIfUnchecked(e.getCause() == null ? e : e.getCause());
+            throw new IllegalStateException("The proof check ended without a verdict: " + e.getMessage(), e);
+        }
+    }
+}
