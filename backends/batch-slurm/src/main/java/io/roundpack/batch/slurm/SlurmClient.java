@@ -1,6 +1,7 @@
 package io.roundpack.batch.slurm;
 
 import com.google.common.base.Splitter;
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.time.Duration;
@@ -36,6 +37,9 @@ final class SlurmClient {
 
     /** sbatch's message if the cluster enforces a partition's or a QOS's limit at submission. */
     private static final String TIME_LIMIT_REJECTION = "time limit";
+
+    /** Part of sbatch's message for every limit of an association or a QOS. */
+    private static final String SUBMIT_LIMIT_REJECTION = "job submit limit";
 
     /** The messages of Slurm's programs if the controller is down, restarting or overloaded. */
     private static final Pattern CONNECTION_FAILURE = Pattern.compile("Unable to contact slurm controller"
@@ -89,8 +93,29 @@ final class SlurmClient {
         return maxArraySize;
     }
 
-    /** Ignores {@code excludedNodes} if Slurm rejects the array, as it does if no other node suits it. */
+    /** Halves the array until it is within what MaxSubmitJobs leaves. Its elements run all tasks, however few they are. */
     void submitArray(
+            JobDirectory job,
+            int maxElementCount,
+            List<String> excludedNodes,
+            Duration elementTime,
+            Duration remainingTime)
+            throws IOException, InterruptedException {
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        for (int elementCount = maxElementCount; ; elementCount /= 2) {
+            try {
+                submitElements(job, elementCount, excludedNodes, elementTime, remainingTime.minus(stopwatch.elapsed()));
+                return;
+            } catch (IOException e) {
+                if (elementCount == 1 || !String.valueOf(e.getMessage()).contains(SUBMIT_LIMIT_REJECTION)) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    /** Ignores {@code excludedNodes} if Slurm rejects the array, as it does if no other node suits it. */
+    private void submitElements(
             JobDirectory job,
             int elementCount,
             List<String> excludedNodes,
@@ -103,7 +128,7 @@ final class SlurmClient {
                     remainingTime);
         } catch (IOException e) {
             if (!excludedNodes.isEmpty() && !(e instanceof ControllerUnreachableException)) {
-                submitArray(job, elementCount, List.of(), elementTime, remainingTime);
+                submitElements(job, elementCount, List.of(), elementTime, remainingTime);
                 return;
             } else if (!requestsTimeLimit || !String.valueOf(e.getMessage()).contains(TIME_LIMIT_REJECTION)) {
                 throw e;

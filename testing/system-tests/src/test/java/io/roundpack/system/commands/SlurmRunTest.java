@@ -192,6 +192,26 @@ class SlurmRunTest {
                 .expectExit(0);
     }
 
+    /** The limit needs an accounting database, so a wrapper enforces it, with Slurm's message. */
+    @Test
+    void anArrayAboveMaxSubmitJobsIsMadeSmaller() throws IOException {
+        Path wrappers = Files.createDirectory(harness.resolvePath("bin"));
+        Path wrapper = Files.writeString(wrappers.resolve("sbatch"), """
+                #!/bin/bash
+                [[ " $* " == *" --array=0-0 "* ]] && PATH=${PATH#*:} exec sbatch "$@"
+                echo "sbatch: error: QOSMaxSubmitJobPerUserLimit"
+                printf "sbatch: error: Batch job submission failed: Job violates accounting/QOS policy "
+                echo "(job submit limit, user's size and/or time limits)"
+                exit 1
+                """);
+        assertThat(wrapper.toFile().setExecutable(true)).isTrue();
+
+        startOnSubmitHost("solve", input, "--output", output, "--backend=slurm", "--workers=4", "--max-rounds=1")
+                .expectExit(0);
+
+        assertThat(output.readResult().get("complete_tasks").intValue()).isGreaterThan(1);
+    }
+
     @Test
     void aResumeWithoutTheProgramsOfSlurmFails() throws IOException {
         startOnSubmitHost("solve", input, "--output", output, "--backend=slurm", "--workers=1", "--max-rounds=1")
