@@ -14,7 +14,9 @@ public final class MachineCapacity {
     /** Returns the limit on the sum of all workers' heaps. */
     public static long getTotalHeapBytes() {
         long memoryBytes = ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize();
-        return (long) (MAX_HEAP_FRACTION_OF_MEMORY * (double) memoryBytes);
+        // The launcher finds the cgroup limits that older JDK updates miss.
+        long limitBytes = Long.getLong("roundpack.memory.limit", Long.MAX_VALUE);
+        return (long) (MAX_HEAP_FRACTION_OF_MEMORY * (double) Math.min(memoryBytes, limitBytes));
     }
 
     /** Returns one slot per core, as far as {@code totalHeapBytes} suffices, and at least one. */
