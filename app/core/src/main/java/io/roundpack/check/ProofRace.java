@@ -56,7 +56,7 @@ final class ProofRace {
             if (hasVerdict(first)) {
                 return awaitCounts(first);
             }
-            if (first.equals(firstThread)) {
+            if (first == firstThread) {
                 return awaitCounts(jobs);
             }
             if (threadCount == 1) {

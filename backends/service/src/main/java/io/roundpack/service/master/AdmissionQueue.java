@@ -1,5 +1,8 @@
 package io.roundpack.service.master;
 
+import com.google.common.collect.BoundType;
+import com.google.common.collect.SortedMultiset;
+import com.google.common.collect.TreeMultiset;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -32,7 +35,7 @@ final class AdmissionQueue<T> {
     private record Entry<T>(
             T driver, int level, long byteCount, long deadlineNanos, long expiryNanos, long sequenceNumber) {}
 
-    private record Admission(int level, long byteCount, boolean loading) {}
+    private record Admission(int level, long deadlineNanos, long byteCount, boolean loading) {}
 
     private final long maxByteCount;
     private final Map<T, Entry<T>> entries = new HashMap<>();
@@ -42,9 +45,11 @@ final class AdmissionQueue<T> {
     private final NavigableSet<Entry<T>> byExpiry = new TreeSet<>(
             Comparator.<Entry<T>>comparingLong(Entry::expiryNanos).thenComparingLong(Entry::sequenceNumber));
     private final Map<T, Admission> admissions = new HashMap<>();
+    /** The deadlines of the admitted runs of level 0. */
+    private final SortedMultiset<Long> newRunDeadlines = TreeMultiset.create();
+
     private long nextSequenceNumber;
     private long byteCount;
-    private int newRunCount;
     private int loadingCount;
 
     /** @param maxByteCount no run is admitted while the admitted ones have this much memory */
@@ -93,7 +98,9 @@ final class AdmissionQueue<T> {
             if (next == null) {
                 break;
             }
-            setAdmission(next.driver(), new Admission(next.level(), next.byteCount(), /* loading= */ true));
+            setAdmission(
+                    next.driver(),
+                    new Admission(next.level(), next.deadlineNanos(), next.byteCount(), /* loading= */ true));
             drivers.add(next.driver());
         }
         return drivers;
@@ -118,21 +125,33 @@ final class AdmissionQueue<T> {
         } else if (byteCount - admission.byteCount() >= maxByteCount) {
             return false;
         }
-        setAdmission(driver, new Admission(admission.level(), driverByteCount, /* loading= */ true));
+        setAdmission(
+                driver,
+                new Admission(admission.level(), admission.deadlineNanos(), driverByteCount, /* loading= */ true));
         return true;
     }
 
     /** Records the progress and the memory of {@code driver}, if it is admitted. */
     void updateDriver(T driver, int commitCount, long driverByteCount) {
-        if (admissions.containsKey(driver)) {
-            setAdmission(driver, new Admission(commitCount / COMMITS_PER_LEVEL, driverByteCount, /* loading= */ false));
+        Admission admission = admissions.get(driver);
+        if (admission != null) {
+            setAdmission(
+                    driver,
+                    new Admission(
+                            commitCount / COMMITS_PER_LEVEL,
+                            admission.deadlineNanos(),
+                            driverByteCount,
+                            /* loading= */ false));
         }
     }
 
-    /** Returns whether a run of a lower level waits for the memory of a run with {@code commitCount} commits. */
-    boolean shouldYield(int commitCount, int workerCount) {
+    /** Returns whether a run that precedes one with {@code commitCount} and {@code deadlineNanos} waits for its memory. */
+    boolean shouldYield(int commitCount, long deadlineNanos, int workerCount) {
         Entry<T> next = findNextEntry(workerCount);
-        return byteCount >= maxByteCount && next != null && next.level() < commitCount / COMMITS_PER_LEVEL;
+        int level = commitCount / COMMITS_PER_LEVEL;
+        return byteCount >= maxByteCount
+                && next != null
+                && (next.level() < level || (next.level() == level && next.deadlineNanos() < deadlineNanos));
     }
 
     boolean isAdmitted(T driver) {
@@ -147,13 +166,16 @@ final class AdmissionQueue<T> {
         return entries.size();
     }
 
-    /** While new runs wait for their limit, the older ones pass them. */
+    /** While new runs wait for their limit, the older ones pass them. Runs with later deadlines do not count toward it. */
     private @Nullable Entry<T> findNextEntry(int workerCount) {
         if (byPriority.isEmpty()) {
             return null;
         }
         Entry<T> first = byPriority.first();
-        return newRunCount < MIN_NEW_RUN_COUNT + workerCount
+        return newRunDeadlines
+                                .headMultiset(first.deadlineNanos(), BoundType.CLOSED)
+                                .size()
+                        < MIN_NEW_RUN_COUNT + workerCount
                 ? first
                 : byPriority.ceiling(new Entry<>(first.driver(), 1, 0, Long.MIN_VALUE, 0, Long.MIN_VALUE));
     }
@@ -166,7 +188,10 @@ final class AdmissionQueue<T> {
 
     private void countAdmission(Admission admission, int sign) {
         byteCount += sign * admission.byteCount();
-        newRunCount += admission.level() == 0 ? sign : 0;
+        if (admission.level() == 0) {
+            newRunDeadlines.setCount(
+                    admission.deadlineNanos(), newRunDeadlines.count(admission.deadlineNanos()) + sign);
+        }
         loadingCount += admission.loading() ? sign : 0;
     }
 }

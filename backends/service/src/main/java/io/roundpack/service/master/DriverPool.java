@@ -108,7 +108,10 @@ final class DriverPool {
     /** Returns whether {@code driver} must give its memory to a queued run, or has no admission to search. */
     synchronized boolean shouldYield(HostedDriver driver) {
         return !queue.isAdmitted(driver)
-                || queue.shouldYield(driver.getCommitCount(), context.host().getWorkerCount());
+                || queue.shouldYield(
+                        driver.getCommitCount(),
+                        driver.getDeadlineNanos(),
+                        context.host().getWorkerCount());
     }
 
     /** Takes the admission of {@code driver}, which holds no state, and queues it again after {@code delay}. */

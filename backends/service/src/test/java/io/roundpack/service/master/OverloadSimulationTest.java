@@ -108,6 +108,22 @@ class OverloadSimulationTest {
         assertThat(leader.runs.get("run-999").store.countCommits()).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {AMPLE_HEAP_BYTES, 1})
+    void aRunWithAnEarlyDeadlineGetsSlotsBehindABacklogOfLongTasks(long driverHeapBytes) {
+        startCluster(driverHeapBytes, 1);
+        for (int index = 0; index < 400; index++) {
+            leader.submitRun(createDefinition("run-" + index, LONG_BUDGET), SHORT_MAX_ROUND, Duration.ofMinutes(30));
+        }
+        cluster.advanceTime(Duration.ofSeconds(2));
+        submitShortRun("urgent", Duration.ofSeconds(30));
+
+        // Without memory, it waits for the end of one round.
+        cluster.advanceTime(driverHeapBytes == 1 ? LONG_BUDGET.multipliedBy(3).dividedBy(2) : Duration.ofSeconds(2));
+
+        assertThat(leader.runs.get("urgent").closeReason).isEqualTo(new CloseReason(StopReason.MAX_ROUNDS, ""));
+    }
+
     @Test
     void longRunsThatExceedTheMemoryTakeTurnsAndLetANewRunPass() {
         // Any one driver fills it.

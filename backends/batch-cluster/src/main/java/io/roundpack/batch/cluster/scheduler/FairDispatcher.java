@@ -24,8 +24,8 @@ final class FairDispatcher {
     /** How long an owner waits for slots before it preempts a much larger one. See journal/short-runs-first.md. */
     private static final long PASSING_DELAY_NANOS = Duration.ofMillis(100).toNanos();
 
-    /** An owner passes those with this multiple of its own size. */
-    private static final int PASSING_SIZE_RATIO = 8;
+    /** An owner passes those with this multiple of its own size, or of its time to the deadline. */
+    private static final int PASSING_RATIO = 8;
 
     /** An attempt is not passed if it should end within this time, or within a fraction of its run time so far. */
     private static final double MIN_AWAITED_NANOS = 0.5e9;
@@ -38,6 +38,9 @@ final class FairDispatcher {
     /** Leaves a stalled owner a share, and makes owners that have all stalled for long equal. */
     private static final double MIN_WEIGHT = 1.0 / 32;
 
+    /** An owner's turn among equals is later by this multiple of its stalled work, so an early deadline is no monopoly. */
+    private static final double STALLED_WORK_PENALTY = 8;
+
     /** A task excludes at most two workers or machines by identity, so if the three best idle workers are unsuitable, all are. */
     private static final int CANDIDATE_WORKER_COUNT = 3;
 
@@ -45,6 +48,9 @@ final class FairDispatcher {
         final List<JobState> jobs = new ArrayList<>();
         /** The worker time since the owner last made progress, plus that of its present job. */
         double sizeSeconds;
+
+        /** The deadline of the present job, plus the penalty for stalled work. */
+        double dueNanos;
 
         double weight;
         double slotShare;
@@ -91,8 +97,11 @@ final class FairDispatcher {
 
         @Override
         public int compareTo(Candidate other) {
-            return load != other.load
-                    ? Double.compare(load, other.load)
+            if (load != other.load) {
+                return Double.compare(load, other.load);
+            }
+            return owner.dueNanos != other.owner.dueNanos
+                    ? Double.compare(owner.dueNanos, other.owner.dueNanos)
                     : Integer.compare(arrivalIndex, other.arrivalIndex);
         }
     }
@@ -113,6 +122,8 @@ final class FairDispatcher {
         owner.jobs.add(job);
         // The job's own work counts as stalled, so that a very wide round yields at once.
         owner.sizeSeconds = (double) job.job.stalledWork().toSeconds() + job.queue.getTotalExpectedNanos() / 1e9;
+        owner.dueNanos = (double) job.maxDeadlineNanos
+                + STALLED_WORK_PENALTY * 1e9 * (double) job.job.stalledWork().toSeconds();
         double ratio = owner.sizeSeconds / HALF_WEIGHT_SECONDS;
         owner.weight = context.options.isEnabled(Feature.PROGRESS_PRIORITY)
                 ? Math.max(MIN_WEIGHT, 1 / (1 + ratio * ratio))
@@ -128,7 +139,7 @@ final class FairDispatcher {
         });
     }
 
-    /** Fills idle slots, each with a task of the owner that has the fewest for its weight. */
+    /** Fills idle slots, each with a task of the owner that has the fewest for its weight, and then is due first. */
     void dispatchTasks() {
         if (!group.hasIdleWorker()) {
             return;
@@ -197,7 +208,38 @@ final class FairDispatcher {
             int preemptedCount = Math.min(claimedCount, victims.size());
             victims.subList(0, preemptedCount).forEach(FairDispatcher::preemptAttempt);
             passLargeOwners(passingOwners, victims.subList(preemptedCount, victims.size()));
+            if (victims.isEmpty()) {
+                passLateOwner(passingOwners);
+            }
         }
+    }
+
+    /**
+     * With more owners than slots, none is above its share. The owner that gets the next slot then takes it from one
+     * whose deadline is much further away, unless a slot is about to become free.
+     */
+    private void passLateOwner(List<Owner> waitingOwners) {
+        Owner next = owners.values().stream()
+                .filter(owner -> owner.countAttempts() == 0 && owner.countDemand() > 0)
+                .min(Comparator.comparingDouble(owner -> owner.dueNanos))
+                .orElse(null);
+        if (next == null || !waitingOwners.contains(next) || group.hasIdleWorker()) {
+            return;
+        }
+        List<AttemptState> attempts = owners.values().stream()
+                .flatMap(owner -> owner.jobs.stream())
+                .flatMap(job -> job.attempts.active.stream())
+                .toList();
+        if (attempts.stream().anyMatch(this::endsSoon)) {
+            return;
+        }
+        double nowNanos = (double) context.getNowNanos();
+        double minDeadlineNanos = nowNanos + PASSING_RATIO * Math.max(0, next.dueNanos - nowNanos);
+        attempts.stream()
+                .filter(attempt ->
+                        !attempt.task.isCombination() && (double) attempt.job.maxDeadlineNanos > minDeadlineNanos)
+                .max(Comparator.comparingLong(attempt -> attempt.startNanos))
+                .ifPresent(attempt -> attempt.job.preemptAttempt(attempt));
     }
 
     private void computeShares() {
@@ -222,7 +264,7 @@ final class FairDispatcher {
         waitingOwners.forEach(owner -> claims.addAll(Collections.nCopies(owner.countMissingSlots(1), owner)));
         for (Victim victim : victims) {
             if (!claims.isEmpty()
-                    && victim.owner().sizeSeconds >= PASSING_SIZE_RATIO * claims.element().sizeSeconds
+                    && victim.owner().sizeSeconds >= PASSING_RATIO * claims.element().sizeSeconds
                     && !endsSoon(victim.attempt())) {
                 claims.remove();
                 preemptAttempt(victim);

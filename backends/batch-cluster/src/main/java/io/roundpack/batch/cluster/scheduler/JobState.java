@@ -43,12 +43,13 @@ final class JobState {
     final JobAttempts attempts;
     final TaskSelector selector;
     final CompletableFuture<JobResult> result;
+    /** The latest end of the job. For a round, it is the deadline of its run. */
+    final long maxDeadlineNanos;
 
     private final SchedulerContext context;
     private final TaskGraph graph;
     private final SummaryReplicator replicator;
     private final long launchNanos;
-    private final long maxDeadlineNanos;
     /** The last part of the time limit, in which only the summaries of the finished tasks are combined. */
     private final long combinationReserveNanos;
 
