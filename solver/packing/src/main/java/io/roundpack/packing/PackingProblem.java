@@ -8,13 +8,11 @@ import io.roundpack.model.PackingRecords;
 import io.roundpack.model.Placement;
 import io.roundpack.packing.hints.SearchHints;
 import io.roundpack.packing.hints.TaskSummary;
-import io.roundpack.packing.local.FirstFitDecreasing;
-import io.roundpack.packing.node.ConflictGroupBound;
 import io.roundpack.packing.node.Incumbent;
+import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.node.RootTypes;
 import io.roundpack.packing.node.SeededRandom;
-import io.roundpack.packing.node.VolumeBound;
 import io.roundpack.packing.strategy.SlotAllocator;
 import io.roundpack.packing.strategy.Strategy;
 import io.roundpack.packing.strategy.TaskContext;
@@ -55,31 +53,22 @@ public final class PackingProblem implements SearchProblem {
 
     @Override
     public InitialState createInitialState() {
-        List<Pattern> hosts = FirstFitDecreasing.packItems(rootTypes.getNode());
-        if (record.getCurrentHostsCount() > 0) {
-            int[] currentHosts = Ints.toArray(record.getCurrentHostsList());
-            List<Pattern> repaired =
-                    FirstFitDecreasing.repairPatterns(rootTypes.getNode(), rootTypes.groupItems(currentHosts));
-            hosts = repaired.size() <= hosts.size() ? repaired : hosts;
-        }
-        BoundCertificate volume = VolumeBound.createCertificate(rootTypes.getNode());
-        BoundCertificate certificate = ConflictGroupBound.createCertificate(instance)
-                .filter(group -> group.getBound() > volume.getBound())
-                .orElse(volume);
-        Solution solution = toSolution(rootTypes.assignItems(hosts));
+        Solution solution = toSolution(rootTypes, InitialStates.createPlacement(record, rootTypes));
+        BoundCertificate certificate =
+                InitialStates.createCertificate(instance, rootTypes.getNode(), solution.objective());
         return new InitialState(
                 new SearchState(solution, certificate.getBound(), ByteString.EMPTY), certificate.toByteString());
     }
 
     @Override
     public void checkSolution(Solution solution) {
-        Placement placement = new Placement(PackingRecords.toHosts(solution.content()));
+        Placement placement = PackingRecords.toPlacement(solution.content());
         placement.findViolation(instance).ifPresent(violation -> {
             throw new IllegalArgumentException("The placement is infeasible: " + violation + ".");
         });
-        if (placement.getHostCount() != solution.objective()) {
+        if (placement.computeObjective(instance) != solution.objective()) {
             throw new IllegalArgumentException("objective (" + solution.objective()
-                    + ") differs from the placement's host count (" + placement.getHostCount() + ").");
+                    + ") differs from the placement's host count (" + placement.computeObjective(instance) + ").");
         }
     }
 
@@ -93,8 +82,13 @@ public final class PackingProblem implements SearchProblem {
 
     @Override
     public SearchTask createTask(SearchState state, long seed) {
+        ByteString content = state.incumbent().content();
+        // A placement renumbers its hosts, whose order guides the search. The record keeps it.
+        PlacementRecord placement = PackingRecords.parseMessage(PlacementRecord.parser(), content);
         Incumbent incumbent = new Incumbent(
-                rootTypes.groupItems(PackingRecords.toHosts(state.incumbent().content())), state.lowerBound());
+                instance.getHostSupply(),
+                rootTypes.groupItems(Ints.toArray(placement.getHostsList()), placement.getHostTypesList()),
+                state.lowerBound());
         TaskContext context = new TaskContext(
                 rootTypes.getNode(),
                 record.getParameters(),
@@ -116,9 +110,17 @@ public final class PackingProblem implements SearchProblem {
         return strategy.concludeRound(state, parseHints(state), frontier, parseSummary(summary));
     }
 
-    static Solution toSolution(int[] hostByItem) {
-        PlacementRecord.Builder record = PlacementRecord.newBuilder().addAllHosts(Ints.asList(hostByItem));
-        return new Solution(Ints.max(hostByItem) + 1, record.build().toByteString());
+    /** @param hosts a feasible placement without an empty host */
+    static Solution toSolution(RootTypes rootTypes, List<Pattern> hosts) {
+        PackingNode root = rootTypes.getNode();
+        PlacementRecord.Builder record =
+                PlacementRecord.newBuilder().addAllHosts(Ints.asList(rootTypes.assignItems(hosts)));
+        if (root.hasHostTypes()) {
+            hosts.forEach(host -> record.addHostTypes(host.getHostType()));
+        }
+        return new Solution(
+                root.getHosts().getSupply().computeObjective(root.getHosts().countByType(hosts)),
+                record.build().toByteString());
     }
 
     private static SearchHints parseHints(SearchState state) {

@@ -113,7 +113,7 @@ final class PackingTask implements SearchTask {
     @Override
     public Optional<Solution> getImprovedSolution() {
         return incumbent.getHostCount() < initialHostCount
-                ? Optional.of(PackingProblem.toSolution(rootTypes.assignItems(incumbent.getHosts())))
+                ? Optional.of(PackingProblem.toSolution(rootTypes, incumbent.getHosts()))
                 : Optional.empty();
     }
 

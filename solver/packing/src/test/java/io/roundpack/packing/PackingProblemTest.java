@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import io.roundpack.model.Instance;
 import io.roundpack.model.PackingRecords;
+import io.roundpack.model.Placement;
 import io.roundpack.packing.node.RandomInstances;
 import io.roundpack.search.BoundTree;
 import io.roundpack.search.CertificateSink;
@@ -14,6 +15,7 @@ import io.roundpack.search.OpenSubtree;
 import io.roundpack.search.RoundLimits;
 import io.roundpack.search.RoundRequest;
 import io.roundpack.search.SearchTask;
+import io.roundpack.search.Solution;
 import io.roundpack.search.Subtree;
 import io.roundpack.search.WorkBudget;
 import java.util.List;
@@ -38,7 +40,10 @@ class PackingProblemTest {
     void overloadedSolutionIsRefused() {
         PackingProblem problem = new PackingProblem(PackingRecords.toRecord(PAIRS));
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> problem.checkSolution(PackingProblem.toSolution(new int[] {0, 0, 0, 1, 1})))
+                .isThrownBy(() -> problem.checkSolution(new Solution(
+                        2,
+                        PackingRecords.toRecord(new Placement(new int[] {0, 0, 0, 1, 1}))
+                                .toByteString())))
                 .withMessageContaining("infeasible");
     }
 

@@ -1,12 +1,19 @@
 package io.roundpack.packing.local;
 
+import static io.roundpack.model.HostSupply.UNLIMITED_TYPE;
+
+import io.roundpack.packing.node.AvailableHosts;
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 
-/** First fit by decreasing sum of relative demands. On a huge instance it considers only the newest hosts. */
+/**
+ * First fit by decreasing sum of relative demands. On a huge instance it considers only the newest hosts. With host types, the
+ * items with the fewest admitting hosts come first, and each new host is the largest one left, or else an added one.
+ */
 public final class FirstFitDecreasing {
     /** About a second. No budget applies to round 0, yet it must end well before any deadline. */
     private static final int COMPARISON_LIMIT = 500_000_000;
@@ -22,14 +29,23 @@ public final class FirstFitDecreasing {
     private final double[] freeSizes;
 
     private final List<IntList> hosts = new ArrayList<>();
+    private final IntList hostTypes = new IntList();
+
+    /** By host type. */
+    private final int[] openCounts;
+
+    private final int[] hostTypesBySize;
 
     private FirstFitDecreasing(PackingNode node) {
         this.node = node;
         dimensionCount = node.getDimensionCount();
         unplacedCounts = node.copyCounts();
         scannedHostLimit = 1 + COMPARISON_LIMIT / dimensionCount / Math.max(1, node.getTypeCount());
-        residuals = new long[node.countItems() * dimensionCount];
-        freeSizes = new double[node.countItems()];
+        int maxHostCount = node.countItems() + node.getHosts().sumMinCounts();
+        residuals = new long[maxHostCount * dimensionCount];
+        freeSizes = new double[maxHostCount];
+        openCounts = new int[node.getHosts().getTypeCount()];
+        hostTypesBySize = HostSelection.sortByDecreasingSize(node);
     }
 
     /** Returns a feasible placement of every copy of every type. */
@@ -46,18 +62,52 @@ public final class FirstFitDecreasing {
         for (Pattern pattern : start) {
             packer.addFeasiblePart(pattern);
         }
-        for (int type : sortTypesByDecreasingSize(node)) {
+        for (int hostType : packer.hostTypesBySize) {
+            while (packer.openCounts[hostType] < node.getHosts().getMinCount(hostType)) {
+                packer.openHost(hostType);
+            }
+        }
+        for (int type : sortTypesByDifficulty(node)) {
             // A host that rejected one copy rejects the next one too.
             for (int host = 0; packer.unplacedCounts[type] > 0; ) {
                 host = packer.findHost(type, host);
+                if (host == packer.hosts.size()) {
+                    packer.openHost(packer.selectHostType(type));
+                }
                 packer.addCopy(type, host);
             }
         }
         List<Pattern> placement = new ArrayList<>();
-        for (IntList types : packer.hosts) {
-            placement.add(Pattern.of(types.toArray()));
+        for (int host = 0; host < packer.hosts.size(); host++) {
+            if (!packer.hosts.get(host).isEmpty()) {
+                placement.add(Pattern.of(packer.hosts.get(host).toArray()).withHostType(packer.hostTypes.get(host)));
+            }
         }
         return placement;
+    }
+
+    /** Orders the types by the binary logarithm of the number of hosts that admit them, and then by decreasing size. */
+    static int[] sortTypesByDifficulty(PackingNode node) {
+        int[] types = sortTypesByDecreasingSize(node);
+        if (!node.hasHostTypes()) {
+            return types;
+        }
+        AvailableHosts available = node.getHosts();
+        int allCount = available.sumMaxCounts() - available.getMaxCount(UNLIMITED_TYPE);
+        int[] scarcities = new int[types.length];
+        Arrays.setAll(
+                scarcities,
+                type -> node.isRestricted(type)
+                        ? Integer.numberOfLeadingZeros(node.getAdmittingHostTypes(type).stream()
+                                .skip(1)
+                                .map(available::getMaxCount)
+                                .sum())
+                        : Integer.numberOfLeadingZeros(allCount) - 1);
+        return Arrays.stream(types)
+                .boxed()
+                .sorted(Comparator.comparingInt(type -> -scarcities[type]))
+                .mapToInt(Integer::intValue)
+                .toArray();
     }
 
     static int[] sortTypesByDecreasingSize(PackingNode node) {
@@ -85,11 +135,28 @@ public final class FirstFitDecreasing {
 
     private void addFeasiblePart(Pattern pattern) {
         int host = hosts.size();
+        int hostType = pattern.getHostType();
         for (int type : pattern.toArray()) {
-            if (unplacedCounts[type] > 0 && findHost(type, host) == host) {
+            if (unplacedCounts[type] > 0 && host == hosts.size() && canOpenHost(hostType, type)) {
+                openHost(hostType);
+            }
+            if (unplacedCounts[type] > 0 && host < hosts.size() && findHost(type, host) == host) {
                 addCopy(type, host);
             }
         }
+    }
+
+    private boolean canOpenHost(int hostType, int type) {
+        return openCounts[hostType] < node.getHosts().getMaxCount(hostType) && node.admitsType(hostType, type);
+    }
+
+    private int selectHostType(int type) {
+        for (int hostType : hostTypesBySize) {
+            if (canOpenHost(hostType, type)) {
+                return hostType;
+            }
+        }
+        return UNLIMITED_TYPE;
     }
 
     /** Returns the first host from {@code fromHost} on that can take a copy of {@code type}, or the host count. */
@@ -100,7 +167,8 @@ public final class FirstFitDecreasing {
         }
         double size = computeSize(node, type);
         int hostCount = hosts.size();
-        for (int host = Math.max(fromHost, hostCount - scannedHostLimit); host < hostCount; host++) {
+        int firstHost = node.isRestricted(type) ? fromHost : Math.max(fromHost, hostCount - scannedHostLimit);
+        for (int host = firstHost; host < hostCount; host++) {
             if (freeSizes[host] < size) {
                 continue;
             }
@@ -109,7 +177,7 @@ public final class FirstFitDecreasing {
             for (int dimension = 0; dimension < demands.length; dimension++) {
                 signs |= residuals[host * demands.length + dimension] - demands[dimension];
             }
-            if (signs >= 0 && !hasConflict(type, hosts.get(host))) {
+            if (signs >= 0 && node.admitsType(hostTypes.get(host), type) && !hasConflict(type, hosts.get(host))) {
                 return host;
             }
         }
@@ -125,14 +193,19 @@ public final class FirstFitDecreasing {
         return false;
     }
 
-    private void addCopy(int type, int host) {
-        if (host == hosts.size()) {
-            hosts.add(new IntList());
-            freeSizes[host] = dimensionCount * (1 + 1e-6);
-            for (int dimension = 0; dimension < dimensionCount; dimension++) {
-                residuals[host * dimensionCount + dimension] = node.getCapacity(dimension);
-            }
+    private void openHost(int hostType) {
+        int host = hosts.size();
+        hosts.add(new IntList());
+        hostTypes.add(hostType);
+        openCounts[hostType]++;
+        freeSizes[host] = dimensionCount * 1e-6;
+        for (int dimension = 0; dimension < dimensionCount; dimension++) {
+            residuals[host * dimensionCount + dimension] = node.getHostCapacity(hostType, dimension);
+            freeSizes[host] += (double) node.getHostCapacity(hostType, dimension) / node.getCapacity(dimension);
         }
+    }
+
+    private void addCopy(int type, int host) {
         for (int dimension = 0; dimension < dimensionCount; dimension++) {
             residuals[host * dimensionCount + dimension] -= node.getDemand(type, dimension);
         }

@@ -1,7 +1,10 @@
 package io.roundpack.packing.node;
 
+import static io.roundpack.model.HostSupply.UNLIMITED_TYPE;
+
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 
 /**
  * An immutable packing subproblem over VM types. A type may have count zero, and may conflict with itself, which
@@ -18,8 +21,26 @@ public final class PackingNode {
     private final BitSet[] conflicts;
 
     private final int[][] groups;
+    private final AvailableHosts hosts;
 
+    /** For each type, the host types that accept it and that one copy fits. Empty if hosts are identical. Never modified. */
+    private final BitSet[] admittingHostTypes;
+
+    /** Creates a node with identical hosts. */
     PackingNode(long[] capacities, long[][] demands, int[] counts, BitSet[] conflicts, int[][] groups) {
+        this(capacities, demands, counts, conflicts, groups, AvailableHosts.IDENTICAL, new BitSet[0]);
+    }
+
+    PackingNode(
+            long[] capacities,
+            long[][] demands,
+            int[] counts,
+            BitSet[] conflicts,
+            int[][] groups,
+            AvailableHosts hosts,
+            BitSet[] admittingHostTypes) {
+        this.hosts = hosts;
+        this.admittingHostTypes = admittingHostTypes;
         this.groups = groups;
         this.capacities = capacities;
         this.demands = demands;
@@ -49,6 +70,35 @@ public final class PackingNode {
 
     public long getCapacity(int dimension) {
         return capacities[dimension];
+    }
+
+    public AvailableHosts getHosts() {
+        return hosts;
+    }
+
+    /** Returns false if all hosts have {@link HostSupply#UNLIMITED_TYPE}. */
+    public boolean hasHostTypes() {
+        return hosts.getTypeCount() > 1;
+    }
+
+    /** Returns the capacity of one host of {@code hostType}, which is at most {@link #getCapacity}. */
+    public long getHostCapacity(int hostType, int dimension) {
+        return hostType == UNLIMITED_TYPE ? capacities[dimension] : hosts.getEffectiveCapacity(hostType, dimension);
+    }
+
+    /** Returns whether {@code hostType} accepts {@code type}, and has room for one copy. */
+    public boolean admitsType(int hostType, int type) {
+        return hostType == UNLIMITED_TYPE || admittingHostTypes[type].get(hostType);
+    }
+
+    /** Returns the host types that {@link #admitsType admit} {@code type}, which the caller must not modify. Needs host types. */
+    public BitSet getAdmittingHostTypes(int type) {
+        return admittingHostTypes[type];
+    }
+
+    /** Returns whether some existing host type does not admit {@code type}. */
+    public boolean isRestricted(int type) {
+        return hasHostTypes() && admittingHostTypes[type].nextClearBit(0) < hosts.getTypeCount();
     }
 
     public long getDemand(int type, int dimension) {
@@ -102,10 +152,10 @@ public final class PackingNode {
         return conflicts[type].nextSetBit(fromType);
     }
 
-    /** Returns whether one host can hold {@code pattern}: capacities, counts and conflicts. */
+    /** Returns whether a host of its type can hold {@code pattern}: capacities, restrictions, counts and conflicts. */
     public boolean isFeasible(Pattern pattern) {
         for (int dimension = 0; dimension < capacities.length; dimension++) {
-            long residual = capacities[dimension];
+            long residual = getHostCapacity(pattern.getHostType(), dimension);
             for (int index = 0; index < pattern.size(); index++) {
                 residual -= demands[pattern.getType(index)][dimension];
                 if (residual < 0) {
@@ -117,7 +167,7 @@ public final class PackingNode {
         for (int index = 0; index < pattern.size(); index++) {
             int type = pattern.getType(index);
             copyCount = index > 0 && pattern.getType(index - 1) == type ? copyCount + 1 : 1;
-            if (copyCount > counts[type]) {
+            if (copyCount > counts[type] || !admitsType(pattern.getHostType(), type)) {
                 return false;
             }
             for (int earlier = 0; earlier < index && hasAnyConflict(type); earlier++) {
@@ -154,7 +204,15 @@ public final class PackingNode {
         inherited.stream().forEach(type -> addConflict(childConflicts, type, composite));
         int[][] childGroups = Arrays.copyOf(groups, composite + 1);
         childGroups[composite] = groups[firstType];
-        return new PackingNode(capacities, childDemands, childCounts, childConflicts, childGroups);
+        BitSet[] childHostTypes = admittingHostTypes;
+        if (hasHostTypes()) {
+            BitSet hostTypes = (BitSet) admittingHostTypes[firstType].clone();
+            hostTypes.and(admittingHostTypes[secondType]);
+            childHostTypes = Arrays.copyOf(admittingHostTypes, composite + 1);
+            childHostTypes[composite] = hosts.selectFittingTypes(hostTypes, childDemands[composite]);
+        }
+        return new PackingNode(
+                capacities, childDemands, childCounts, childConflicts, childGroups, hosts, childHostTypes);
     }
 
     /** Forbids any host to hold both types. Earlier composites that contain either type are not affected. */
@@ -162,7 +220,7 @@ public final class PackingNode {
         BitSet[] childConflicts = conflicts.clone();
         addConflict(childConflicts, firstType, secondType);
         addConflict(childConflicts, secondType, firstType);
-        return new PackingNode(capacities, demands, counts, childConflicts, groups);
+        return new PackingNode(capacities, demands, counts, childConflicts, groups, hosts, admittingHostTypes);
     }
 
     /**
@@ -193,12 +251,48 @@ public final class PackingNode {
                 selectedDemands,
                 typeCounts.clone(),
                 selectedConflicts,
-                Arrays.stream(types).mapToObj(type -> groups[type]).toArray(int[][]::new));
+                Arrays.stream(types).mapToObj(type -> groups[type]).toArray(int[][]::new),
+                hosts,
+                hasHostTypes()
+                        ? Arrays.stream(types)
+                                .mapToObj(type -> admittingHostTypes[type])
+                                .toArray(BitSet[]::new)
+                        : admittingHostTypes);
     }
 
     /** Returns the subproblem with the same types and {@code typeCounts} copies of them. */
     public PackingNode withCounts(int[] typeCounts) {
-        return new PackingNode(capacities, demands, typeCounts.clone(), conflicts, groups);
+        return new PackingNode(capacities, demands, typeCounts.clone(), conflicts, groups, hosts, admittingHostTypes);
+    }
+
+    /** Returns the subproblem with other counts of the same host types. */
+    public PackingNode withHosts(AvailableHosts newHosts) {
+        return new PackingNode(capacities, demands, counts, conflicts, groups, newHosts, admittingHostTypes);
+    }
+
+    /**
+     * Returns the node whose identical hosts are the envelope of {@code hostTypes}, as docs/host-types.md defines it. A type
+     * that none of them admits has no count and no demands.
+     */
+    public PackingNode createEnvelope(List<Integer> hostTypes) {
+        long[] envelope = new long[capacities.length];
+        Arrays.setAll(
+                envelope,
+                dimension -> hostTypes.stream()
+                        .mapToLong(hostType -> hosts.getEffectiveCapacity(hostType, dimension))
+                        .reduce(1, Math::max));
+        BitSet hostTypeSet = new BitSet();
+        hostTypes.forEach(hostTypeSet::set);
+        long[][] admittedDemands = demands.clone();
+        int[] admittedCounts = counts.clone();
+        long[] noDemands = new long[capacities.length];
+        for (int type = 0; type < counts.length; type++) {
+            if (!admittingHostTypes[type].intersects(hostTypeSet)) {
+                admittedDemands[type] = noDemands;
+                admittedCounts[type] = 0;
+            }
+        }
+        return new PackingNode(envelope, admittedDemands, admittedCounts, conflicts, groups);
     }
 
     private static void addConflict(BitSet[] rows, int type, int otherType) {

@@ -1,16 +1,21 @@
 package io.roundpack.packing.node;
 
-import java.util.Arrays;
+import static io.roundpack.model.HostSupply.UNLIMITED_TYPE;
 
-/** An immutable pattern: type ids in ascending order, one entry per copy. */
+import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
+
+/** An immutable pattern: type ids in ascending order, one entry per copy, and the type of its host. */
 public final class Pattern {
     private final int[] types;
+    private final int hostType;
     private final int hash;
 
-    private Pattern(int[] sortedTypes) {
+    private Pattern(int[] sortedTypes, int hostType) {
         types = sortedTypes;
+        this.hostType = hostType;
         // Arrays.hashCode collides heavily on short arrays of small integers.
-        int mixed = 0;
+        int mixed = hostType * 0x85EBCA6B;
         for (int type : sortedTypes) {
             mixed = Integer.rotateLeft((mixed + type + 1) * 0x9E3779B1, 15);
         }
@@ -25,7 +30,26 @@ public final class Pattern {
     public static Pattern copyOf(int[] types, int length) {
         int[] sortedTypes = Arrays.copyOf(types, length);
         Arrays.sort(sortedTypes);
-        return new Pattern(sortedTypes);
+        return new Pattern(sortedTypes, UNLIMITED_TYPE);
+    }
+
+    /** Returns the same entries on a host of {@code newHostType}. */
+    public Pattern withHostType(int newHostType) {
+        return newHostType == hostType ? this : new Pattern(types, newHostType);
+    }
+
+    /** Returns the first {@code length} entries of {@code newTypes} on a host of this pattern's type. */
+    public Pattern withEntries(int[] newTypes, int length) {
+        return copyOf(newTypes, length).withHostType(hostType);
+    }
+
+    /** Returns the pattern in which each entry is replaced by its value in {@code newTypes}. */
+    public Pattern mapTypes(IntUnaryOperator newTypes) {
+        return withEntries(Arrays.stream(types).map(newTypes).toArray(), types.length);
+    }
+
+    public int getHostType() {
+        return hostType;
     }
 
     public int size() {
@@ -42,7 +66,10 @@ public final class Pattern {
 
     @Override
     public boolean equals(Object other) {
-        return other instanceof Pattern pattern && hash == pattern.hash && Arrays.equals(types, pattern.types);
+        return other instanceof Pattern pattern
+                && hash == pattern.hash
+                && hostType == pattern.hostType
+                && Arrays.equals(types, pattern.types);
     }
 
     @Override
@@ -52,6 +79,6 @@ public final class Pattern {
 
     @Override
     public String toString() {
-        return Arrays.toString(types);
+        return Arrays.toString(types) + (hostType == UNLIMITED_TYPE ? "" : " on host type " + hostType);
     }
 }

@@ -2,6 +2,7 @@ package io.roundpack.packing.node;
 
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
+import io.roundpack.model.HostSupply;
 import io.roundpack.model.Instance;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,10 +10,11 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
-/** Groups the items of an instance by equal demands and conflict groups. Types are numbered by first occurrence. */
+/** Groups the items of an instance by equal demands, conflict groups and restrictions. Types are numbered by first occurrence. */
 public final class RootTypes {
-    private record TypeKey(List<Long> demands, List<Integer> conflictGroups) {}
+    private record TypeKey(List<Long> demands, List<Integer> conflictGroups, int restriction) {}
 
     private final List<List<Integer>> itemsByType = new ArrayList<>();
     private final int[] typeByItem;
@@ -23,7 +25,9 @@ public final class RootTypes {
         Map<TypeKey, Integer> typeByKey = new HashMap<>();
         for (int item = 0; item < typeByItem.length; item++) {
             TypeKey key = new TypeKey(
-                    Longs.asList(instance.copyDemands(item)), Ints.asList(instance.copyConflictGroups(item)));
+                    Longs.asList(instance.copyDemands(item)),
+                    Ints.asList(instance.copyConflictGroups(item)),
+                    instance.getHostSupply().getRestriction(item));
             int type = typeByKey.computeIfAbsent(key, unused -> itemsByType.size());
             if (type == itemsByType.size()) {
                 itemsByType.add(new ArrayList<>());
@@ -39,7 +43,31 @@ public final class RootTypes {
                 .map(items -> instance.copyConflictGroups(items.get(0)))
                 .toArray(int[][]::new);
         int[] counts = itemsByType.stream().mapToInt(List::size).toArray();
-        node = new PackingNode(instance.copyCapacities(), demands, counts, conflicts, groups);
+        AvailableHosts hosts = AvailableHosts.fromInstance(instance);
+        node = new PackingNode(
+                instance.copyCapacities(),
+                demands,
+                counts,
+                conflicts,
+                groups,
+                hosts,
+                findAdmittingHostTypes(hosts, demands));
+    }
+
+    private BitSet[] findAdmittingHostTypes(AvailableHosts hosts, long[][] demands) {
+        HostSupply supply = hosts.getSupply();
+        BitSet[] accepting = new BitSet[supply.getRestrictionCount()];
+        Arrays.setAll(
+                accepting,
+                restriction -> IntStream.range(0, supply.getTypeCount())
+                        .filter(hostType -> supply.isTypeAllowed(restriction, hostType))
+                        .collect(BitSet::new, BitSet::set, BitSet::or));
+        BitSet[] admitting = new BitSet[supply.getTypeCount() == 1 ? 0 : demands.length];
+        Arrays.setAll(
+                admitting,
+                type -> hosts.selectFittingTypes(
+                        accepting[supply.getRestriction(itemsByType.get(type).get(0))], demands[type]));
+        return admitting;
     }
 
     public PackingNode getNode() {
@@ -65,6 +93,16 @@ public final class RootTypes {
                     "hosts hold " + assignedCount + " items, expected " + hostByItem.length + ".");
         }
         return hostByItem;
+    }
+
+    /** Like {@link #groupItems(int[])}, with the type of each host unless {@code hostTypes} is empty. */
+    public List<Pattern> groupItems(int[] hostByItem, List<Integer> hostTypes) {
+        List<Pattern> patterns = groupItems(hostByItem);
+        return hostTypes.isEmpty()
+                ? patterns
+                : IntStream.range(0, patterns.size())
+                        .mapToObj(host -> patterns.get(host).withHostType(hostTypes.get(host)))
+                        .toList();
     }
 
     /** Returns the pattern of each host from 0 to the highest in {@code hostByItem}. Negative entries are skipped. */

@@ -12,7 +12,8 @@ public final class PriceVector {
     public final PackingNode node;
     private final long[] prices;
 
-    PriceVector(PackingNode node, long[] prices) {
+    /** Takes ownership of {@code prices}, which are non-negative and indexed by type. */
+    public PriceVector(PackingNode node, long[] prices) {
         this.node = node;
         this.prices = prices;
     }

@@ -1,0 +1,64 @@
+package io.roundpack.packing;
+
+import com.google.common.primitives.Ints;
+import io.roundpack.model.Instance;
+import io.roundpack.packing.hosts.HostCountSearch;
+import io.roundpack.packing.hosts.PriceCuts;
+import io.roundpack.packing.local.FirstFitDecreasing;
+import io.roundpack.packing.node.ConflictGroupBound;
+import io.roundpack.packing.node.HostCut;
+import io.roundpack.packing.node.Incumbent;
+import io.roundpack.packing.node.PackingNode;
+import io.roundpack.packing.node.Pattern;
+import io.roundpack.packing.node.RootTypes;
+import io.roundpack.packing.node.VolumeBound;
+import io.roundpack.records.packing.BoundCertificate;
+import io.roundpack.records.packing.ProblemRecord;
+import io.roundpack.search.WorkBudget;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Builds round 0: the better of first fit and the repaired current placement, and the best bound that needs no search. */
+final class InitialStates {
+    private InitialStates() {}
+
+    static List<Pattern> createPlacement(ProblemRecord record, RootTypes rootTypes) {
+        PackingNode root = rootTypes.getNode();
+        List<Pattern> fresh = FirstFitDecreasing.packItems(root);
+        if (record.getCurrentHostsCount() == 0) {
+            return fresh;
+        }
+        Incumbent best = new Incumbent(
+                root.getHosts().getSupply(),
+                FirstFitDecreasing.repairPatterns(root, groupCurrentHosts(record, rootTypes)),
+                0);
+        best.offer(fresh);
+        return best.getHosts();
+    }
+
+    /** A host without a type accepts no item, so its items count as unplaced. */
+    private static List<Pattern> groupCurrentHosts(ProblemRecord record, RootTypes rootTypes) {
+        List<Pattern> patterns = rootTypes.groupItems(Ints.toArray(record.getCurrentHostsList()));
+        return record.getHostTypesCount() == 0
+                ? patterns
+                : IntStream.range(0, Math.min(patterns.size(), record.getCurrentHostTypesCount()))
+                        .filter(host -> record.getCurrentHostTypes(host) >= 0)
+                        .mapToObj(host -> patterns.get(host).withHostType(record.getCurrentHostTypes(host)))
+                        .toList();
+    }
+
+    /** @param objective that of a placement, which no bound exceeds */
+    static BoundCertificate createCertificate(Instance instance, PackingNode root, int objective) {
+        BoundCertificate volume = VolumeBound.createCertificate(root);
+        BoundCertificate best = ConflictGroupBound.createCertificate(instance)
+                .filter(group -> group.getBound() > volume.getBound())
+                .orElse(volume);
+        if (!root.hasHostTypes() && instance.getHostSupply().getMinHostCount() <= best.getBound()) {
+            return best;
+        }
+        List<HostCut> priceCuts = root.hasHostTypes() ? PriceCuts.createMissingHostCuts(root) : List.of();
+        return new HostCountSearch(root, priceCuts, new WorkBudget(Long.MAX_VALUE))
+                .findHighestBound(best.getBound(), objective)
+                .orElse(best);
+    }
+}

@@ -1,0 +1,91 @@
+package io.roundpack.packing.hosts;
+
+import com.google.common.primitives.Doubles;
+import io.roundpack.packing.node.HostCut;
+import io.roundpack.packing.simplex.DualSimplex;
+import io.roundpack.packing.simplex.LinearProgram;
+import io.roundpack.packing.simplex.SparseVectors;
+import io.roundpack.search.WorkBudget;
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The LP that minimizes the number of hosts within bounds on their counts, subject to cuts. Its results are only proposals. */
+final class HostCountLp {
+    /** The cost of violating the cuts by one host. It makes the LP feasible, and its duals finite. */
+    private static final double VIOLATION_COST = 1e6;
+
+    private static final int ITERATIONS_PER_ROW = 50;
+    private static final double MAX_MULTIPLIER = 0x1p60;
+
+    /** By host type. */
+    final double[] counts;
+
+    /** By cut. Non-negative integers in proportion to the duals. */
+    final long[] multipliers;
+
+    /** The arrays are indexed by host type. */
+    HostCountLp(List<HostCut> cuts, int[] minCounts, int[] maxCounts, WorkBudget budget) {
+        int rowCount = cuts.size();
+        double[] scales = new double[rowCount];
+        double[] demands = new double[rowCount];
+        double[][] rows = new double[rowCount][];
+        double maxActivity = 1 + Arrays.stream(maxCounts).sum();
+        for (int row = 0; row < rowCount; row++) {
+            rows[row] = cuts.get(row).thresholds().stream()
+                    .mapToDouble(BigInteger::doubleValue)
+                    .toArray();
+            double deficit = cuts.get(row).total().doubleValue();
+            scales[row] = 1;
+            for (int hostType = 0; hostType < minCounts.length; hostType++) {
+                deficit -= minCounts[hostType] * rows[row][hostType];
+                scales[row] =
+                        Math.max(scales[row], minCounts[hostType] < maxCounts[hostType] ? rows[row][hostType] : 0);
+            }
+            demands[row] = -Doubles.constrainToRange(deficit / scales[row], -1, maxActivity);
+        }
+        // The columns are the rows' surpluses, the counts above their minimum, and the violation.
+        int columnCount = rowCount + minCounts.length + 1;
+        double[] costs = new double[columnCount];
+        double[] upperBounds = new double[columnCount];
+        Arrays.fill(upperBounds, 3 * maxActivity);
+        SparseVectors columns = new SparseVectors();
+        for (int row = 0; row < rowCount; row++) {
+            columns.addEntry(row, 1);
+            columns.finishVector();
+        }
+        for (int hostType = 0; hostType < minCounts.length; hostType++) {
+            costs[rowCount + hostType] = 1;
+            upperBounds[rowCount + hostType] = maxCounts[hostType] - minCounts[hostType];
+            for (int row = 0; row < rowCount && minCounts[hostType] < maxCounts[hostType]; row++) {
+                if (rows[row][hostType] > 0) {
+                    columns.addEntry(row, -rows[row][hostType] / scales[row]);
+                }
+            }
+            columns.finishVector();
+        }
+        IntStream.range(0, rowCount).forEach(row -> columns.addEntry(row, -1));
+        columns.finishVector();
+        costs[columnCount - 1] = VIOLATION_COST;
+        double[] weights = new double[rowCount];
+        Arrays.fill(weights, 1);
+        DualSimplex simplex = new DualSimplex(
+                new LinearProgram(columns, costs, upperBounds, demands),
+                IntStream.range(0, rowCount).toArray(),
+                weights,
+                budget);
+        simplex.solveLp(Double.POSITIVE_INFINITY, ITERATIONS_PER_ROW * rowCount + 2 * columnCount, budget);
+        budget.charge(5_000 + 30L * rowCount * columnCount);
+
+        double[] values = simplex.computeValues();
+        counts = new double[minCounts.length];
+        Arrays.setAll(counts, hostType -> minCounts[hostType] + values[rowCount + hostType]);
+        double[] duals = new double[rowCount];
+        Arrays.setAll(duals, row -> -simplex.getDual(row) > 1e-9 ? -simplex.getDual(row) / scales[row] : 0);
+        double maxDual = Math.max(Double.MIN_NORMAL, Doubles.max(duals));
+        multipliers = Arrays.stream(duals)
+                .mapToLong(dual -> (long) (dual / maxDual * MAX_MULTIPLIER))
+                .toArray();
+    }
+}

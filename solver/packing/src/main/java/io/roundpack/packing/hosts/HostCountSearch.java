@@ -1,0 +1,225 @@
+package io.roundpack.packing.hosts;
+
+import static io.roundpack.model.HostSupply.UNLIMITED_TYPE;
+
+import com.google.common.primitives.Ints;
+import io.roundpack.model.HostSupply;
+import io.roundpack.packing.node.HostCut;
+import io.roundpack.packing.node.PackingNode;
+import io.roundpack.records.packing.BoundCertificate;
+import io.roundpack.records.packing.HostTypeArgument;
+import io.roundpack.records.packing.HostTypeCut;
+import io.roundpack.records.packing.SumCut;
+import io.roundpack.search.WorkBudget;
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Derives a bound from cuts, by branch and bound over the counts of the host types. See docs/host-types.md. */
+public final class HostCountSearch {
+    /** The nodes of one tree, times the size of their LP. With many types, only the root is tried. */
+    private static final int MAX_TREE_SIZE = 100_000;
+
+    private static final int MAX_NODE_COUNT = 200;
+    private static final double MIN_FRACTION = 1e-6;
+    private static final int THRESHOLD_WORK = 60;
+
+    private final HostSupply supply;
+    private final List<HostCut> cuts;
+    private final WorkBudget budget;
+
+    /** The sum of the cuts by the duals of the root's LP, which is the same for every bound that needs no added host. */
+    private @Nullable Sum rootSum;
+
+    /** A cut, as the sum of {@link #cuts} times {@code multipliers}, which are by their index. */
+    private record Sum(Map<Integer, Long> multipliers, BigInteger total, List<BigInteger> thresholds) {}
+
+    /** Uses the free cuts of {@code node} and {@code priceCuts}, which must belong to it. */
+    public HostCountSearch(PackingNode node, List<HostCut> priceCuts, WorkBudget budget) {
+        supply = node.getHosts().getSupply();
+        // Free cuts come first, so that a price cut is used only where they do not suffice.
+        cuts = Stream.concat(node.getHosts().getFreeCuts().stream(), priceCuts.stream())
+                .toList();
+        this.budget = budget;
+    }
+
+    /** Returns the certificate of the highest bound found above {@code lowerBound}, at most {@code maxBound}. */
+    public Optional<BoundCertificate> findHighestBound(int lowerBound, int maxBound) {
+        Optional<BoundCertificate> best = Optional.empty();
+        int bound = lowerBound;
+        for (int limit = maxBound; bound < limit; ) {
+            int middle = (bound + limit + 1) / 2;
+            Optional<BoundCertificate> certificate = proveBound(middle, 1);
+            if (certificate.isPresent()) {
+                best = certificate;
+                bound = middle;
+            } else {
+                limit = middle - 1;
+            }
+        }
+        while (bound < maxBound) {
+            Optional<BoundCertificate> certificate = proveBound(++bound);
+            if (certificate.isEmpty()) {
+                break;
+            }
+            best = certificate;
+        }
+        return best;
+    }
+
+    /** Returns a certificate for {@code bound}, if the cuts imply it within a small tree. */
+    public Optional<BoundCertificate> proveBound(int bound) {
+        int lpSize = (1 + cuts.size()) * supply.getTypeCount();
+        return proveBound(bound, Ints.constrainToRange(MAX_TREE_SIZE / lpSize, 1, MAX_NODE_COUNT));
+    }
+
+    private Optional<BoundCertificate> proveBound(int bound, int maxNodeCount) {
+        Tree tree = new Tree(bound - 1, maxNodeCount);
+        return bound <= supply.getMinHostCount() || tree.refuteNode()
+                ? Optional.of(BoundCertificate.newBuilder()
+                        .setBound(bound)
+                        .setHostTypes(tree.argument)
+                        .build())
+                : Optional.empty();
+    }
+
+    private Sum addCuts(long[] multipliers) {
+        Map<Integer, Long> positive = new TreeMap<>();
+        BigInteger total = BigInteger.ZERO;
+        BigInteger[] thresholds = new BigInteger[supply.getTypeCount()];
+        Arrays.fill(thresholds, BigInteger.ZERO);
+        for (int index = 0; index < multipliers.length; index++) {
+            if (multipliers[index] > 0) {
+                HostCut cut = cuts.get(index);
+                BigInteger multiplier = BigInteger.valueOf(multipliers[index]);
+                positive.put(index, multipliers[index]);
+                total = total.add(multiplier.multiply(cut.total()));
+                Arrays.setAll(
+                        thresholds,
+                        hostType -> thresholds[hostType].add(
+                                multiplier.multiply(cut.thresholds().get(hostType))));
+            }
+        }
+        return new Sum(positive, total, List.of(thresholds));
+    }
+
+    /** The attempt to show that no counts with a sum of at most {@link #maxHostCount} satisfy all cuts. */
+    private final class Tree {
+        final HostTypeArgument.Builder argument = HostTypeArgument.newBuilder();
+        private final Map<HostTypeCut, Integer> indexByCut = new HashMap<>();
+        private final int maxHostCount;
+        private final int[] minCounts = new int[supply.getTypeCount()];
+        private final int[] maxCounts = new int[supply.getTypeCount()];
+        private int remainingNodeCount;
+
+        Tree(int maxHostCount, int maxNodeCount) {
+            this.maxHostCount = maxHostCount;
+            remainingNodeCount = maxNodeCount;
+            maxCounts[UNLIMITED_TYPE] = Math.max(0, maxHostCount - supply.getExistingHostCount());
+            for (int hostType = 1; hostType < minCounts.length; hostType++) {
+                minCounts[hostType] = supply.getExistingType(hostType).minCount();
+                maxCounts[hostType] = supply.getExistingType(hostType).maxCount();
+            }
+        }
+
+        /** Appends the steps of the current node, and returns whether they close it. */
+        boolean refuteNode() {
+            if (Arrays.stream(minCounts).sum() > maxHostCount) {
+                return addLeaf(0);
+            }
+            for (HostCut cut : cuts) {
+                if (isViolated(cut.total(), cut.thresholds())) {
+                    return addLeaf(addCut(cut.definition()));
+                }
+            }
+            // If every host may be used, the counts at their maximum satisfy all cuts.
+            if (cuts.isEmpty() || Arrays.stream(maxCounts).sum() <= maxHostCount) {
+                return false;
+            }
+            boolean isRoot = argument.getStepsCount() == 0;
+            if (--remainingNodeCount <= 0 && isRoot && rootSum != null) {
+                return closeBySum(rootSum);
+            }
+            HostCountLp lp = new HostCountLp(cuts, minCounts, maxCounts, budget);
+            Sum sum = addCuts(lp.multipliers);
+            rootSum = isRoot ? sum : rootSum;
+            return closeBySum(sum) || (remainingNodeCount > 0 && splitNode(lp.counts));
+        }
+
+        private boolean closeBySum(Sum sum) {
+            if (!isViolated(sum.total(), sum.thresholds())) {
+                return false;
+            }
+            SumCut.Builder definition = SumCut.newBuilder();
+            sum.multipliers()
+                    .forEach((index, multiplier) -> definition
+                            .addCuts(addCut(cuts.get(index).definition()))
+                            .addMultipliers(multiplier));
+            return addLeaf(addCut(HostTypeCut.newBuilder().setSum(definition).build()));
+        }
+
+        /** Splits on the most fractional of {@code counts}. */
+        private boolean splitNode(double[] counts) {
+            int selected = -1;
+            double maxFraction = MIN_FRACTION;
+            for (int hostType = 0; hostType < counts.length; hostType++) {
+                double fraction = Math.abs(counts[hostType] - Math.rint(counts[hostType]));
+                if (fraction > maxFraction
+                        && counts[hostType] > minCounts[hostType]
+                        && counts[hostType] < maxCounts[hostType]) {
+                    maxFraction = fraction;
+                    selected = hostType;
+                }
+            }
+            if (selected < 0) {
+                return false;
+            }
+            int count = (int) counts[selected];
+            argument.addStepsBuilder().getSplitBuilder().setHostType(selected).setCount(count);
+            return refuteChild(maxCounts, selected, count) && refuteChild(minCounts, selected, count + 1);
+        }
+
+        private boolean refuteChild(int[] bounds, int hostType, int childBound) {
+            int parentBound = bounds[hostType];
+            bounds[hostType] = childBound;
+            boolean isRefuted = refuteNode();
+            bounds[hostType] = parentBound;
+            return isRefuted;
+        }
+
+        /** Returns whether even the hosts with the highest {@code thresholds} stay below {@code total}. */
+        private boolean isViolated(BigInteger total, List<BigInteger> thresholds) {
+            budget.charge((long) THRESHOLD_WORK * minCounts.length);
+            int freeCount = maxHostCount - Arrays.stream(minCounts).sum();
+            BigInteger sum = BigInteger.ZERO;
+            for (int hostType : IntStream.range(0, minCounts.length)
+                    .boxed()
+                    .sorted(Comparator.comparing(thresholds::get).reversed())
+                    .toList()) {
+                int addedCount = Math.min(freeCount, maxCounts[hostType] - minCounts[hostType]);
+                freeCount -= addedCount;
+                sum = sum.add(
+                        thresholds.get(hostType).multiply(BigInteger.valueOf((long) minCounts[hostType] + addedCount)));
+            }
+            return sum.compareTo(total) < 0;
+        }
+
+        private int addCut(HostTypeCut definition) {
+            return indexByCut.computeIfAbsent(
+                    definition, key -> argument.addCuts(key).getCutsCount() - 1);
+        }
+
+        private boolean addLeaf(int cutIndex) {
+            argument.addStepsBuilder().setCut(cutIndex);
+            return true;
+        }
+    }
+}

@@ -1,0 +1,5 @@
+/** Bounds for hosts of several types: cuts, their trees and the search over the host counts. See docs/host-types.md. */
+@NullMarked
+package io.roundpack.packing.hosts;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,171 @@
+package io.roundpack.packing.node;
+
+import static io.roundpack.model.HostSupply.UNLIMITED_TYPE;
+
+import com.google.common.base.Suppliers;
+import com.google.common.math.LongMath;
+import io.roundpack.model.HostSupply;
+import io.roundpack.model.Instance;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * The hosts that a node may still use: for each host type its effective capacities and a range for its count. Immutable.
+ *
+ * <p>The objective of docs/host-types.md is linear on either side of the number of existing hosts. So a search either keeps
+ * to the existing hosts, or uses all of them and adds the fewest. On both sides it is the sum of the counts.
+ */
+public final class AvailableHosts {
+    /** The maximum count of {@link HostSupply#UNLIMITED_TYPE} while hosts may be added. */
+    private static final int UNLIMITED_COUNT = 1 << 30;
+
+    /** For a node whose hosts all have the node's own capacities. */
+    static final AvailableHosts IDENTICAL =
+            new AvailableHosts(HostSupply.IDENTICAL, new long[1][0], List::of, new int[1], new int[] {UNLIMITED_COUNT});
+
+    private final HostSupply supply;
+    private final long[][] capacities;
+    private final Supplier<List<HostCut>> freeCuts;
+    private final int[] minCounts;
+    private final int[] maxCounts;
+
+    private AvailableHosts(
+            HostSupply supply,
+            long[][] capacities,
+            Supplier<List<HostCut>> freeCuts,
+            int[] minCounts,
+            int[] maxCounts) {
+        this.supply = supply;
+        this.capacities = capacities;
+        this.freeCuts = freeCuts;
+        this.minCounts = minCounts;
+        this.maxCounts = maxCounts;
+    }
+
+    /** Returns the existing hosts of {@code instance}, or any number of hosts if they are identical. */
+    static AvailableHosts fromInstance(Instance instance) {
+        HostSupply supply = instance.getHostSupply();
+        long[][] capacities = computeEffectiveCapacities(instance);
+        int[] minCounts = new int[capacities.length];
+        int[] maxCounts = new int[capacities.length];
+        maxCounts[UNLIMITED_TYPE] = capacities.length == 1 ? UNLIMITED_COUNT : 0;
+        for (int hostType = 1; hostType < capacities.length; hostType++) {
+            minCounts[hostType] = supply.getExistingType(hostType).minCount();
+            maxCounts[hostType] = supply.getExistingType(hostType).maxCount();
+        }
+        return new AvailableHosts(
+                supply,
+                capacities,
+                Suppliers.memoize(() -> FreeCuts.createCuts(instance, capacities)),
+                minCounts,
+                maxCounts);
+    }
+
+    /** Applies the divisor rule of docs/host-types.md. */
+    private static long[][] computeEffectiveCapacities(Instance instance) {
+        long[][] capacities = new long[instance.getHostSupply().getTypeCount()][];
+        Arrays.setAll(capacities, instance::copyCapacities);
+        for (int dimension = 0; dimension < instance.getDimensionCount(); dimension++) {
+            long divisor = 0;
+            for (int item = 0; item < instance.getItemCount() && divisor != 1; item++) {
+                divisor = LongMath.gcd(divisor, instance.getDemand(item, dimension));
+            }
+            for (long[] hostCapacities : capacities) {
+                hostCapacities[dimension] -= hostCapacities[dimension] % Math.max(1, divisor);
+            }
+        }
+        return capacities;
+    }
+
+    /** Returns the hosts of a search that uses all existing ones, and adds others. */
+    public AvailableHosts allowAddedHosts() {
+        int[] newMinCounts = maxCounts.clone();
+        int[] newMaxCounts = maxCounts.clone();
+        newMinCounts[UNLIMITED_TYPE] = 0;
+        newMaxCounts[UNLIMITED_TYPE] = UNLIMITED_COUNT;
+        return withCounts(newMinCounts, newMaxCounts);
+    }
+
+    /** Takes ownership of the arrays, which are indexed by host type. */
+    public AvailableHosts withCounts(int[] newMinCounts, int[] newMaxCounts) {
+        return new AvailableHosts(supply, capacities, freeCuts, newMinCounts, newMaxCounts);
+    }
+
+    /** Returns the hosts that remain beside those of {@code patterns}. */
+    public AvailableHosts removeHosts(List<Pattern> patterns) {
+        int[] usedCounts = countByType(patterns);
+        int[] newMinCounts = new int[usedCounts.length];
+        int[] newMaxCounts = new int[usedCounts.length];
+        Arrays.setAll(newMinCounts, hostType -> Math.max(0, minCounts[hostType] - usedCounts[hostType]));
+        Arrays.setAll(newMaxCounts, hostType -> Math.max(0, maxCounts[hostType] - usedCounts[hostType]));
+        return withCounts(newMinCounts, newMaxCounts);
+    }
+
+    /** Returns the number of {@code patterns} on each host type. */
+    public int[] countByType(List<Pattern> patterns) {
+        int[] counts = new int[getTypeCount()];
+        patterns.forEach(pattern -> counts[pattern.getHostType()]++);
+        return counts;
+    }
+
+    /** Returns those of {@code hostTypes} that have room for {@code demands}. */
+    BitSet selectFittingTypes(BitSet hostTypes, long[] demands) {
+        BitSet fitting = new BitSet();
+        for (int hostType = hostTypes.nextSetBit(0); hostType >= 0; hostType = hostTypes.nextSetBit(hostType + 1)) {
+            long signs = 0;
+            for (int dimension = 0; dimension < demands.length; dimension++) {
+                signs |= capacities[hostType][dimension] - demands[dimension];
+            }
+            fitting.set(hostType, signs >= 0);
+        }
+        return fitting;
+    }
+
+    /** Returns the supply of the whole instance, whatever hosts this node has left. */
+    public HostSupply getSupply() {
+        return supply;
+    }
+
+    /** Returns the cuts of the whole instance that need no search. */
+    public List<HostCut> getFreeCuts() {
+        return freeCuts.get();
+    }
+
+    public int getTypeCount() {
+        return minCounts.length;
+    }
+
+    public long getEffectiveCapacity(int hostType, int dimension) {
+        return capacities[hostType][dimension];
+    }
+
+    public int getMinCount(int hostType) {
+        return minCounts[hostType];
+    }
+
+    public int getMaxCount(int hostType) {
+        return maxCounts[hostType];
+    }
+
+    public int[] copyMinCounts() {
+        return minCounts.clone();
+    }
+
+    public int[] copyMaxCounts() {
+        return maxCounts.clone();
+    }
+
+    public int sumMinCounts() {
+        return Arrays.stream(minCounts).sum();
+    }
+
+    public int sumMaxCounts() {
+        return Arrays.stream(maxCounts).sum();
+    }
+
+    public boolean mayAddHosts() {
+        return maxCounts[UNLIMITED_TYPE] > 0;
+    }
+}
