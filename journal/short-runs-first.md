@@ -28,3 +28,17 @@ The simulated leader of `OverloadSimulationTest`, 16 workers, an open night with
 | 4,000 | 40.2, 78.0 | 39.4, 77.2 | 36.6, 72.4 |
 
 The gain depends on where in the open night's round the runs arrive: its last tasks are short, and free their slots anyway.
+
+## An early deadline behind a backlog
+
+Behind 396 queued nights on 4 slots, a night of 14 VMs with a deadline of 30 s was never searched. Three rules each ignored its deadline,
+and any one of them could hold it:
+
+| Rule | Change |
+|---|---|
+| The 68 admitted runs filled the limit on new runs | The limit counts only runs whose deadlines are not later. Equal deadlines arrive in order, so a burst is still limited |
+| Among owners without a slot, the earliest job came first, so it waited for 68 jobs | The earliest deadline comes first. Pure deadline order would let four stalled runs keep four slots, so eight times the stalled work is added |
+| With more owners than slots nobody is above its share, so nothing was preempted | The next owner takes one slot from an owner with eight times as long to its deadline |
+
+The night now ends after 1.0 s behind 323 queued runs (one run, three masters on a busy machine). The three changes were not measured one
+by one. A night with a late deadline still waits behind the backlog; that needs shares for teams.
