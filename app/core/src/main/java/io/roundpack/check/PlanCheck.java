@@ -14,6 +14,7 @@ import io.roundpack.model.Workload;
 import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.output.MigrationReplay;
 import io.roundpack.verifier.output.MoveBoundCheck;
+import io.roundpack.verifier.output.PlacementAudit;
 import io.roundpack.verifier.output.UnplannedAudit;
 import java.util.List;
 import java.util.Optional;
@@ -38,6 +39,7 @@ public final class PlanCheck {
         Plan plan = delivered.plan();
         try {
             Plan parsed = PlanCsv.parsePlacement(PlanCsv.formatPlacement(plan), plan.getWorkload());
+            PlacementAudit.checkPlan(parsed);
             delivered
                     .moves()
                     .ifPresent(moves -> checkValue(
@@ -94,6 +96,7 @@ public final class PlanCheck {
                         row.lowerBound(),
                         plan.countMovedVms());
                 if (needsReplay.test(row)) {
+                    PlacementAudit.checkPlan(plan);
                     var unused = MigrationReplay.replayMigrations(
                             plan, moves.limits().maxParallelMoves());
                 }

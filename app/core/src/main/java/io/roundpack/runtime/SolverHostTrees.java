@@ -11,9 +11,12 @@ import io.roundpack.verifier.certificate.HostTreeProducer;
 public final class SolverHostTrees implements HostTreeProducer {
     private final CountKnapsacks knapsacks;
 
-    public SolverHostTrees(Instance instance, long[] itemPrices, int maxGroupRowCount) {
+    public SolverHostTrees(Instance instance, int hostType, long[] itemPrices, int maxGroupRowCount) {
         knapsacks = new CountKnapsacks(
-                ItemNode.createNode(instance), itemPrices, maxGroupRowCount, new WorkBudget(Long.MAX_VALUE));
+                ItemNode.createNode(instance, hostType),
+                ItemNode.createPrices(instance, hostType, itemPrices),
+                maxGroupRowCount,
+                new WorkBudget(Long.MAX_VALUE));
     }
 
     @Override

@@ -9,22 +9,15 @@ import io.roundpack.records.packing.PriceArgument;
 import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.proto.HostClaim;
 import io.roundpack.verifier.proto.HostClaims;
-import java.time.Duration;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Proves the claims of docs/move-bound.md that need a count tree. */
 public final class HostProofs {
-    /** A certificate records no effort, so this is the typical cost on a worker. See journal/move-verifier.md. */
-    private static final long NANOS_PER_CLAIM_AND_ITEM = 15_000;
-
     private HostProofs() {}
-
-    /** Returns the approximate time of {@link #proveClaims} on one core. */
-    public static Duration estimateTime(HostClaims claims) {
-        return Duration.ofNanos(NANOS_PER_CLAIM_AND_ITEM * claims.getClaimsCount() * claims.getItemPricesCount());
-    }
 
     /**
      * Proves {@code claims}, which {@link MoveCertificateCheck} has derived.
@@ -34,17 +27,25 @@ public final class HostProofs {
      */
     public static long proveClaims(Instance instance, HostClaims claims, HostTreeProducer.Factory producers) {
         int[] items = IntStream.range(0, instance.getItemCount()).toArray();
-        TypeTable table = new TypeTable(instance, items);
-        HostTreeProducer producer = CountClaim.callProducer(() ->
-                producers.openLeaf(instance, Longs.toArray(claims.getItemPricesList()), claims.getMaxGroupRowCount()));
+        BitSet holdableItems = findHoldableItems(instance, claims.getHostType());
+        TypeTable table = new TypeTable(instance, items)
+                .withCapacities(Arrays.stream(instance.copyCapacities(claims.getHostType()))
+                        .map(capacity -> Math.max(1, capacity))
+                        .toArray());
+        HostTreeProducer producer = CountClaim.callProducer(() -> producers.openLeaf(
+                instance,
+                claims.getHostType(),
+                Longs.toArray(claims.getItemPricesList()),
+                claims.getMaxGroupRowCount()));
         long stepCount = 0;
         for (HostClaim claim : claims.getClaimsList()) {
             long[] dualValues = Longs.toArray(claims.getNewHostDualValuesList());
             claim.getDualValuesMap().forEach((item, dualValue) -> dualValues[item] = dualValue);
+            Arrays.setAll(dualValues, item -> holdableItems.get(item) ? dualValues[item] : 0);
             try {
                 stepCount += CountClaim.callProducer(() -> {
                     HostTreeProducer.Tree tree = producer.openTree(dualValues.clone(), claim.getValue());
-                    PriceArgument argument = checkTree(tree, dualValues);
+                    PriceArgument argument = checkTree(tree, dualValues, holdableItems);
                     Knapsack knapsack = new Knapsack(table, argument, claim.getValue());
                     CountRows rows = new CountRows(instance, items, knapsack, argument.getCountBranching());
                     CountProof proof = new CountProof(new CountNode(knapsack, rows), List.of());
@@ -59,8 +60,22 @@ public final class HostProofs {
         return stepCount;
     }
 
+    /** Returns the items that a host of {@code hostType} accepts, and that alone fit it. */
+    static BitSet findHoldableItems(Instance instance, int hostType) {
+        long[] capacities = instance.copyCapacities(hostType);
+        BitSet items = new BitSet();
+        for (int item = 0; item < instance.getItemCount(); item++) {
+            boolean isHoldable = instance.getHostSupply().acceptsItem(hostType, item);
+            for (int dimension = 0; isHoldable && dimension < capacities.length; dimension++) {
+                isHoldable = instance.getDemand(item, dimension) <= capacities[dimension];
+            }
+            items.set(item, isHoldable);
+        }
+        return items;
+    }
+
     /** Returns an immutable copy of the order and the rows of {@code tree}, with {@code dualValues} as the prices. */
-    private static PriceArgument checkTree(HostTreeProducer.Tree tree, long[] dualValues) {
+    private static PriceArgument checkTree(HostTreeProducer.Tree tree, long[] dualValues, BitSet holdableItems) {
         PriceArgument argument = PriceArgument.newBuilder()
                 .addAllPrices(Longs.asList(dualValues))
                 .addAllOrder(tree.order())
@@ -69,10 +84,10 @@ public final class HostProofs {
         Set<Integer> order = Set.copyOf(argument.getOrderList());
         checkCondition(
                 order.size() == argument.getOrderCount()
-                        && order.stream().allMatch(item -> item >= 0 && item < dualValues.length)
+                        && order.stream().allMatch(item -> item >= 0 && holdableItems.get(item))
                         && IntStream.range(0, dualValues.length)
                                 .allMatch(item -> dualValues[item] == 0 || order.contains(item)),
-                "order must hold distinct items, among them each with a positive dual value");
+                "order must hold distinct items that the host can hold, among them each with a positive dual value");
         PriceArguments.checkCountBranching(argument);
         return argument;
     }

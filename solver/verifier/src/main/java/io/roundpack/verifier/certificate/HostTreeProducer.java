@@ -6,13 +6,13 @@ import io.roundpack.records.packing.CountRow;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** The untrusted source of the count trees of one leaf of docs/move-bound.md. Only one thread uses it. */
+/** The untrusted source of the count trees of one host type and leaf of docs/move-bound.md. Only one thread uses it. */
 @FunctionalInterface
 public interface HostTreeProducer {
     /** Must be thread-safe. */
     @FunctionalInterface
     interface Factory {
-        HostTreeProducer openLeaf(Instance instance, long[] itemPrices, int maxGroupRowCount);
+        HostTreeProducer openLeaf(Instance instance, int hostType, long[] itemPrices, int maxGroupRowCount);
     }
 
     /** A count tree in which each item is a type. {@code stream} writes the steps of its root to a sink. */

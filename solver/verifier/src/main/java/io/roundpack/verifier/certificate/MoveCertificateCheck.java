@@ -11,6 +11,7 @@ import com.google.common.math.LongMath;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import io.roundpack.model.HostSupply;
 import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
 import io.roundpack.records.moves.MoveBranching;
@@ -22,12 +23,15 @@ import io.roundpack.verifier.proto.HostClaim;
 import io.roundpack.verifier.proto.HostClaims;
 import java.math.RoundingMode;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
 /** The arithmetic of the certificates of docs/move-bound.md. Their bounds hold if {@link HostProofs} proves the claims. */
@@ -37,32 +41,49 @@ public final class MoveCertificateCheck {
 
     private static final int ANY_ITEM = -1;
 
+    private final Workload workload;
     private final int itemCount;
+    /** No placement has more hosts that are used or {@code keep_on}. */
+    private final int maxCountedHostCount;
+
+    private final Map<Integer, BitSet> holdableItemsByType = new HashMap<>();
     /** For each listed host h, each item i occurs k(i, h) times. */
     private final List<Multiset<Integer>> currentItems = new ArrayList<>();
 
     private final List<List<Leaf>> leavesByCertificate = new ArrayList<>();
     private final List<HostClaims> claims = new ArrayList<>();
 
-    /** States whether {@code host} holds {@code item}, which may be {@link #ANY_ITEM}. */
+    /** States whether {@code host} holds {@code item}, which may be {@link #ANY_ITEM}. Being {@code keep_on} counts as holding any. */
     private record Restriction(int host, int item, boolean holds) {}
 
     /**
      * The terms of a leaf's bound.
      *
      * @param slack S R plus the item prices, less the values of the required hosts
-     * @param optionalValues those of the other listed hosts that exceed {@code newHostValue}, in descending order
+     * @param optionalValues those of the other listed hosts that are not excluded, in descending order
      */
     private record Leaf(long stayPrice, long slack, int requiredCount, List<Long> optionalValues, long newHostValue) {
-        long computeBound(int hostCount) {
+        /** Returns the bound for {@code hostCount} hosts that are used or required, of which {@code maxNewCount} may be new. */
+        long computeBound(int hostCount, int maxNewCount) {
             long remainder = slack;
-            for (int index = 0; index < hostCount - requiredCount; index++) {
-                remainder = Math.subtractExact(
-                        remainder, index < optionalValues.size() ? optionalValues.get(index) : newHostValue);
+            int listedCount = 0;
+            int newCount = 0;
+            for (int count = requiredCount; count < hostCount; count++) {
+                long listedValue = listedCount < optionalValues.size() ? optionalValues.get(listedCount) : 0;
+                if (newCount < maxNewCount && newHostValue >= listedValue) {
+                    remainder = Math.subtractExact(remainder, newHostValue);
+                    newCount++;
+                } else {
+                    remainder = Math.subtractExact(remainder, listedValue);
+                    listedCount++;
+                }
             }
             return LongMath.divide(Math.max(0, remainder), stayPrice, RoundingMode.CEILING);
         }
     }
+
+    /** Hosts with equal knapsacks need one count tree, for the lowest of their values. */
+    private record KnapsackKey(int hostType, Map<Integer, Long> dualValues) {}
 
     /**
      * Reads the certificates in {@code content}, a serialized {@link MoveCertificates}.
@@ -70,12 +91,17 @@ public final class MoveCertificateCheck {
      * @throws VerificationException if one is malformed
      */
     public MoveCertificateCheck(Workload workload, ByteString content) {
+        this.workload = workload;
         itemCount = workload.getInstance().getItemCount();
+        maxCountedHostCount = itemCount
+                + (int) workload.getHosts().stream()
+                        .filter(host -> host.keepOn() && host.acceptsVms())
+                        .count();
         List<Restriction> restrictions = new ArrayList<>();
         Map<String, Integer> hostIndexes = new HashMap<>();
         workload.getHosts().forEach(host -> {
-            if (!host.acceptsVms()) {
-                restrictions.add(new Restriction(currentItems.size(), ANY_ITEM, false));
+            if (!host.acceptsVms() || host.keepOn()) {
+                restrictions.add(new Restriction(currentItems.size(), ANY_ITEM, host.acceptsVms()));
             }
             hostIndexes.put(host.name(), currentItems.size());
             currentItems.add(HashMultiset.create());
@@ -101,14 +127,18 @@ public final class MoveCertificateCheck {
 
     /** Returns the greatest bound of a certificate for at most {@code hostCount} hosts, or 0 if there is none. */
     public int computeBound(int hostCount) {
-        // No placement uses more hosts than there are items.
-        int usedCount = Math.min(hostCount, itemCount);
         return Ints.saturatedCast(leavesByCertificate.stream()
                 .mapToLong(leaves -> leaves.stream()
-                        .mapToLong(leaf -> leaf.computeBound(usedCount))
+                        .mapToLong(leaf -> computeBound(leaf, hostCount))
                         .min()
                         .orElseThrow())
                 .reduce(0, Math::max));
+    }
+
+    private long computeBound(Leaf leaf, int hostCount) {
+        return leaf.computeBound(
+                Math.min(hostCount, maxCountedHostCount),
+                hostCount - workload.getInstance().getHostSupply().getExistingHostCount());
     }
 
     /** Returns the claims that need a count tree, divided into independent tasks. */
@@ -180,14 +210,14 @@ public final class MoveCertificateCheck {
             if (required.get(host)) {
                 slack = Math.subtractExact(slack, prices.getHostValues(host));
                 requiredCount++;
-            } else if (prices.getHostValues(host) > newHostValue) {
+            } else {
                 optionalValues.add(prices.getHostValues(host));
             }
         }
         optionalValues.sort(Comparator.reverseOrder());
         Leaf leaf = new Leaf(prices.getStayPrice(), slack, requiredCount, optionalValues, newHostValue);
         // If this does not overflow, no smaller host count does.
-        var unused = leaf.computeBound(itemCount);
+        var unused = computeBound(leaf, Integer.MAX_VALUE);
         return leaf;
     }
 
@@ -201,15 +231,23 @@ public final class MoveCertificateCheck {
         long[] newHostDualValues = IntStream.range(0, itemCount)
                 .mapToLong(item -> fixedHosts.containsKey(item) ? 0 : Math.max(0, prices.getItemPrices(item)))
                 .toArray();
-        long newHostTotal = Arrays.stream(newHostDualValues).reduce(0, Math::addExact);
-        List<HostClaim> openClaims = new ArrayList<>();
-        if (prices.getNewHostValue() < newHostTotal) {
-            openClaims.add(
+        Map<Integer, Long> totalsByType = new HashMap<>();
+        IntToLongFunction baseTotals = hostType -> totalsByType.computeIfAbsent(
+                hostType,
+                unused -> getHoldableItems(hostType).stream()
+                        .mapToLong(item -> newHostDualValues[item])
+                        .reduce(0, Math::addExact));
+        Map<KnapsackKey, HostClaim> openClaims = new LinkedHashMap<>();
+        if (prices.getNewHostValue() < baseTotals.applyAsLong(HostSupply.UNLIMITED_TYPE)) {
+            openClaims.put(
+                    new KnapsackKey(HostSupply.UNLIMITED_TYPE, Map.of()),
                     HostClaim.newBuilder().setValue(prices.getNewHostValue()).build());
         }
         for (int host : hosts) {
+            int hostType = workload.getTypeOfHost(host);
             Map<Integer, Long> dualValues = computeDualValues(prices, host, restrictions, fixedHosts);
-            long total = newHostTotal;
+            dualValues.keySet().removeIf(item -> !getHoldableItems(hostType).get(item));
+            long total = baseTotals.applyAsLong(hostType);
             long maxGain = 0;
             for (Map.Entry<Integer, Long> entry : dualValues.entrySet()) {
                 long gain = entry.getValue() - newHostDualValues[entry.getKey()];
@@ -218,11 +256,14 @@ public final class MoveCertificateCheck {
             }
             long value = prices.getHostValues(host);
             if (value < total && value - prices.getNewHostValue() < maxGain) {
-                openClaims.add(HostClaim.newBuilder()
-                        .setHost(host)
-                        .setValue(value)
-                        .putAllDualValues(dualValues)
-                        .build());
+                openClaims.merge(
+                        new KnapsackKey(hostType, dualValues),
+                        HostClaim.newBuilder()
+                                .setHost(host)
+                                .setValue(value)
+                                .putAllDualValues(dualValues)
+                                .build(),
+                        BinaryOperator.minBy(Comparator.comparingLong(HostClaim::getValue)));
             }
         }
         HostClaims leaf = HostClaims.newBuilder()
@@ -231,11 +272,23 @@ public final class MoveCertificateCheck {
                 .setMaxGroupRowCount(prices.getMaxGroupRowCount())
                 .addAllNewHostDualValues(Longs.asList(newHostDualValues))
                 .build();
-        Lists.partition(openClaims, CLAIMS_PER_TASK)
-                .forEach(part -> claims.add(leaf.toBuilder().addAllClaims(part).build()));
+        Map<Integer, List<HostClaim>> claimsByType = new TreeMap<>();
+        openClaims.forEach((key, claim) -> claimsByType
+                .computeIfAbsent(key.hostType, unused -> new ArrayList<>())
+                .add(claim));
+        claimsByType.forEach((hostType, typeClaims) -> Lists.partition(typeClaims, CLAIMS_PER_TASK)
+                .forEach(part -> claims.add(leaf.toBuilder()
+                        .setHostType(hostType)
+                        .addAllClaims(part)
+                        .build())));
     }
 
-    /** Returns p(i, {@code host}) for each item i for which it can differ from p(i, new). */
+    private BitSet getHoldableItems(int hostType) {
+        return holdableItemsByType.computeIfAbsent(
+                hostType, unused -> HostProofs.findHoldableItems(workload.getInstance(), hostType));
+    }
+
+    /** Returns p(i, {@code host}) for each item i for which it can differ from p(i, new), as if the host could hold i. */
     private Map<Integer, Long> computeDualValues(
             MovePrices prices, int host, List<Restriction> restrictions, Map<Integer, Integer> fixedHosts) {
         List<Restriction> itemRestrictions = restrictions.stream()

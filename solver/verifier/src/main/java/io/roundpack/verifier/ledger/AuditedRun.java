@@ -8,23 +8,19 @@ import io.roundpack.records.ledger.Manifest;
 import io.roundpack.records.ledger.NodeCertificate;
 import io.roundpack.records.ledger.RoundLedger;
 import io.roundpack.records.ledger.SubtreeList;
-import io.roundpack.records.ledger.TaskKindRecord;
 import io.roundpack.records.ledger.TaskRecord;
 import io.roundpack.store.BlobId;
 import io.roundpack.verifier.VerificationException;
-import io.roundpack.verifier.certificate.HostProofs;
 import io.roundpack.verifier.certificate.PackingRules;
 import io.roundpack.verifier.proto.ClosingTask;
 import io.roundpack.verifier.proto.HostClaims;
 import io.roundpack.verifier.proto.ProofTask;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * A run whose records are consistent. The lower bound of each manifest holds if the stored bounds and the bounds of the
@@ -41,7 +37,6 @@ public record AuditedRun(
         List<StoredBound> storedBounds,
         long closedSubtreeCount,
         List<HostClaims> moveClaims) {
-    private static final String MAIN_TREE_KIND = "main_tree";
     /**
      * A bound whose certificate is in the ledger.
      *
@@ -107,26 +102,6 @@ public record AuditedRun(
     /** Returns the blob that holds the move certificates of {@code manifest}. */
     public ByteString readRefinement(Manifest manifest) throws IOException {
         return records.readBytes(manifest.getRefinement().getContent());
-    }
-
-    /** Returns the approximate time of {@link #iterateProofTasks} on one core. A search inside one task counts as zero. */
-    public Duration estimateProofTime() throws IOException {
-        Duration time = Stream.concat(
-                        listPriceBounds().stream().map(ProofShards::estimateTime),
-                        moveClaims.stream().map(HostProofs::estimateTime))
-                .reduce(Duration.ZERO, Duration::plus);
-        for (Manifest manifest : manifests) {
-            for (TaskKindRecord kind : manifest.getTaskKindsList()) {
-                if (kind.getKind().equals(MAIN_TREE_KIND)) {
-
-                    time = time.plusNanos(ProofShards.NANOS_PER_WORK_UNIT
-                            * kind.getWorkUnits()
-                            / kind.getTaskCount()
-                            * listClosingTasks(manifest).size());
-                }
-            }
-        }
-        return time;
     }
 
     /** Returns the tasks of a round that closed subtrees of the main tree. */

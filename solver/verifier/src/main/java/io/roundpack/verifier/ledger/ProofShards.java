@@ -27,7 +27,7 @@ final class ProofShards {
     private static final Duration SHARD_TIME = Duration.ofMillis(500);
 
     /** The solver's work unit is about a nanosecond, and the verifier searches at about half its speed. */
-    static final int NANOS_PER_WORK_UNIT = 2;
+    private static final int NANOS_PER_WORK_UNIT = 2;
 
     private ProofShards() {}
 
@@ -35,12 +35,6 @@ final class ProofShards {
     static long estimateNodeCount(BoundTrees.Tree tree) {
         long nanosPerNode = SHARD_TIME.toNanos() / getShardNodeCount(tree.record.getDefinition());
         return Math.max(tree.estimatedNodeCount, NANOS_PER_WORK_UNIT * tree.estimatedWorkUnits / nanosPerNode);
-    }
-
-    static Duration estimateTime(StoredBound bound) {
-        return SHARD_TIME
-                .dividedBy(getShardNodeCount(bound.certificate().getCertificate()))
-                .multipliedBy(bound.estimatedNodeCount());
     }
 
     private static long getShardNodeCount(ByteString certificate) {

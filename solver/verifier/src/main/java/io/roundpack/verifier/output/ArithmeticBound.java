@@ -3,22 +3,53 @@ package io.roundpack.verifier.output;
 import com.google.common.math.BigIntegerMath;
 import io.roundpack.model.ConflictGroups;
 import io.roundpack.model.ExactDemands;
+import io.roundpack.model.HostType;
 import io.roundpack.model.Instance;
 import io.roundpack.model.Resource;
 import io.roundpack.model.Workload;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
+import java.util.Comparator;
+import java.util.List;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /** The bound on hosts that needs no search and trusts no record. It holds for the exact demands. */
 public final class ArithmeticBound {
     private ArithmeticBound() {}
 
-    /** Returns the hosts that a total demand or a conflict group requires. */
+    /** Returns the hosts that a total demand, a conflict group or a minimum count requires. */
     public static int computeBound(Workload workload) {
-        return computeBound(
-                workload, dimension -> BigInteger.valueOf(workload.getInstance().getCapacity(dimension)));
+        Instance instance = workload.getInstance();
+        int bound = computeBound(workload, dimension -> BigInteger.valueOf(instance.getCapacity(dimension)));
+        return IntStream.range(0, instance.getDimensionCount())
+                .map(dimension -> countExistingHosts(workload, dimension))
+                .reduce(Math.max(bound, instance.getHostSupply().getMinHostCount()), Math::max);
+    }
+
+    /** Adds the largest existing hosts to those that stay on, until they hold the total demand or none is left. */
+    private static int countExistingHosts(Workload workload, int dimension) {
+        List<HostType> types = workload.getInstance().getHostSupply().getExistingTypes().stream()
+                .sorted(Comparator.comparingLong(type -> -type.capacities().get(dimension)))
+                .toList();
+        if (types.isEmpty()) {
+            return 0;
+        }
+        BigInteger demand = ExactDemands.sumMinDemands(workload, dimension);
+        int hostCount = 0;
+        for (HostType type : types) {
+            hostCount += type.minCount();
+            demand = demand.subtract(
+                    BigInteger.valueOf(type.capacities().get(dimension)).multiply(BigInteger.valueOf(type.minCount())));
+        }
+        for (HostType type : types) {
+            for (int count = type.minCount(); count < type.maxCount() && demand.signum() > 0; count++) {
+                hostCount++;
+                demand = demand.subtract(BigInteger.valueOf(type.capacities().get(dimension)));
+            }
+        }
+        return hostCount + (demand.signum() > 0 ? 1 : 0);
     }
 
     private static int computeBound(Workload workload, IntFunction<BigInteger> capacities) {

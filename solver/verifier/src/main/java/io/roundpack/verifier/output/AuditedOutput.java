@@ -9,6 +9,7 @@ import io.roundpack.formats.output.InstanceJson;
 import io.roundpack.formats.output.PlanCsv;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Instance;
+import io.roundpack.model.PackingRecords;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Workload;
 import io.roundpack.records.ledger.BlobReference;
@@ -25,7 +26,6 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -66,6 +66,7 @@ public record AuditedOutput(Plan plan, Manifest manifest, int lowerBound) {
         AuditedOutput output = new AuditedOutput(
                 parsePlan(instanceJson, placementCsv), run.manifests().get(round), result.getCount("lower_bound"));
         checkInstance(output.plan.getWorkload(), run);
+        PlacementAudit.checkPlan(output.plan);
         result.checkField(
                 "instance_sha256", Hashing.sha256().hashBytes(instanceJson).toString());
         result.checkField(
@@ -115,25 +116,22 @@ public record AuditedOutput(Plan plan, Manifest manifest, int lowerBound) {
     /** Checks that {@code workload} is the problem of {@code run}. */
     public static void checkInstance(Workload workload, AuditedRun run) {
         Instance solved = run.rules().getInstance();
-        Instance published = workload.getInstance();
         checkCondition(
-                Arrays.equals(published.copyCapacities(), solved.copyCapacities())
-                        && published.getItemCount() == solved.getItemCount()
-                        && IntStream.range(0, solved.getItemCount())
-                                .allMatch(item -> Arrays.equals(published.copyDemands(item), solved.copyDemands(item))
-                                        && Arrays.equals(
-                                                published.copyConflictGroups(item), solved.copyConflictGroups(item))),
+                PackingRecords.toRecord(workload.getInstance()).equals(PackingRecords.toRecord(solved)),
                 "%s differs from the problem that the ledger solves",
                 InstanceJson.FILE_NAME);
+        HostSupplyAudit.checkSupply(workload, solved);
     }
 
     private void checkResult(JsonRecord result, AuditedRun run) {
         int hostCount = plan.getHostCount();
         int gap = hostCount - lowerBound;
-        // The migration phase may save a host, and spends hosts only for a limit or a price of moves.
+        // The migration phase may save a host, and spends hosts only for a limit or a price of moves, or for a
+        // plan that the existing hosts can execute.
         checkCondition(
                 hostCount >= manifest.getLowerBound()
                         && (hostCount <= manifest.getIncumbentObjective()
+                                || !plan.getWorkload().canAddHosts()
                                 || Stream.of("max_moves", "power_off_price", "fewest_moves")
                                         .anyMatch(result::hasField)),
                 "%s uses %d hosts, outside the ledger's range [%d, %d]",

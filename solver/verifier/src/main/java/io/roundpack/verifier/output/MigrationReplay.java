@@ -36,6 +36,7 @@ public final class MigrationReplay {
     private static final int MAX_MOVES_PER_VM = 2;
 
     private final Workload workload;
+    private final HostRules rules;
     private final int maxParallelMoves;
     private final Set<String> closedHosts;
     private final Map<String, Vm> vmsByName = new HashMap<>();
@@ -52,7 +53,6 @@ public final class MigrationReplay {
     /** By host that a move has entered, the anti-affinity groups of its VMs. */
     private final Map<String, Multiset<String>> groupsByTarget = new HashMap<>();
 
-    private final Map<String, List<Resource>> resourcesByTarget = new HashMap<>();
     private final IdentityHashMap<List<Resource>, List<LoadLimits>> limitsByResources = new IdentityHashMap<>();
     private final SetMultimap<String, String> affinityGroups = HashMultimap.create();
     private final Map<String, String> finalHosts = new HashMap<>();
@@ -61,14 +61,15 @@ public final class MigrationReplay {
     private record LoadLimits(BigInteger maxLoad, BigDecimal maxExactLoad, BigInteger usableLoad) {
         LoadLimits(Resource resource) {
             this(
-                    resource.computeLoadLimit(),
-                    resource.computeLimitQuantity().multiply(new BigDecimal(resource.scale())),
-                    resource.scaleQuantity(resource.computeUsableQuantity()));
+                    resource.computeLoadLimit().max(BigInteger.ZERO),
+                    resource.computeLimitQuantity().max(BigDecimal.ZERO).multiply(new BigDecimal(resource.scale())),
+                    HostRules.computeUsableLoad(resource));
         }
     }
 
     private MigrationReplay(Plan plan, int maxParallelMoves) {
         this.workload = plan.getWorkload();
+        rules = new HostRules(workload);
         this.maxParallelMoves = maxParallelMoves;
         closedHosts = workload.getHosts().stream()
                 .filter(host -> !host.acceptsVms())
@@ -194,13 +195,14 @@ public final class MigrationReplay {
 
     private void enterHost(Vm vm, String host) {
         checkCondition(!closedHosts.contains(host), "host %s is in maintenance or unavailable", quoteText(host));
+        rules.checkAccepted(vm, host);
         checkAntiAffinity(vm, host);
         BigInteger[] load = changeLoad(vm, host, true);
         BigDecimal[] exactLoad = Objects.requireNonNull(exactLoads.get(host));
         BigDecimal[] peakLoad = peakLoads.computeIfAbsent(host, unused -> exactLoad.clone());
         Arrays.setAll(peakLoad, dimension -> peakLoad[dimension].max(exactLoad[dimension]));
         boolean usesHeadroom = false;
-        List<Resource> resources = resourcesByTarget.computeIfAbsent(host, workload::getHostResources);
+        List<Resource> resources = rules.getResources(host);
         List<LoadLimits> hostLimits = limitsByResources.computeIfAbsent(
                 resources, unused -> resources.stream().map(LoadLimits::new).toList());
         for (int dimension = 0; dimension < load.length; dimension++) {

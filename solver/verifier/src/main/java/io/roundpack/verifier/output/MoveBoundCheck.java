@@ -6,11 +6,12 @@ import static java.util.stream.Collectors.groupingBy;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.roundpack.model.ExactDemands;
-import io.roundpack.model.Host;
-import io.roundpack.model.Instance;
+import io.roundpack.model.HostSupply;
 import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
 import io.roundpack.verifier.VerificationException;
@@ -18,7 +19,6 @@ import io.roundpack.verifier.certificate.MoveCertificateCheck;
 import io.roundpack.verifier.proto.HostClaims;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -79,25 +79,32 @@ public final class MoveBoundCheck {
     }
 
     private static List<Long> listStayingCounts(Workload workload) {
-        Map<String, List<Vm>> vmsByHost = workload.getVms().stream()
-                .filter(vm -> vm.currentHost() != null)
-                .collect(groupingBy(Vm::currentHost));
-        return workload.getHosts().stream()
-                .filter(Host::acceptsVms)
-                .map(host -> countStayingVms(workload, vmsByHost.getOrDefault(host.name(), List.of())))
+        HostSupply supply = workload.getInstance().getHostSupply();
+        ListMultimap<Integer, Vm> vmsByHost = ArrayListMultimap.create();
+        for (int vmIndex = 0; vmIndex < workload.getVms().size(); vmIndex++) {
+            Vm vm = workload.getVms().get(vmIndex);
+            int host = workload.findHostIndex(vm.currentHost());
+            if (host != Workload.NO_HOST
+                    && workload.getHosts().get(host).acceptsVms()
+                    && supply.acceptsItem(workload.getTypeOfHost(host), workload.getItemOfVm(vmIndex))) {
+                vmsByHost.put(host, vm);
+            }
+        }
+        return vmsByHost.keySet().stream()
+                .map(host -> countStayingVms(workload, workload.getTypeOfHost(host), vmsByHost.get(host)))
                 .sorted(Comparator.reverseOrder())
                 .toList();
     }
 
-    private static long countStayingVms(Workload workload, List<Vm> vms) {
-        Instance instance = workload.getInstance();
+    private static long countStayingVms(Workload workload, int hostType, List<Vm> vms) {
+        long[] capacities = workload.getInstance().copyCapacities(hostType);
         long count = vms.size()
                 + 1
                 - findGreatestFrequency(vms.stream()
                         .flatMap(vm -> vm.antiAffinityGroups().stream().distinct()));
-        for (int dimension = 0; dimension < instance.getDimensionCount(); dimension++) {
+        for (int dimension = 0; dimension < capacities.length; dimension++) {
             int index = dimension;
-            long residual = instance.getCapacity(dimension);
+            long residual = capacities[dimension];
             long fittingCount = 0;
             for (long demand : vms.stream()
                     .map(vm -> ExactDemands.getMinDemand(workload, vm, index))

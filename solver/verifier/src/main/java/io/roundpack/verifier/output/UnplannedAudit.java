@@ -23,7 +23,6 @@ import io.roundpack.verifier.VerificationException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -42,6 +41,7 @@ public final class UnplannedAudit {
     private static final String STAY = "stay";
     private static final String RELOCATE = "relocate";
 
+    private final HostRules rules;
     /** The hosts that are powered off or in maintenance after the last move. */
     private final Set<String> emptiedHosts = new HashSet<>();
     /** The least capacity that is unused when a VM arrives or in the placement, at the host's real size and in the resources' units. */
@@ -78,10 +78,11 @@ public final class UnplannedAudit {
 
     private UnplannedAudit(Plan plan) {
         Workload workload = plan.getWorkload();
+        rules = new HostRules(workload);
         emptiedHosts.addAll(plan.listHostsToPowerOff());
         emptiedHosts.addAll(plan.listHosts(HostAction.Kind.MAINTENANCE));
         for (String host : plan.getHostNames()) {
-            List<Resource> resources = workload.getHostResources(host);
+            List<Resource> resources = rules.getResources(host);
             residuals.put(
                     host,
                     resources.stream().map(Resource::computeUsableQuantity).toArray(BigDecimal[]::new));
@@ -89,7 +90,7 @@ public final class UnplannedAudit {
                     host, resources.stream().map(Resource::computeLimitQuantity).toArray(BigDecimal[]::new));
         }
         for (String host : plan.listSpareTargets()) {
-            List<Resource> resources = workload.getHostResources(host);
+            List<Resource> resources = rules.getResources(host);
             spareResiduals.put(
                     host,
                     resources.stream().map(Resource::computeUsableQuantity).toArray(BigDecimal[]::new));
@@ -98,13 +99,9 @@ public final class UnplannedAudit {
         }
         for (int vmIndex = 0; vmIndex < workload.getVms().size(); vmIndex++) {
             Vm vm = workload.getVms().get(vmIndex);
-            List<BigDecimal> demands = !vm.exactDemands().isEmpty()
-                    ? vm.exactDemands()
-                    : Streams.zip(
-                                    workload.getResources().stream(),
-                                    vm.demands().stream().map(BigInteger::valueOf),
-                                    Resource::toQuantity)
-                            .toList();
+            List<BigDecimal> demands = IntStream.range(0, vm.demands().size())
+                    .mapToObj(dimension -> rules.getExactDemand(vm, dimension))
+                    .toList();
             subtractDemands(demands, residuals.get(plan.getHostOfVm(vmIndex)));
             subtractDemands(demands, initialResiduals.get(vm.currentHost()));
             addMember(
@@ -116,7 +113,7 @@ public final class UnplannedAudit {
                 .filter(vm -> vm.kind() == UnplannedVm.Kind.STOPPED)
                 .forEach(vm -> subtractDemands(vm.demands(), initialResiduals.get(vm.host())));
         MigrationReplay.computePeakLoads(plan).forEach((host, loads) -> {
-            List<Resource> resources = workload.getHostResources(host);
+            List<Resource> resources = rules.getResources(host);
             BigDecimal[] finalResidual = residuals.get(host);
             BigDecimal[] residual = new BigDecimal[loads.length];
             Arrays.setAll(residual, dimension -> {
@@ -256,7 +253,7 @@ public final class UnplannedAudit {
                 .toList();
         List<String> hosts = filterByLeastDemands(initialResiduals.keySet().stream(), vms);
         for (Collection<UnplannedVm> groupVms : Multimaps.index(
-                        vms, vm -> Arrays.asList(vm.affinityGroup(), vm.antiAffinityGroups()))
+                        vms, vm -> Arrays.asList(vm.affinityGroup(), vm.antiAffinityGroups(), HostRules.getNeeds(vm)))
                 .asMap()
                 .values()) {
             UnplannedVm firstVm = groupVms.iterator().next();
@@ -288,7 +285,7 @@ public final class UnplannedAudit {
         if (vm.kind() == UnplannedVm.Kind.STOPPED && initialResiduals.containsKey(host)) {
             checkCondition(
                     host.equals(vm.host()) || allowsHost(vm, host),
-                    "to_host %s violates a group of %s",
+                    "to_host %s violates a group, the required_labels or the allowed_hosts of %s",
                     quoteText(host),
                     quoteText(vm.name()));
             addMember(vm.affinityGroup(), vm.antiAffinityGroups(), new Member(host, host));
@@ -327,7 +324,8 @@ public final class UnplannedAudit {
     }
 
     private boolean allowsHost(UnplannedVm vm, String host) {
-        return (!hostsByAffinityGroup.containsKey(vm.affinityGroup())
+        return rules.findViolatedRule(HostRules.getNeeds(vm), host).isEmpty()
+                && (!hostsByAffinityGroup.containsKey(vm.affinityGroup())
                         || hostsByAffinityGroup.containsEntry(vm.affinityGroup(), host))
                 && vm.antiAffinityGroups().stream()
                         .noneMatch(group -> hostsByAntiAffinityGroup.containsEntry(group, host));

@@ -15,6 +15,7 @@ import io.roundpack.records.moves.MovePrices;
 import io.roundpack.records.packing.CountBranching;
 import io.roundpack.records.packing.CountProofStep;
 import io.roundpack.verifier.VerificationException;
+import io.roundpack.verifier.output.MoveBoundCheck;
 import io.roundpack.verifier.proto.HostClaim;
 import io.roundpack.verifier.proto.HostClaims;
 import java.io.IOException;
@@ -27,14 +28,18 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MoveCertificateCheckTest {
     /** Branches on every item, so it proves exactly the true claims. */
     private static final HostTreeProducer.Factory EXHAUSTIVE_TREES =
-            (instance, itemPrices, maxGroupRowCount) -> (dualValues, threshold) -> new HostTreeProducer.Tree(
-                    IntStream.range(0, dualValues.length).boxed().toList(),
-                    List.of(),
-                    sink -> writeSubtree(0, dualValues.length, sink));
+            (instance, hostType, itemPrices, maxGroupRowCount) -> (dualValues, threshold) -> {
+                List<Integer> order = IntStream.range(0, dualValues.length)
+                        .filter(item -> dualValues[item] > 0)
+                        .boxed()
+                        .toList();
+                return new HostTreeProducer.Tree(order, List.of(), sink -> writeSubtree(0, order.size(), sink));
+            };
 
     /** The capacity is 10. On two hosts, b or c must move, and so must a or d; the counting bound is 1. */
     private static final Workload FLEET = SmallFleets.createWorkload(
@@ -150,7 +155,9 @@ class MoveCertificateCheckTest {
                 sink -> {});
 
         assertThatThrownBy(() -> proveClaims(
-                        FLEET, check, (instance, prices, maxGroupRowCount) -> (dualValues, threshold) -> tree))
+                        FLEET,
+                        check,
+                        (instance, hostType, prices, maxGroupRowCount) -> (dualValues, threshold) -> tree))
                 .isInstanceOf(VerificationException.class)
                 .hasMessageContainingAll("the value of a new host", message);
     }
@@ -159,22 +166,24 @@ class MoveCertificateCheckTest {
     void aProducerCannotLowerTheDualValues() throws IOException {
         MoveCertificateCheck check = parseCertificates(LEAF.replace("[2,2]", "[2,1]"));
 
-        assertThatThrownBy(() ->
-                        proveClaims(FLEET, check, (instance, prices, maxGroupRowCount) -> (dualValues, threshold) -> {
-                            Arrays.fill(dualValues, 0);
-                            return EXHAUSTIVE_TREES
-                                    .openLeaf(instance, prices, maxGroupRowCount)
+        assertThatThrownBy(() -> proveClaims(
+                        FLEET, check, (instance, hostType, prices, maxGroupRowCount) -> (dualValues, threshold) -> {
+                            HostTreeProducer.Tree tree = EXHAUSTIVE_TREES
+                                    .openLeaf(instance, hostType, prices, maxGroupRowCount)
                                     .openTree(dualValues, threshold);
+                            Arrays.fill(dualValues, 0);
+                            return tree;
                         }))
                 .hasMessageContainingAll("the value of host 1", "refuted");
     }
 
-    @Test
-    void acceptsExactlyTheTrueCertificatesAndNoneExceedsTheFewestMoves() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void acceptsExactlyTheTrueCertificatesAndNoneExceedsTheFewestMoves(boolean hasMixedHosts) {
         Random random = new Random(1);
         int tightCount = 0;
         for (int index = 0; index < 150; index++) {
-            SmallFleets fleet = SmallFleets.generateFleet(random);
+            SmallFleets fleet = SmallFleets.generateFleet(random, hasMixedHosts);
             Workload workload = fleet.workload();
             int[] minMoveCounts = fleet.computeMinMoveCounts();
             for (int attempt = 0; attempt < 10; attempt++) {
@@ -183,7 +192,7 @@ class MoveCertificateCheckTest {
                 proveClaims(workload, check, EXHAUSTIVE_TREES);
                 for (int hostCount = 1; hostCount < minMoveCounts.length; hostCount++) {
                     int bound = check.computeBound(hostCount);
-                    assertThat(bound)
+                    assertThat(Math.max(bound, new MoveBoundCheck(workload).computeBound(hostCount)))
                             .as("%s on %d hosts", certificate, hostCount)
                             .isLessThanOrEqualTo(minMoveCounts[hostCount]);
                     tightCount += bound > 0 && bound == minMoveCounts[hostCount] ? 1 : 0;
@@ -195,7 +204,7 @@ class MoveCertificateCheckTest {
                                 .hasMessageContaining("refuted"));
             }
         }
-        assertThat(tightCount).isGreaterThan(300);
+        assertThat(tightCount).isGreaterThan(hasMixedHosts ? 200 : 300);
     }
 
     @Test

@@ -21,13 +21,14 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** A random fleet with groups, pins and host states, and brute force for the terms of docs/move-bound.md. */
+/** A random fleet with groups, pins, host states and perhaps host types, and brute force for the terms of docs/move-bound.md. */
 record SmallFleets(Workload workload) {
     private static final int CAPACITY = 10;
     private static final int VM_COUNT = 6;
     private static final int LISTED_HOST_COUNT = 4;
     private static final int MAX_HOST_COUNT = 5;
     private static final int NEW_HOST = LISTED_HOST_COUNT;
+    private static final Set<String> LABELS = Set.of("disk=nvme");
 
     /** An {@code item} of -1 is any item. */
     private record Branch(int host, int item, boolean holds) {}
@@ -41,22 +42,24 @@ record SmallFleets(Workload workload) {
                 hosts);
     }
 
-    static SmallFleets generateFleet(Random random) {
+    static SmallFleets generateFleet(Random random, boolean hasMixedHosts) {
         while (true) {
             List<Vm> vms = new ArrayList<>();
             for (int index = 0; index < VM_COUNT; index++) {
                 String host = random.nextInt(8) == 0 ? null : "h" + random.nextInt(LISTED_HOST_COUNT - 1);
                 vms.add(new Vm(
-                        "vm" + index,
-                        index + 1,
-                        List.of(1L + random.nextInt(6)),
-                        random.nextInt(4) == 0 ? "together" : null,
-                        random.nextInt(4) == 0 ? List.of("apart") : List.of(),
-                        host,
-                        host != null && random.nextInt(8) == 0));
+                                "vm" + index,
+                                index + 1,
+                                List.of(1L + random.nextInt(6)),
+                                random.nextInt(4) == 0 ? "together" : null,
+                                random.nextInt(4) == 0 ? List.of("apart") : List.of(),
+                                host,
+                                host != null && random.nextInt(8) == 0)
+                        .withHostRules(hasMixedHosts && random.nextInt(6) == 0 ? LABELS : Set.of(), Set.of()));
             }
             List<Host> hosts = IntStream.range(0, LISTED_HOST_COUNT)
                     .mapToObj(index -> new Host("h" + index, Host.State.values()[Math.max(0, random.nextInt(8) - 4)]))
+                    .map(host -> hasMixedHosts ? varyHost(host, random) : host)
                     .toList();
             try {
                 return new SmallFleets(createWorkload(vms, hosts));
@@ -64,6 +67,12 @@ record SmallFleets(Workload workload) {
                 // The rules or the states contradict each other; the next draw differs.
             }
         }
+    }
+
+    private static Host varyHost(Host host, Random random) {
+        return host.withCapacities(List.of(BigDecimal.valueOf(CAPACITY - 5 * random.nextInt(2))))
+                .withLabels(random.nextBoolean() ? LABELS : Set.of())
+                .withKeepOn(random.nextInt(5) == 0);
     }
 
     private int getItemCount() {
@@ -77,11 +86,16 @@ record SmallFleets(Workload workload) {
                 .count();
     }
 
-    private boolean isFeasible(Set<Integer> pattern) {
+    private boolean isFeasible(int host, Set<Integer> pattern) {
         List<Vm> vms = pattern.stream()
                 .flatMap(item -> workload.getVmsOfItem(item).stream())
                 .toList();
-        return vms.stream().mapToLong(vm -> vm.demands().get(0)).sum() <= CAPACITY
+        return vms.stream().mapToLong(vm -> vm.demands().get(0)).sum()
+                        <= workload.getHostResources(host).get(0).computeUsableCapacity()
+                && (host >= NEW_HOST
+                        || vms.stream()
+                                .allMatch(vm ->
+                                        workload.getHosts().get(host).labels().containsAll(vm.requiredLabels())))
                 && vms.stream().filter(vm -> !vm.antiAffinityGroups().isEmpty()).count() <= 1;
     }
 
@@ -93,6 +107,16 @@ record SmallFleets(Workload workload) {
         return minMoveCounts;
     }
 
+    private int countHosts(List<Integer> usedHosts) {
+        boolean countsAll = !workload.hasIdenticalHosts() && usedHosts.stream().anyMatch(host -> host >= NEW_HOST);
+        Set<Integer> keptHosts = IntStream.range(0, LISTED_HOST_COUNT)
+                .filter(host -> workload.getHosts().get(host).acceptsVms()
+                        && (countsAll || workload.getHosts().get(host).keepOn()))
+                .boxed()
+                .collect(Collectors.toSet());
+        return Sets.union(Set.copyOf(usedHosts), keptHosts).size();
+    }
+
     private void placeItems(List<Integer> hosts, int[] minMoveCounts) {
         int item = hosts.size();
         if (item == getItemCount()) {
@@ -102,7 +126,7 @@ record SmallFleets(Workload workload) {
                     - IntStream.range(0, item)
                             .mapToLong(index -> countStayingVms(index, hosts.get(index)))
                             .sum();
-            for (int hostCount = Set.copyOf(hosts).size(); hostCount <= MAX_HOST_COUNT; hostCount++) {
+            for (int hostCount = countHosts(hosts); hostCount <= MAX_HOST_COUNT; hostCount++) {
                 minMoveCounts[hostCount] = Math.min(minMoveCounts[hostCount], (int) moveCount);
             }
             return;
@@ -113,10 +137,12 @@ record SmallFleets(Workload workload) {
             hosts.add(host);
             if ((pinnedHost == Workload.NO_HOST || pinnedHost == host)
                     && (host >= NEW_HOST || workload.getHosts().get(host).acceptsVms())
-                    && isFeasible(IntStream.rangeClosed(0, item)
-                            .filter(other -> hosts.get(other).equals(hosts.get(item)))
-                            .boxed()
-                            .collect(Collectors.toSet()))) {
+                    && isFeasible(
+                            host,
+                            IntStream.rangeClosed(0, item)
+                                    .filter(other -> hosts.get(other).equals(hosts.get(item)))
+                                    .boxed()
+                                    .collect(Collectors.toSet()))) {
                 placeItems(hosts, minMoveCounts);
             }
             hosts.remove(item);
@@ -170,7 +196,7 @@ record SmallFleets(Workload workload) {
                 .boxed()
                 .collect(Collectors.toSet());
         return Sets.powerSet(allowedItems).stream()
-                .filter(this::isFeasible)
+                .filter(pattern -> isFeasible(host, pattern))
                 .mapToLong(pattern -> pattern.stream()
                         .mapToLong(item -> leaf.getItemPrices(item) + leaf.getStayPrice() * countStayingVms(item, host))
                         .sum())

@@ -1,0 +1,157 @@
+package io.roundpack.verifier.output;
+
+import static io.roundpack.model.BadInputException.quoteText;
+
+import io.roundpack.model.Host;
+import io.roundpack.model.Resource;
+import io.roundpack.model.UnplannedVm;
+import io.roundpack.model.Vm;
+import io.roundpack.model.Workload;
+import io.roundpack.verifier.VerificationException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BinaryOperator;
+import java.util.stream.IntStream;
+
+/**
+ * The size of each named host, and the VMs that it accepts. It derives them from the input's hosts and rows, and uses none
+ * of the host types to which the model reduces them. A name of no existing host stands for an added one.
+ */
+final class HostRules {
+    private final Workload workload;
+    private final Map<String, Host> hostsByName = new HashMap<>();
+    private final Map<String, List<Resource>> resourcesByHost = new HashMap<>();
+    private final List<Integer> physicalDimensions;
+
+    /**
+     * What a VM asks of a host, apart from room.
+     *
+     * @param minCapacities the physical capacity for each of the workload's physical dimensions
+     */
+    record Needs(Set<String> requiredLabels, Set<String> allowedHosts, List<BigDecimal> minCapacities) {}
+
+    HostRules(Workload workload) {
+        this.workload = workload;
+        // Releases up to 0.7.0 reserved the largest agents on every host, and had no rule on physical sizes.
+        boolean hasPlannedSize = workload.describeHostSizes().isPresent();
+        physicalDimensions = hasPlannedSize ? List.of() : workload.listPhysicalDimensions();
+        workload.getHosts().forEach(host -> hostsByName.put(host.name(), host));
+        Map<String, List<BigDecimal>> agentDemands = sumAgentDemands();
+        Map<List<Resource>, List<Resource>> distinctSizes = new HashMap<>();
+        for (Host host : workload.getHosts()) {
+            List<Resource> resources = new ArrayList<>();
+            for (Resource resource : workload.getResources()) {
+                int dimension = resources.size();
+                List<BigDecimal> demands = agentDemands.get(host.name());
+                Resource sized = host.capacities().isEmpty()
+                        ? resource
+                        : resource.withHostCapacity(host.capacities().get(dimension));
+                resources.add(
+                        hasPlannedSize
+                                ? sized
+                                : sized.withAgentDemand(demands == null ? BigDecimal.ZERO : demands.get(dimension)));
+            }
+            resourcesByHost.put(host.name(), distinctSizes.computeIfAbsent(resources, List::copyOf));
+        }
+    }
+
+    /** A host that is off may start the agents of any host that is on. A host without agents has no entry. */
+    private Map<String, List<BigDecimal>> sumAgentDemands() {
+        Map<String, List<BigDecimal>> demandsByHost = new HashMap<>();
+        for (UnplannedVm vm : workload.getUnplannedVms()) {
+            if (vm.kind() == UnplannedVm.Kind.AGENT) {
+                demandsByHost.merge(vm.host(), vm.demands(), (sum, next) -> combineDemands(sum, next, BigDecimal::add));
+            }
+        }
+        workload.getHosts().stream()
+                .filter(host -> host.acceptsVms() && demandsByHost.containsKey(host.name()))
+                .map(host -> demandsByHost.get(host.name()))
+                .reduce((largest, next) -> combineDemands(largest, next, BigDecimal::max))
+                .ifPresent(largest -> workload.getHosts().stream()
+                        .filter(host -> host.state() == Host.State.OFF)
+                        .forEach(host -> demandsByHost.put(host.name(), largest)));
+        return demandsByHost;
+    }
+
+    private static List<BigDecimal> combineDemands(
+            List<BigDecimal> first, List<BigDecimal> second, BinaryOperator<BigDecimal> operator) {
+        return IntStream.range(0, first.size())
+                .mapToObj(dimension -> operator.apply(first.get(dimension), second.get(dimension)))
+                .toList();
+    }
+
+    /** Returns the resources of a host with its own capacities and agents. Hosts of one size share one list. */
+    List<Resource> getResources(String host) {
+        return resourcesByHost.getOrDefault(host, workload.getResources());
+    }
+
+    /** Returns the scaled usable capacity. A host that has none of a resource still holds the VMs that need none. */
+    static BigInteger computeUsableLoad(Resource resource) {
+        return resource.scaleQuantity(resource.computeUsableQuantity()).max(BigInteger.ZERO);
+    }
+
+    /** Returns the demand of {@code vm} in the resource's unit, without rounding. */
+    BigDecimal getExactDemand(Vm vm, int dimension) {
+        return vm.exactDemands().isEmpty()
+                ? workload.getResources()
+                        .get(dimension)
+                        .toQuantity(BigInteger.valueOf(vm.demands().get(dimension)))
+                : vm.exactDemands().get(dimension);
+    }
+
+    /** Overcommit applies to a sum. So a host must physically have what the VM needs, or as much as its current host. */
+    Needs getNeeds(Vm vm) {
+        String currentHost = vm.currentHost();
+        return new Needs(
+                vm.requiredLabels(),
+                vm.allowedHosts(),
+                physicalDimensions.stream()
+                        .map(dimension -> currentHost == null
+                                ? getExactDemand(vm, dimension)
+                                : getExactDemand(vm, dimension)
+                                        .min(getResources(currentHost)
+                                                .get(dimension)
+                                                .hostCapacity()))
+                        .toList());
+    }
+
+    /** A stopped VM takes only storage, so no physical size limits it. */
+    static Needs getNeeds(UnplannedVm vm) {
+        return new Needs(vm.requiredLabels(), vm.allowedHosts(), List.of());
+    }
+
+    /** Returns the rule that keeps a VM with {@code needs} off a host. Whoever adds a host must make it meet them all. */
+    Optional<String> findViolatedRule(Needs needs, String hostName) {
+        Host host = hostsByName.get(hostName);
+        if (host == null) {
+            return Optional.empty();
+        }
+        if (!host.labels().containsAll(needs.requiredLabels)) {
+            return Optional.of("its required_labels");
+        }
+        if (!needs.allowedHosts.isEmpty() && !needs.allowedHosts.contains(hostName)) {
+            return Optional.of("its allowed_hosts");
+        }
+        for (int index = 0; index < needs.minCapacities.size(); index++) {
+            Resource resource = getResources(hostName).get(physicalDimensions.get(index));
+            if (resource.hostCapacity().compareTo(needs.minCapacities.get(index)) < 0) {
+                return Optional.of("the host's physical " + resource.name());
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Throws a {@link VerificationException} if a rule keeps {@code vm} off {@code host}. */
+    void checkAccepted(Vm vm, String host) {
+        findViolatedRule(getNeeds(vm), host).ifPresent(rule -> {
+            throw new VerificationException(
+                    "VM %s must not be on host %s, because of %s", quoteText(vm.name()), quoteText(host), rule);
+        });
+    }
+}

@@ -1,0 +1,156 @@
+package io.roundpack.verifier.output;
+
+import static io.roundpack.model.BadInputException.quoteText;
+import static io.roundpack.verifier.VerificationException.checkCondition;
+import static io.roundpack.verifier.VerificationException.checkValue;
+
+import io.roundpack.model.HostSupply;
+import io.roundpack.model.HostType;
+import io.roundpack.model.Instance;
+import io.roundpack.model.Resource;
+import io.roundpack.model.Vm;
+import io.roundpack.model.Workload;
+import io.roundpack.verifier.VerificationException;
+import io.roundpack.verifier.output.HostRules.Needs;
+import java.math.BigInteger;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Checks that the host types of an instance are no stricter than the input's rules. Then each valid placement of the VMs is
+ * one of the instance with no greater objective, so a bound for the instance holds for the input. The type that the model
+ * gives each host is only a witness.
+ */
+final class HostSupplyAudit {
+    private final Workload workload;
+    private final Instance instance;
+    private final HostSupply supply;
+    private final HostRules rules;
+    /** The indexes of the hosts that accept VMs. */
+    private final int[] openHosts;
+
+    private HostSupplyAudit(Workload workload, Instance instance) {
+        this.workload = workload;
+        this.instance = instance;
+        supply = instance.getHostSupply();
+        rules = new HostRules(workload);
+        openHosts = IntStream.range(0, workload.getHosts().size())
+                .filter(host -> workload.getHosts().get(host).acceptsVms())
+                .toArray();
+    }
+
+    /** Requires that {@code instance} has the items of {@code workload}, and throws if it excludes a valid placement. */
+    static void checkSupply(Workload workload, Instance instance) {
+        HostSupplyAudit audit = new HostSupplyAudit(workload, instance);
+        try {
+            audit.checkCounts();
+            // The bounds of a release up to 0.7.0 are claimed only for the size of the smallest host.
+            if (workload.describeHostSizes().isEmpty()) {
+                audit.checkCapacities();
+            }
+            audit.checkRestrictions();
+        } catch (VerificationException e) {
+            throw new VerificationException(e, "the ledger's host types are stricter than the input's rules");
+        }
+    }
+
+    private String getHostName(int host) {
+        return workload.getHosts().get(host).name();
+    }
+
+    private void checkCounts() {
+        Set<String> requiredHosts = new HashSet<>(PlacementAudit.listKeptHosts(workload));
+        workload.getVms().stream().filter(Vm::pinned).map(Vm::currentHost).forEach(requiredHosts::add);
+        int minHostCount = Math.max(workload.getMinHostCount(), requiredHosts.size());
+        checkCondition(
+                supply.getMinHostCount() <= minHostCount,
+                "min_host_count is %d, but the rules keep only %d hosts on",
+                supply.getMinHostCount(),
+                minHostCount);
+        int[] hostCounts = new int[supply.getTypeCount()];
+        int[] requiredCounts = new int[hostCounts.length];
+        for (int host : openHosts) {
+            int type = workload.getTypeOfHost(host);
+            checkCondition(
+                    hostCounts.length == 1 ? type == HostSupply.UNLIMITED_TYPE : type >= 1 && type < hostCounts.length,
+                    "host %s has the type %d, of %d types",
+                    quoteText(getHostName(host)),
+                    type,
+                    hostCounts.length);
+            hostCounts[type]++;
+            requiredCounts[type] += requiredHosts.contains(getHostName(host)) ? 1 : 0;
+        }
+        for (int type = 1; type < hostCounts.length; type++) {
+            HostType hostType = supply.getExistingType(type);
+            // A greater count would raise the objective of a placement that adds a host.
+            checkValue("max_count of type " + type, hostType.maxCount(), hostCounts[type]);
+            checkCondition(
+                    hostType.minCount() <= requiredCounts[type],
+                    "min_count of type %d is %d, but the rules keep only %d of its hosts on",
+                    type,
+                    hostType.minCount(),
+                    requiredCounts[type]);
+        }
+    }
+
+    private void checkCapacities() {
+        int[] neededDimensions = IntStream.range(0, instance.getDimensionCount())
+                .filter(dimension ->
+                        workload.getVms().stream().anyMatch(vm -> vm.demands().get(dimension) > 0))
+                .toArray();
+        checkSize("an added host", workload.getResources(), HostSupply.UNLIMITED_TYPE, neededDimensions);
+        for (int host : openHosts) {
+            String name = getHostName(host);
+            checkSize(
+                    "host " + quoteText(name),
+                    rules.getResources(name),
+                    workload.getTypeOfHost(host),
+                    neededDimensions);
+        }
+    }
+
+    private void checkSize(String description, List<Resource> resources, int type, int[] dimensions) {
+        long[] capacities = instance.copyCapacities(type);
+        for (int dimension : dimensions) {
+            Resource resource = resources.get(dimension);
+            checkCondition(
+                    HostRules.computeUsableLoad(resource).compareTo(BigInteger.valueOf(capacities[dimension])) <= 0,
+                    "%s has more usable %s than its type %d",
+                    description,
+                    resource.name(),
+                    type);
+        }
+    }
+
+    private void checkRestrictions() {
+        record ItemRules(int restriction, List<Needs> needs, Optional<String> pinnedHost) {}
+        Set<ItemRules> checkedRules = new HashSet<>();
+        for (int item = 0; item < instance.getItemCount(); item++) {
+            if (supply.getRestriction(item) == HostSupply.UNRESTRICTED) {
+                continue;
+            }
+            List<Vm> vms = workload.getVmsOfItem(item);
+            ItemRules itemRules = new ItemRules(
+                    supply.getRestriction(item),
+                    vms.stream().map(rules::getNeeds).distinct().toList(),
+                    vms.stream().filter(Vm::pinned).map(Vm::currentHost).findFirst());
+            if (!checkedRules.add(itemRules)) {
+                continue;
+            }
+            for (int host : openHosts) {
+                String name = getHostName(host);
+                if (!supply.acceptsItem(workload.getTypeOfHost(host), item)
+                        && itemRules.pinnedHost.map(name::equals).orElse(true)
+                        && itemRules.needs.stream()
+                                .allMatch(needs ->
+                                        rules.findViolatedRule(needs, name).isEmpty())) {
+                    throw new VerificationException(
+                            "no rule keeps %s off host %s", workload.describeItem(item), quoteText(name));
+                }
+            }
+        }
+    }
+}
