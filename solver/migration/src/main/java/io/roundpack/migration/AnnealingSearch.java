@@ -7,7 +7,9 @@ import io.roundpack.migration.proto.MigrationResult;
 import io.roundpack.migration.proto.MigrationTask;
 import io.roundpack.migration.search.BlockSearch;
 import io.roundpack.migration.search.HostMatcher;
+import io.roundpack.migration.search.HostSelection;
 import io.roundpack.migration.search.PlacementRepair;
+import io.roundpack.model.Placement;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
 import java.util.List;
@@ -23,15 +25,34 @@ record AnnealingSearch(Findings findings) {
             int hostCount = hostCounts.get(index);
             WorkBudget slice = budget.createSlice(budget.getRemaining() / (hostCounts.size() - index));
             if (!findings.isOptimal(hostCount)) {
-                PlacementRepair.repairPlacement(
-                                findings.fleet,
-                                hostCount,
-                                findings.computeBound(hostCount),
-                                findings.random,
-                                sliceSearch(slice))
-                        .ifPresent(hosts -> findings.offerPlacement(hosts, slice));
+                repairPlacement(findings.fleet, hostCount, findings.computeBound(hostCount), slice);
             }
         }
+    }
+
+    /**
+     * Repairs the current placement on {@code hostCount} hosts: first on those that are the most expensive to empty, and then,
+     * if their types differ from those of the best plan, on hosts with the plan's types.
+     *
+     * @param fleet that of the findings, with other weights or lower capacities
+     * @param moveBound the search ends once it moves at most that many VMs
+     */
+    void repairPlacement(Fleet fleet, int hostCount, int moveBound, WorkBudget budget) {
+        HostSelection selection = findings.selectHosts(fleet, hostCount);
+        int[] provenHosts = selection.listHosts();
+        if (fleet.getHosts().hasTypes()
+                && selection.exchangeTypes(findings.random.nextDouble() * findings.random.nextDouble())) {
+            repairOnHosts(fleet, selection.listHosts(), moveBound, budget.createSlice(budget.getRemaining() / 2));
+            if (findings.isOptimal(hostCount)) {
+                return;
+            }
+        }
+        repairOnHosts(fleet, provenHosts, moveBound, budget);
+    }
+
+    private void repairOnHosts(Fleet fleet, int[] hosts, int moveBound, WorkBudget budget) {
+        PlacementRepair.repairPlacement(fleet, hosts, moveBound, findings.random, sliceSearch(budget))
+                .ifPresent(placement -> findings.offerPlacement(placement, budget));
     }
 
     /** Finds hosts for the items that a dive has left out, at the cost of some moves. */
@@ -50,7 +71,7 @@ record AnnealingSearch(Findings findings) {
         Fleet fleet = findings.fleet;
         int[] hostByItem = findings.findPlacement(hostCount);
         annealHosts(hostByItem, BlockSearch.selectHosts(fleet, hostByItem, hostCount), hostCount, budget);
-        int[] rematched = HostMatcher.matchHosts(fleet, hostByItem);
+        int[] rematched = HostMatcher.matchHosts(fleet, new Placement(hostByItem, fleet.getHosts()::getType));
         boolean isBetter = fleet.countMovedVms(rematched) < fleet.countMovedVms(hostByItem);
         findings.offerPlacement(isBetter ? rematched : hostByItem, budget);
         findings.ensurePlan(hostCount, budget);

@@ -158,16 +158,15 @@ final class ColumnSearch {
         budget.charge(extra.getUsed());
     }
 
-    ExactPricing createPricing(WorkBudget budget) {
-        return new ExactPricing(
-                relaxation, Math.max(MIN_TOTAL_MARGIN, MARGIN_SHARE * relaxation.estimateBound()), budget);
+    ExactPricing createPricing() {
+        return new ExactPricing(relaxation, Math.max(MIN_TOTAL_MARGIN, MARGIN_SHARE * relaxation.estimateBound()));
     }
 
     private void proveBound(WorkBudget budget) {
         if (!budget.isExhausted()) {
             findings.addCertificate(
                     MoveCertificate.newBuilder()
-                            .setPrices(createPricing(budget).computeLeaf(budget))
+                            .setPrices(createPricing().computeLeaf(budget))
                             .build(),
                     hostCount);
         }

@@ -12,7 +12,6 @@ import io.roundpack.migration.search.HeadroomBalancer;
 import io.roundpack.model.HostAction;
 import io.roundpack.model.Outcome;
 import io.roundpack.model.PackingRecords;
-import io.roundpack.model.Placement;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
@@ -57,9 +56,10 @@ public record DeliveredPlan(Plan plan, Optional<MoveSummary> moves) {
             return new MigrationProblem(completeRecord(workload, stored))
                     .computeFallback(incumbent, content, maxBudget, isTimedOut);
         }
+        Fleet fleet = new Fleet(stored);
         int[] hosts = PackingRecords.toHosts(incumbent.content());
-        HeadroomBalancer.balanceHosts(new Fleet(stored), hosts, new SeededRandom(0), new WorkBudget(BALANCING_BUDGET));
-        if (new Placement(hosts).findViolation(workload.getInstance()).isPresent()) {
+        HeadroomBalancer.balanceHosts(fleet, hosts, new SeededRandom(0), new WorkBudget(BALANCING_BUDGET));
+        if (!fleet.isFeasible(hosts)) {
             // The balancer's arithmetic is exact only up to 2^53.
             hosts = PackingRecords.toHosts(incumbent.content());
         }
@@ -99,9 +99,8 @@ public record DeliveredPlan(Plan plan, Optional<MoveSummary> moves) {
                                 .compare(goal.computeScore(plans.selectPlan()), goal.computeScore(delivered))
                         > 0;
         return isWorse
-                ? state.toBuilder()
-                        .clearPlans()
-                        .addAllPlans(plans.addPlans(earlier.plans()).plans())
+                ? plans.addPlans(earlier.listAllPlans())
+                        .writePlans(state.toBuilder())
                         .build()
                         .toByteString()
                 : content;
@@ -216,6 +215,7 @@ public record DeliveredPlan(Plan plan, Optional<MoveSummary> moves) {
                 /* lowerBound= */ 0,
                 /* unavoidableMoveCount= */ 0,
                 selected.getHeadroomMoveCount(),
+                plans.isLimitedByObstacle(selected),
                 plans.plans().stream()
                         .map(plan -> new MoveSummary.TradeOff(
                                 plan.getHostCount(),

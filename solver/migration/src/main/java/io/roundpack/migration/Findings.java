@@ -7,13 +7,14 @@ import io.roundpack.migration.proto.MigrationResult;
 import io.roundpack.migration.proto.PlanRecord;
 import io.roundpack.migration.search.HeadroomBalancer;
 import io.roundpack.migration.search.HostMatcher;
+import io.roundpack.migration.search.HostSelection;
 import io.roundpack.model.Placement;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.records.moves.MoveCertificate;
 import io.roundpack.search.WorkBudget;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 
 /** The best plans and bounds that one task knows: those of its round's state, and its own. */
 final class Findings {
@@ -24,13 +25,13 @@ final class Findings {
     final SeededRandom random;
     private final PlanSet initialPlans;
     private final MoveBounds initialBounds;
-    /** The host of each item in the first phase's placement. */
-    private final int[] incumbent;
+    /** The first phase's placement. */
+    private final Placement incumbent;
 
     private PlanSet plans;
     private MoveBounds bounds;
 
-    Findings(PlanSet plans, MoveBounds bounds, int[] incumbent, SeededRandom random) {
+    Findings(PlanSet plans, MoveBounds bounds, Placement incumbent, SeededRandom random) {
         fleet = bounds.fleet();
         initialPlans = plans;
         initialBounds = bounds;
@@ -53,7 +54,7 @@ final class Findings {
     }
 
     int countIncumbentHosts() {
-        return (int) Arrays.stream(incumbent).distinct().count();
+        return incumbent.computeObjective(fleet.getInstance());
     }
 
     boolean hasPlan(int hostCount) {
@@ -76,12 +77,25 @@ final class Findings {
                 .orElseGet(() -> HostMatcher.matchHosts(fleet, incumbent));
     }
 
+    /** Selects {@code hostCount} hosts of {@code weightedFleet} that include the types of {@link #findPlacement}. */
+    HostSelection selectHosts(Fleet weightedFleet, int hostCount) {
+        int[] typeCounts = new int[fleet.getHosts().getTypeCount()];
+        IntStream.range(0, incumbent.getHostCount()).forEach(host -> typeCounts[incumbent.getTypeOfHost(host)]++);
+        return new HostSelection(
+                weightedFleet,
+                hostCount,
+                plans.findPlan(hostCount)
+                        .map(plan -> fleet.getHosts().countTypes(Ints.toArray(plan.getHostsList())))
+                        .orElse(typeCounts),
+                random.nextDouble() * random.nextDouble());
+    }
+
     /**
      * Balances and orders {@code hostByItem}, unless it cannot beat the best plan. It is ignored if it fails the exact
      * check, which takes quantities above 2^53.
      */
     void offerPlacement(int[] hostByItem, WorkBudget totalBudget) {
-        int hostCount = (int) Arrays.stream(hostByItem).distinct().count();
+        int hostCount = fleet.getHosts().countHosts(hostByItem);
         int movedCount = fleet.countMovedVms(hostByItem);
         double memory = fleet.sumMovedMemory(hostByItem);
         BooleanSupplier canImprove = () -> plans.findPlan(hostCount)
@@ -108,9 +122,19 @@ final class Findings {
         }
     }
 
+    /** Adds the current placement if it is feasible and better than the plan to deliver, of which there must be one. */
+    void offerCurrentPlacement(WorkBudget budget) {
+        int[] hostByItem = fleet.copyOrigins();
+        if (fleet.isFeasible(hostByItem)
+                && fleet.countMovedVms(hostByItem) == 0
+                && plans.goal().isBetterThan(fleet.getHosts().countHosts(hostByItem), plans.selectPlan())) {
+            orderMoves(hostByItem, budget);
+        }
+    }
+
     private void orderMoves(int[] hostByItem, WorkBudget budget) {
-        if (new Placement(hostByItem).findViolation(fleet.getInstance()).isEmpty()) {
-            plans = plans.addPlans(List.of(StoppedStorage.createPlan(fleet, hostByItem, random, budget)));
+        if (fleet.isFeasible(hostByItem)) {
+            plans = plans.addPlans(StoppedStorage.createPlans(fleet, hostByItem, random, budget));
         }
     }
 
@@ -127,8 +151,8 @@ final class Findings {
 
     /** Adds what the task has found to {@code result}. */
     void reportFindings(MigrationResult.Builder result) {
-        for (PlanRecord plan : plans.plans()) {
-            if (!initialPlans.plans().contains(plan)) {
+        for (PlanRecord plan : plans.listAllPlans()) {
+            if (!initialPlans.listAllPlans().contains(plan)) {
                 result.addPlans(plan);
             }
         }

@@ -3,7 +3,6 @@ package io.roundpack.migration;
 import io.roundpack.migration.fleet.Fleet;
 import io.roundpack.migration.proto.PlanRecord;
 import io.roundpack.migration.search.BlockSearch;
-import io.roundpack.migration.search.PlacementRepair;
 import io.roundpack.search.WorkBudget;
 
 /** Anneals with a cost for each VM's memory, to lower what the moves of a plan copy. See journal/memory-moved.md. */
@@ -25,13 +24,13 @@ record MemorySearch(Findings findings) {
                 return;
             }
             WorkBudget slice = budget.createSlice(budget.getRemaining() / (ATTEMPT_COUNT - attempt));
-            WorkBudget searchBudget = slice.createSlice((long) (SEARCH_SHARE * slice.getRemaining()));
+
             Fleet fleet = weighMemory(plan, memory);
             // A repair may empty other hosts, and the annealing of the plan keeps what is hard to find again.
             if (attempt % 2 == 0) {
-                PlacementRepair.repairPlacement(fleet, hostCount, 0, findings.random, searchBudget)
-                        .ifPresent(hosts -> findings.offerPlacement(hosts, slice));
+                new AnnealingSearch(findings).repairPlacement(fleet, hostCount, 0, slice);
             } else {
+                WorkBudget searchBudget = slice.createSlice((long) (SEARCH_SHARE * slice.getRemaining()));
                 int[] hostByItem = findings.findPlacement(hostCount);
                 int[] hosts = BlockSearch.selectHosts(fleet, hostByItem, hostCount);
                 BlockSearch.improvePlacement(fleet, hostByItem, hosts, 0, findings.random, searchBudget);

@@ -10,7 +10,9 @@ import io.roundpack.migration.fleet.MoveBound;
 import io.roundpack.migration.proto.MigrationResult;
 import io.roundpack.migration.proto.MigrationState;
 import io.roundpack.migration.proto.MigrationTask;
+import io.roundpack.migration.search.HostMatcher;
 import io.roundpack.model.PackingRecords;
+import io.roundpack.model.Placement;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.search.HeuristicTask;
@@ -140,22 +142,37 @@ public final class MigrationProblem implements Refinement {
     public ByteString computeFallback(
             Solution incumbent, ByteString content, long maxBudget, BooleanSupplier isTimedOut) {
         SearchState state = new SearchState(incumbent, 0, content);
-        WorkBudget budget = new WorkBudget(
-                MIN_FALLBACK_BUDGET + Math.min(maxBudget, FALLBACK_BUDGET_PER_ITEM * fleet.getItemCount()), isTimedOut);
-        ByteString task =
-                createSelector(parseState(state), incumbent, 1).selectFallback().toByteString();
-        return mergeResults(state, List.of(runTask(state, task, 0, budget))).content();
+        long work = Math.min(maxBudget, FALLBACK_BUDGET_PER_ITEM * fleet.getItemCount());
+        WorkBudget budget = new WorkBudget(MIN_FALLBACK_BUDGET + work, isTimedOut);
+        ByteString repaired = runFallback(
+                state, createSelector(parseState(state), incumbent, 1).selectFallback(), budget);
+        SearchState repairedState = new SearchState(incumbent, 0, repaired);
+        return createSelector(parseState(repairedState), incumbent, 1)
+                .selectExecutableSearch()
+                .map(task -> runFallback(repairedState, task, new WorkBudget(MIN_FALLBACK_BUDGET + work, isTimedOut)))
+                .orElse(repaired);
+    }
+
+    private ByteString runFallback(SearchState state, MigrationTask task, WorkBudget budget) {
+        return mergeResults(state, List.of(runTask(state, task.toByteString(), 0, budget)))
+                .content();
     }
 
     private int selectMinHostCount(Solution incumbent) {
-        return TradeOffTable.selectMinHostCount(fleet.getRecord().getGoal(), incumbent.objective());
+        return TradeOffTable.selectMinHostCount(
+                fleet.getRecord().getGoal(), toPlacement(incumbent).computeObjective(fleet.getInstance()));
+    }
+
+    private Placement toPlacement(Solution incumbent) {
+        Placement placement = PackingRecords.toPlacement(incumbent.content());
+        return fleet.getHosts().hasTypes() ? HostMatcher.restorePins(fleet, placement) : placement;
     }
 
     private Findings createFindings(MigrationState state, Solution incumbent, long seed) {
         return new Findings(
                 new PlanSet(state, fleet.getRecord()),
                 createBounds(state),
-                PackingRecords.toHosts(incumbent.content()),
+                toPlacement(incumbent),
                 new SeededRandom(seed));
     }
 

@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.primitives.Ints;
+import io.roundpack.migration.fleet.HostTable;
 import io.roundpack.migration.proto.GoalRecord;
 import io.roundpack.migration.proto.HostSize;
 import io.roundpack.migration.proto.HostState;
@@ -11,6 +12,7 @@ import io.roundpack.migration.proto.MigrationRecord;
 import io.roundpack.migration.proto.VmRecord;
 import io.roundpack.model.ExactDemands;
 import io.roundpack.model.Host;
+import io.roundpack.model.HostSizes;
 import io.roundpack.model.MemoryResource;
 import io.roundpack.model.PackingRecords;
 import io.roundpack.model.Resource;
@@ -19,13 +21,13 @@ import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
 import io.roundpack.records.packing.ProblemRecord;
 import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.stream.IntStream;
 
 /** Removes the names from a workload. */
 public final class MigrationRecords {
@@ -46,9 +48,17 @@ public final class MigrationRecords {
             Workload workload, MoveLimits limits, OptionalInt maxHosts, boolean sharesLimits) {
         ProblemRecord.Builder record = PackingRecords.toRecord(workload.getInstance()).toBuilder();
         if (workload.hasCurrentHosts()) {
+            MigrationRecord.Builder migration = createMigrationRecord(workload, limits);
+            int maxUsefulCount =
+                    new HostTable(workload.getInstance(), migration.build(), List.of()).getMaxUsefulCount();
+            if (!workload.hasIdenticalHosts()) {
+                IntStream.range(0, workload.getHosts().size())
+                        .map(workload::getTypeOfHost)
+                        .forEach(record::addCurrentHostTypes);
+            }
             record.addAllCurrentHosts(Ints.asList(workload.computeCurrentItemHosts()))
-                    .setMigration(createMigrationRecord(workload, limits)
-                            .setGoal(createGoal(workload, limits.policy(), maxHosts, sharesLimits))
+                    .setMigration(migration
+                            .setGoal(createGoal(workload, limits.policy(), maxHosts, sharesLimits, maxUsefulCount))
                             .build()
                             .toByteString());
         }
@@ -70,7 +80,7 @@ public final class MigrationRecords {
     }
 
     private static GoalRecord createGoal(
-            Workload workload, MovePolicy policy, OptionalInt maxHosts, boolean sharesLimits) {
+            Workload workload, MovePolicy policy, OptionalInt maxHosts, boolean sharesLimits, int maxUsefulCount) {
         GoalRecord.Builder goal = GoalRecord.newBuilder()
                 .setCostPerGibibyte(policy.costPerGibibyte())
                 .setFewestMoves(policy.fewestMoves())
@@ -83,23 +93,24 @@ public final class MigrationRecords {
                                         .doubleValue()
                                 / memory.resource().scale().doubleValue()));
         long hostCount = workload.getHosts().stream().filter(Host::acceptsVms).count();
+        if (!workload.canAddHosts()) {
+            goal.setExistingHostLimit((int) hostCount - workload.getSpareHostCount());
+        }
         if (policy.fewestMoves() || policy.powerOffPrice().isPresent()) {
             goal.setHostPrice(policy.powerOffPrice().orElse(0));
             if (!policy.fewestMoves() || maxHosts.isEmpty()) {
                 // A price keeps hosts on, but powers none on.
                 hostCount = workload.getHosts().stream()
-                        .filter(host -> host.state() == Host.State.ON)
+                        .filter(host -> host.state() == Host.State.ON || host.mustBeOn())
                         .count();
-            } else if (workload.getInventory().isEmpty() && !sharesLimits) {
+            } else if (workload.canAddHosts() && !sharesLimits) {
                 // Without an inventory, only the limit says how many hosts exist.
                 hostCount = maxHosts.getAsInt();
             }
             hostCount = Math.min(hostCount, maxHosts.orElse(Integer.MAX_VALUE));
         }
-        return goal.setHostLimit(Ints.constrainToRange(
-                        (int) hostCount - workload.getSpareHostCount(),
-                        0,
-                        workload.getInstance().getItemCount()))
+        return goal.setHostLimit(
+                        Ints.constrainToRange((int) hostCount - workload.getSpareHostCount(), 0, maxUsefulCount))
                 .build();
     }
 
@@ -114,8 +125,11 @@ public final class MigrationRecords {
                                 && vm.demands().stream().anyMatch(demand -> demand.signum() > 0)),
                 UnplannedVm::host);
         for (Host host : workload.getHosts()) {
-            if (!host.capacities().isEmpty()) {
-                record.addLargerHosts(createSize(hostIndexes.size(), workload.getHostResources(host.name())));
+            if (host.mustBeOn()) {
+                record.addKeepOnHosts(hostIndexes.size());
+            }
+            if (host.acceptsVms() && !workload.getHostResources(host.name()).equals(workload.getResources())) {
+                record.addHostSizes(createSize(hostIndexes.size(), workload.getHostResources(host.name())));
             }
             if (stoppedVms.containsKey(host.name())) {
                 List<Resource> resources =
@@ -162,11 +176,8 @@ public final class MigrationRecords {
     private static HostSize createSize(int host, List<Resource> resources) {
         return HostSize.newBuilder()
                 .setHost(host)
-                .addAllUsableCapacities(resources.stream()
-                        .map(resource -> resource.scaleQuantity(resource.computeUsableQuantity())
-                                .max(BigInteger.ZERO)
-                                .longValueExact())
-                        .toList())
+                .addAllUsableCapacities(
+                        resources.stream().map(HostSizes::computeUsableCapacity).toList())
                 .addAllLoadLimits(listLoadLimits(resources))
                 .build();
     }

@@ -3,6 +3,7 @@ package io.roundpack.migration;
 import io.roundpack.migration.proto.GoalRecord;
 import io.roundpack.migration.proto.MigrationRecord;
 import io.roundpack.migration.proto.MoveRecord;
+import io.roundpack.migration.proto.Obstacle;
 import io.roundpack.migration.proto.PlanRecord;
 import java.util.Comparator;
 
@@ -11,16 +12,28 @@ record PlanGoal(MigrationRecord record) {
     /** A plan may have this many more moves to do without one temporary or overfilled host. */
     private static final int TEMPORARY_HOST_COST = 10;
 
+    /** A plan takes further existing hosts to be executable, but adds none, and under a price powers none on, for stopped VMs. */
+    static final Comparator<Score> BY_OBSTACLES = Comparator.comparingInt(Score::missingCount)
+            .thenComparingInt(Score::excessHostCount)
+            .thenComparingInt(Score::overfilledCount);
+
     /**
      * The figures that decide among plans with different host counts.
      *
      * @param excessHostCount the hosts above {@link GoalRecord#getHostLimit}
+     * @param missingCount the plans that need a missing host
+     * @param overfilledCount the other plans with an overfilled host
      */
-    record Score(int hostCount, int excessHostCount, int moveCount, double cost) {
+    record Score(
+            int hostCount, int excessHostCount, int missingCount, int overfilledCount, int moveCount, double cost) {
+        static final Score ZERO = new Score(0, 0, 0, 0, 0, 0);
+
         Score addScore(Score other) {
             return new Score(
                     hostCount + other.hostCount,
                     excessHostCount + other.excessHostCount,
+                    missingCount + other.missingCount,
+                    overfilledCount + other.overfilledCount,
                     moveCount + other.moveCount,
                     cost + other.cost);
         }
@@ -57,9 +70,32 @@ record PlanGoal(MigrationRecord record) {
         return computeCost(computeMoveCost(plan), sumMemory(plan));
     }
 
+    /** Returns the greatest host count at which a plan can be without an obstacle. */
+    int getExistingHostLimit() {
+        return record.getGoal().hasExistingHostLimit() ? record.getGoal().getExistingHostLimit() : Integer.MAX_VALUE;
+    }
+
+    boolean hasAvoidableObstacle(PlanRecord plan) {
+        return plan.getObstacle() != Obstacle.NO_OBSTACLE && plan.getHostCount() <= getExistingHostLimit();
+    }
+
+    /** Returns whether a site may have to select a plan for its few moves, although another ranks above it here. */
+    boolean needsAlternatives() {
+        return record.hasMaxMoves() && record.getGoal().getSharesLimits();
+    }
+
+    /** Returns whether a plan on {@code hostCount} hosts without a move or an obstacle would be delivered instead of {@code plan}. */
+    boolean isBetterThan(int hostCount, PlanRecord plan) {
+        Score score =
+                computeScore(PlanRecord.newBuilder().setHostCount(hostCount).build());
+        return orderScores(Integer.MAX_VALUE).compare(score, computeScore(plan)) < 0;
+    }
+
     /** Returns whether an order of the moves to a placement could beat {@code plan}, which has no more hosts. */
     boolean canImprove(PlanRecord plan, int movedVmCount, double memory) {
-        if (movedVmCount <= getMaxMoves() && plan.getMovesCount() > getMaxMoves()) {
+        if (hasAvoidableObstacle(plan)
+                || (movedVmCount < plan.getMovesCount()
+                        && (plan.getMovesCount() > getMaxMoves() || needsAlternatives()))) {
             return true;
         }
         double cost = computeCost(movedVmCount, memory);
@@ -68,7 +104,8 @@ record PlanGoal(MigrationRecord record) {
 
     /** Orders plans without regard to their hosts, best first. */
     Comparator<PlanRecord> orderByCost() {
-        return Comparator.<PlanRecord, Boolean>comparing(plan -> plan.getMovesCount() > getMaxMoves())
+        return Comparator.<PlanRecord>comparingInt(plan -> Math.max(0, plan.getMovesCount() - getMaxMoves()))
+                .thenComparingInt(PlanRecord::getObstacleValue)
                 .thenComparingDouble(this::computeCost);
     }
 
@@ -76,6 +113,8 @@ record PlanGoal(MigrationRecord record) {
         return new Score(
                 plan.getHostCount(),
                 Math.max(0, plan.getHostCount() - record.getGoal().getHostLimit()),
+                plan.getObstacle() == Obstacle.MISSING_HOST ? 1 : 0,
+                plan.getObstacle() == Obstacle.OVERFILLED_HOST ? 1 : 0,
                 plan.getMovesCount(),
                 computeCost(plan));
     }
@@ -85,7 +124,7 @@ record PlanGoal(MigrationRecord record) {
         GoalRecord goal = record.getGoal();
         return Comparator.<Score>comparingInt(score -> Math.max(0, score.moveCount - getMaxMoves()))
                 .thenComparingInt(score -> Math.max(0, score.hostCount - maxHostCount))
-                .thenComparingInt(Score::excessHostCount)
+                .thenComparing(BY_OBSTACLES)
                 .thenComparingDouble(
                         score -> goal.hasHostPrice() ? score.cost + (double) goal.getHostPrice() * score.hostCount : 0)
                 .thenComparingInt(Score::hostCount)

@@ -48,6 +48,7 @@ final class ResultMerger {
         }
         joinProof();
         findings.ensurePlan(minHostCount, new WorkBudget(ORDERING_BUDGET));
+        findings.offerCurrentPlacement(new WorkBudget(ORDERING_BUDGET));
         PlanSet plans = findings.getPlans();
         MoveBounds bounds = findings.getBounds()
                 .retainBounds(plans.plans().stream()
@@ -57,10 +58,9 @@ final class ResultMerger {
         int hostCount = Math.max(minHostCount, selected.getHostCount());
         recordOutcome(PlanGoal.computeMoveCost(selected), bounds.computeBound(hostCount));
         mergeRelaxations(hostCount);
-        return next.clearDrafts()
+        return plans.writePlans(next)
+                .clearDrafts()
                 .addAllDrafts(selectDrafts(selected, hostCount))
-                .clearPlans()
-                .addAllPlans(plans.plans())
                 .clearCertificates()
                 .addAllCertificates(bounds.certificates())
                 .build();

@@ -15,72 +15,107 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Selects one stored plan for each cluster of a site, so that their sum is the best under the limits on the totals. */
 public final class SitePlans {
     /**
      * For one total of hosts, the best combination is the first in one of these orders. Where the limit on moves excludes
-     * it, and excess hosts or the costs of moves differ, they only give a good one.
+     * it, and obstacles, excess hosts or the costs of moves differ, they only give a good one.
      */
     private static final List<Comparator<Score>> PARTIAL_ORDERS = List.of(
-            Comparator.comparingInt(Score::excessHostCount).thenComparingDouble(Score::cost),
-            Comparator.comparingInt(Score::excessHostCount).thenComparingInt(Score::moveCount),
-            Comparator.comparingInt(Score::moveCount).thenComparingInt(Score::excessHostCount));
+            PlanGoal.BY_OBSTACLES.thenComparingDouble(Score::cost),
+            PlanGoal.BY_OBSTACLES.thenComparingInt(Score::moveCount),
+            Comparator.comparingInt(Score::moveCount).thenComparing(PlanGoal.BY_OBSTACLES));
 
     /** One cluster's problem, and the plans that its result stores. */
     public record Cluster(ProblemRecord problem, ByteString content) {
-        private PlanGoal parseGoal() {
-            return new PlanGoal(PackingRecords.parseMessage(MigrationRecord.parser(), problem.getMigration()));
+        private MigrationState parseState() {
+            return PackingRecords.parseMessage(MigrationState.parser(), content);
+        }
+
+        private PlanSet parsePlans() {
+            return new PlanSet(
+                    parseState(), PackingRecords.parseMessage(MigrationRecord.parser(), problem.getMigration()));
         }
     }
 
-    /** A plan on {@code hostCount} hosts for one more cluster than {@code previous}, which is null for no cluster. */
+    /** The plan on {@code hostCount} hosts in {@code content}, which has the same plans as the cluster's. */
+    public record Selection(int hostCount, ByteString content) {}
+
+    /** The plan at {@code planIndex} for one more cluster than {@code previous}, which is null for no cluster. */
     private record Combination(
-            Score score, int hostCount, @Nullable Combination previous) {
-        List<Integer> listHostCounts() {
-            List<Integer> hostCounts = new ArrayList<>();
+            Score score, int planIndex, @Nullable Combination previous) {
+        List<Integer> listPlanIndexes() {
+            List<Integer> planIndexes = new ArrayList<>();
             for (Combination last = this; last.previous != null; last = last.previous) {
-                hostCounts.add(last.hostCount);
+                planIndexes.add(last.planIndex);
             }
-            return List.copyOf(Lists.reverse(hostCounts));
+            return List.copyOf(Lists.reverse(planIndexes));
         }
     }
 
     private SitePlans() {}
 
     /**
-     * Returns the host count of each cluster's plan. All clusters must have the same options.
+     * Returns each cluster's plan. All clusters must have the same options.
      *
-     * @param maxHostCount the limit on the total of the hosts that run VMs
+     * @param maxHostCount the limit on the total of the hosts, without spares
      */
-    public static List<Integer> selectHostCounts(List<Cluster> clusters, int maxHostCount) {
-        List<List<Score>> scores = new ArrayList<>();
-        for (Cluster cluster : clusters) {
-            List<PlanRecord> plans = PackingRecords.parseMessage(MigrationState.parser(), cluster.content)
-                    .getPlansList();
-            scores.add(plans.stream().map(cluster.parseGoal()::computeScore).toList());
+    public static List<Selection> selectPlans(List<Cluster> clusters, int maxHostCount) {
+        List<PlanSet> planSets = clusters.stream().map(Cluster::parsePlans).toList();
+        List<List<PlanRecord>> candidates =
+                planSets.stream().map(PlanSet::listAllPlans).toList();
+        List<Integer> planIndexes = selectPlanIndexes(
+                IntStream.range(0, clusters.size())
+                        .mapToObj(cluster -> candidates.get(cluster).stream()
+                                .map(planSets.get(cluster).goal()::computeScore)
+                                .toList())
+                        .toList(),
+                planSets.get(0).goal().orderScores(maxHostCount));
+        List<Selection> selections = new ArrayList<>();
+        for (int index = 0; index < clusters.size(); index++) {
+            PlanRecord plan = candidates.get(index).get(planIndexes.get(index));
+            PlanSet plans = planSets.get(index);
+            Cluster cluster = clusters.get(index);
+            selections.add(new Selection(
+                    plan.getHostCount(),
+                    plans.plans().contains(plan)
+                            ? cluster.content
+                            : plans.promotePlan(plan)
+                                    .writePlans(cluster.parseState().toBuilder())
+                                    .build()
+                                    .toByteString()));
         }
-        return selectHostCounts(scores, clusters.get(0).parseGoal().orderScores(maxHostCount));
+        return selections;
     }
 
-    static List<Integer> selectHostCounts(List<List<Score>> scores, Comparator<Score> order) {
+    /** Returns the host counts of {@link #selectPlans}. */
+    public static List<Integer> selectHostCounts(List<Cluster> clusters, int maxHostCount) {
+        return selectPlans(clusters, maxHostCount).stream()
+                .map(Selection::hostCount)
+                .toList();
+    }
+
+    static List<Integer> selectPlanIndexes(List<List<Score>> scores, Comparator<Score> order) {
         List<Combination> combinations = new ArrayList<>();
         PARTIAL_ORDERS.forEach(partialOrder -> combinations.addAll(combinePlans(scores, partialOrder)));
         return Collections.min(combinations, Comparator.comparing(Combination::score, order))
-                .listHostCounts();
+                .listPlanIndexes();
     }
 
     /** Returns the first combination in {@code order} for each total of hosts, by dynamic programming. */
     private static List<Combination> combinePlans(List<List<Score>> scores, Comparator<Score> order) {
         BinaryOperator<Combination> selectBetter =
                 BinaryOperator.minBy(Comparator.comparing(Combination::score, order));
-        List<Combination> combinations = List.of(new Combination(new Score(0, 0, 0, 0), 0, null));
+        List<Combination> combinations = List.of(new Combination(Score.ZERO, 0, null));
         for (List<Score> clusterScores : scores) {
             Map<Integer, Combination> bestByHostCount = new TreeMap<>();
             for (Combination previous : combinations) {
-                for (Score score : clusterScores) {
-                    Combination next = new Combination(previous.score.addScore(score), score.hostCount(), previous);
+                for (int index = 0; index < clusterScores.size(); index++) {
+                    Combination next =
+                            new Combination(previous.score.addScore(clusterScores.get(index)), index, previous);
                     bestByHostCount.merge(next.score.hostCount(), next, selectBetter);
                 }
             }

@@ -4,19 +4,22 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.primitives.Ints;
 import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.fleet.HostTable;
 import io.roundpack.migration.order.MoveOrder;
 import io.roundpack.migration.proto.HostSize;
 import io.roundpack.migration.proto.MigrationRecord;
+import io.roundpack.migration.proto.Obstacle;
 import io.roundpack.migration.proto.PlanRecord;
 import io.roundpack.model.Instance;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
- * Makes a plan leave stopped VMs their storage. The searches know only identical hosts, so this exchanges items between
+ * Makes a plan leave stopped VMs their storage. The searches for few moves ignore them, so this exchanges items between
  * a placement's hosts afterwards, and orders the moves within the storage that is left. See journal/inventory.md.
  */
 final class StoppedStorage {
@@ -30,43 +33,38 @@ final class StoppedStorage {
     private final int[] hostByItem;
     private final int[] usedHosts;
     private final ListMultimap<Integer, Integer> itemsByHost = ArrayListMultimap.create();
-    /** By host and dimension. None exceeds the instance's capacity. */
+    /** By host and dimension. None exceeds the capacity of its host's type. */
     private final long[][] loads;
-    /** By host and dimension: the load that leaves the stopped VMs their storage. */
-    private final long[][] capacities;
+    /** With the capacities that leave the stopped VMs their storage. */
+    private final HostTable hosts;
 
     private StoppedStorage(Fleet fleet, int[] placement) {
         this.fleet = fleet;
         instance = fleet.getInstance();
         hostByItem = placement.clone();
-        usedHosts = Arrays.stream(placement).distinct().toArray();
-        int hostLimit =
-                Math.max(fleet.getHostCount(), Arrays.stream(usedHosts).max().orElseThrow() + 1);
+        usedHosts = fleet.getHosts().listActiveHosts(placement);
+        int hostLimit = Math.max(
+                fleet.getHosts().getListedCount(),
+                Arrays.stream(usedHosts).max().orElseThrow() + 1);
         loads = new long[hostLimit][instance.getDimensionCount()];
-        capacities = new long[hostLimit][];
-        Arrays.fill(capacities, instance.copyCapacities());
-        for (HostSize size : fleet.getRecord().getHostsWithStoppedVmsList()) {
-            capacities[size.getHost()] = size.getUsableCapacitiesList().stream()
-                    .mapToLong(Long::longValue)
-                    .toArray();
-        }
+        hosts = fleet.reserveStoppedStorage().getHosts();
         for (int item = 0; item < placement.length; item++) {
             addItem(item, placement[item]);
         }
     }
 
-    /** As {@link MoveOrder#createPlan}, for a placement near the feasible {@code placement} on the same hosts. */
-    static PlanRecord createPlan(Fleet fleet, int[] placement, SeededRandom random, WorkBudget budget) {
+    /**
+     * As {@link MoveOrder#createPlan}, for a placement near the feasible {@code placement} on the same hosts. Under a limit
+     * on moves, {@code placement} itself follows, since the limit may exclude the exchanges.
+     */
+    static List<PlanRecord> createPlans(Fleet fleet, int[] placement, SeededRandom random, WorkBudget budget) {
         if (fleet.getRecord().getHostsWithStoppedVmsCount() == 0) {
-            return MoveOrder.createPlan(fleet, placement, random, budget);
+            return List.of(MoveOrder.createPlan(fleet, placement, random, budget));
         }
         PlanRecord plan = createPlan(fleet, placement, WORK_PER_ITEM * placement.length, random, budget);
-        int maxMoves = new PlanGoal(fleet.getRecord()).getMaxMoves();
-        if (plan.getMovesCount() > maxMoves && fleet.countMovedVms(placement) == 0) {
-            // Another placement without its exchanges could save a host, and would then replace an executable plan.
-            return createPlan(fleet, placement, 0, random, budget);
-        }
-        return plan;
+        return fleet.getRecord().hasMaxMoves() && !plan.getHostsList().equals(Ints.asList(placement))
+                ? List.of(plan, createPlan(fleet, placement, 0, random, budget))
+                : List.of(plan);
     }
 
     private static PlanRecord createPlan(
@@ -78,10 +76,14 @@ final class StoppedStorage {
             overfilledCount += storage.removeExcess(host, repairBudget) ? 0 : 1;
         }
         budget.charge(repairBudget.getUsed());
-        return MoveOrder.createPlan(fleet.withRecord(storage.limitLoads()), storage.hostByItem, random, budget)
-                .toBuilder()
-                .setOverfilledHostCount(overfilledCount)
-                .build();
+        PlanRecord.Builder plan =
+                MoveOrder.createPlan(fleet.withRecord(storage.limitLoads()), storage.hostByItem, random, budget)
+                        .toBuilder()
+                        .setOverfilledHostCount(overfilledCount);
+        if (overfilledCount > 0 && plan.getObstacle() == Obstacle.NO_OBSTACLE) {
+            plan.setObstacle(Obstacle.OVERFILLED_HOST);
+        }
+        return plan.build();
     }
 
     /** Returns whether the load of {@code host} is within its capacities afterwards. No exchange adds to the excess of another host. */
@@ -102,7 +104,8 @@ final class StoppedStorage {
         int bestPartner = NO_ITEM;
         int bestTarget = Fleet.NO_HOST;
         // A plan that adds a host must not leave an existing one unused.
-        boolean requiresPartner = itemsByHost.get(host).size() == 1 && Ints.max(usedHosts) >= fleet.getHostCount();
+        boolean requiresPartner = itemsByHost.get(host).size() == 1
+                && Ints.max(usedHosts) >= fleet.getHosts().getListedCount();
         for (int item : itemsByHost.get(host)) {
             // An index after the items stands for a used host without a partner.
             for (int index = 0; index < hostByItem.length + usedHosts.length; index++) {
@@ -143,11 +146,11 @@ final class StoppedStorage {
                 - (removedItem == NO_ITEM ? 0 : instance.getDemand(removedItem, dimension));
     }
 
-    /** Returns whether each load that the exchange raises stays within both capacities. */
+    /** Returns whether each load that the exchange raises stays within its capacity. */
     private boolean fitsLoad(int host, int removedItem, int addedItem) {
         for (int dimension = 0; dimension < loads[host].length; dimension++) {
             long change = computeChange(removedItem, addedItem, dimension);
-            long capacity = Math.min(capacities[host][dimension], instance.getCapacity(dimension));
+            long capacity = hosts.getCapacities(host)[dimension];
             if (change > 0 && change > capacity - loads[host][dimension]) {
                 return false;
             }
@@ -160,7 +163,8 @@ final class StoppedStorage {
         double excess = 0;
         for (int dimension = 0; dimension < loads[host].length; dimension++) {
             long load = loads[host][dimension] + computeChange(removedItem, addedItem, dimension);
-            excess += (double) Math.max(0, load - capacities[host][dimension]) / instance.getCapacity(dimension);
+            excess +=
+                    (double) Math.max(0, load - hosts.getCapacities(host)[dimension]) / instance.getCapacity(dimension);
         }
         return excess;
     }
@@ -176,6 +180,7 @@ final class StoppedStorage {
     private boolean canMove(int item, int target, int leavingItem) {
         return item == NO_ITEM
                 || (!fleet.isPinned(item)
+                        && hosts.acceptsItem(target, item)
                         && itemsByHost.get(target).stream()
                                 .noneMatch(other -> other != leavingItem && fleet.hasConflict(item, other)));
     }
@@ -198,15 +203,16 @@ final class StoppedStorage {
      */
     private MigrationRecord limitLoads() {
         Map<Integer, HostSize> realSizes = new HashMap<>();
-        fleet.getRecord().getLargerHostsList().forEach(size -> realSizes.put(size.getHost(), size));
+        fleet.getRecord().getHostSizesList().forEach(size -> realSizes.put(size.getHost(), size));
         MigrationRecord.Builder record = fleet.getRecord().toBuilder();
         for (HostSize size : fleet.getRecord().getHostsWithStoppedVmsList()) {
             HostSize realSize = realSizes.get(size.getHost());
-            HostSize.Builder limitedSize = record.addLargerHostsBuilder().setHost(size.getHost());
+            HostSize.Builder limitedSize = record.addHostSizesBuilder().setHost(size.getHost());
             for (int dimension = 0; dimension < instance.getDimensionCount(); dimension++) {
                 long limit = Math.max(size.getLoadLimits(dimension), loads[size.getHost()][dimension]);
-                long usable =
-                        realSize == null ? instance.getCapacity(dimension) : realSize.getUsableCapacities(dimension);
+                long usable = realSize == null
+                        ? fleet.getHosts().getCapacities(size.getHost())[dimension]
+                        : realSize.getUsableCapacities(dimension);
                 limitedSize.addLoadLimits(limit).addUsableCapacities(Math.min(limit, usable));
             }
         }

@@ -22,6 +22,7 @@ final class TaskRunner {
 
     private static final double TRADE_OFF_SHARE = 0.05;
     private static final double DECISIVE_TRADE_OFF_SHARE = 0.3;
+    private static final double EXECUTABLE_SHARE = 0.2;
     private static final double MEMORY_SHARE = 0.12;
     private static final double PRICED_MEMORY_SHARE = 0.25;
     private static final double LOWER_ROW_SHARE = 0.5;
@@ -64,6 +65,7 @@ final class TaskRunner {
             case DIVE, ROW, DRAFT, NEIGHBORHOOD -> searchColumns(task, budget);
             case TRADE_OFF -> closeGap(task.getHostCounts(0), true, budget);
             case MEMORY -> new MemorySearch(findings).reduceMemory(task.getHostCounts(0), budget);
+            case EXECUTABLE -> new ExecutableSearch(findings).searchPlans(task.getHostCounts(0), budget);
             case PROOF -> provePart(task, budget);
             case BRANCHING -> new ColumnSearch(findings, loadRelaxation(task.getHostCounts(0))).raiseBound(budget);
             case UNRECOGNIZED -> throw new IllegalArgumentException("The method of task (" + task + ") is unknown.");
@@ -92,6 +94,12 @@ final class TaskRunner {
         } else {
             searchRow(minHostCount, prefersProof, slice);
             annealing.repairPlacements(Ints.asList(hostCounts), budget.createSlice(tradeOffWork));
+        }
+        if (findings.hasPlan(minHostCount)) {
+            // Its work comes on top, because a plan with an obstacle is not executed.
+            WorkBudget extra = new WorkBudget((long) (EXECUTABLE_SHARE * work));
+            new ExecutableSearch(findings).searchPlans(minHostCount, extra);
+            budget.charge(extra.getUsed());
         }
         // Among plans with the fewest moves, that with the fewest hosts is delivered.
         int[] lowerHostCounts =
@@ -178,8 +186,7 @@ final class TaskRunner {
         ColumnGeneration.improveRelaxation(
                 relaxation, new SeededRandom(task.getRound()), sliceBudget(budget, COLUMN_SHARE));
         long availableWork = budget.getRemaining();
-        result.setPartialLeaf(
-                        search.createPricing(budget).computePart(task.getPartIndex(), task.getPartCount(), budget))
+        result.setPartialLeaf(search.createPricing().computePart(task.getPartIndex(), task.getPartCount(), budget))
                 .setRelaxation(RelaxationRecords.toRecord(relaxation))
                 .setWasLate(budget.getRemaining() < LATE_SHARE * availableWork);
     }

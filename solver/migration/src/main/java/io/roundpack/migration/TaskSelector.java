@@ -13,6 +13,7 @@ import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** Chooses the tasks of one round of the migration phase. */
@@ -21,6 +22,10 @@ final class TaskSelector {
     private static final int MIN_ITEMS_PER_PART = 800;
     /** The last round that narrows down the host count for a limit on moves. */
     private static final int LAST_LIMIT_ROUND = 6;
+    /** The last round that searches for a plan without an obstacle, and the tasks that it takes for that. */
+    private static final int LAST_EXECUTABLE_ROUND = 3;
+
+    private static final int EXECUTABLE_TASK_COUNT = 2;
     /** The last round in which a fleet without prices gets repairs, and rows for its trade-off table. */
     private static final int LAST_TRADE_OFF_ROUND = 3;
     /** The last round that attends to every open row of a decisive table, and the rows that a round takes at least. */
@@ -91,7 +96,14 @@ final class TaskSelector {
     }
 
     private int addHosts(int hostCount, int step) {
-        return Math.min(fleet.getItemCount(), hostCount + step);
+        return Math.max(hostCount, Math.min(fleet.getHosts().getMaxUsefulCount(), hostCount + step));
+    }
+
+    /** Returns a search for a plan without an obstacle, if one could be delivered instead of the known plans. */
+    Optional<MigrationTask> selectExecutableSearch() {
+        return plans.findLastBlockedHostCount(minHostCount, fleet.getHosts()) >= minHostCount
+                ? Optional.of(createTask(Method.EXECUTABLE, minHostCount))
+                : Optional.empty();
     }
 
     /** Returns up to about {@code taskCount} tasks, or none if further work is unlikely to pay. */
@@ -103,6 +115,9 @@ final class TaskSelector {
         List<MigrationTask> tasks =
                 new ArrayList<>(selectPlanTasks(Math.max(SEARCH_TASK_COUNT, taskCount - rowTasks.size())));
         tasks.addAll(rowTasks);
+        if (round <= LAST_EXECUTABLE_ROUND) {
+            selectExecutableSearch().ifPresent(task -> tasks.addAll(Collections.nCopies(EXECUTABLE_TASK_COUNT, task)));
+        }
         // Round 1 is planned again only if it was shortened. A small gap is final only after a round with its whole
         // budget.
         return tasks.isEmpty() && round == 1 && hasGap() ? selectFirstTasks(taskCount) : tasks;

@@ -56,7 +56,9 @@ record TradeOffTable(MoveBounds bounds, int minHostCount) {
 
     /** Returns the host counts of the rows at {@code steps}. */
     int[] listHostCounts(IntStream steps) {
-        int maxHostCount = isDecisive() ? computeMaxHostCount() : bounds.fleet().getItemCount();
+        int maxHostCount = isDecisive()
+                ? computeMaxHostCount()
+                : Math.max(minHostCount, bounds.fleet().getHosts().getMaxUsefulCount());
         return steps.map(step -> Math.min(maxHostCount, minHostCount + step))
                 .distinct()
                 .toArray();
@@ -108,13 +110,14 @@ record TradeOffTable(MoveBounds bounds, int minHostCount) {
     /** Returns a host count with which each item that must move, or is new, can have a host to itself. */
     int computeMaxUsefulHostCount() {
         Fleet fleet = bounds.fleet();
-        long usedHostCount =
-                fleet.getVms().stream().mapToInt(vm -> vm.host).distinct().count();
+        long usedHostCount = fleet.getHosts()
+                .listActiveHosts(fleet.getVms().stream().mapToInt(vm -> vm.host).toArray())
+                .length;
         long newItemCount = IntStream.range(0, fleet.getItemCount())
                 .filter(item -> fleet.getMoveCost(item) == 0)
                 .count();
         long hostCount =
                 usedHostCount + newItemCount + 2L * bounds.countingBound().computeBound(Integer.MAX_VALUE);
-        return (int) Math.max(minHostCount, Math.min(fleet.getItemCount(), hostCount));
+        return (int) Math.max(minHostCount, Math.min(fleet.getHosts().getMaxUsefulCount(), hostCount));
     }
 }

@@ -9,10 +9,12 @@ import io.roundpack.migration.bound.MoveBounds;
 import io.roundpack.migration.columns.HostModel;
 import io.roundpack.migration.fleet.Fleet;
 import io.roundpack.migration.fleet.MoveBound;
+import io.roundpack.migration.order.MoveOrder;
 import io.roundpack.migration.proto.MigrationState;
 import io.roundpack.migration.proto.MigrationTask;
 import io.roundpack.migration.proto.MigrationTask.Method;
 import io.roundpack.model.PackingRecords;
+import io.roundpack.model.Placement;
 import io.roundpack.packing.hints.NoInput;
 import io.roundpack.packing.hints.PoolRootPart;
 import io.roundpack.packing.hints.ProofGoal;
@@ -36,6 +38,7 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -43,6 +46,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Runs the tasks of both phases, and compares their charged work with their budget and with the conflict tests that they make. */
 class ChargedWorkTest {
+    /** Orders the moves that give each item a host of its own, some of which form a cycle. */
+    private static final String ORDER_KIND = "order";
+
     private static final long TASK_BUDGET = WorkBudget.UNITS_PER_SECOND / 10;
 
     /** The budget, the overrun of a quarter of a second, and the step in which a task notices that. */
@@ -149,7 +155,7 @@ class ChargedWorkTest {
                 Arguments.of(Method.REPAIR, "assignEntries"),
                 Arguments.of(Method.IMPROVEMENT, "createPlan"),
                 Arguments.of(Method.IMPROVEMENT, "completeUnits"),
-                Arguments.of(Method.OPENING, "stageUnit"));
+                Arguments.of(ORDER_KIND, "tryStaging"));
     }
 
     /** Only the checks in {@code methodName} see the interrupt, so no later check can end the task instead. */
@@ -173,10 +179,14 @@ class ChargedWorkTest {
         assertThatThrownBy(result::get, methodName).hasCauseInstanceOf(CancellationException.class);
     }
 
-    /** {@code kind} is a method of the migration phase, or the name of a kind of the search. */
+    /** {@code kind} is {@link #ORDER_KIND}, a method of the migration phase, or the name of a kind of the search. */
     private static Consumer<WorkBudget> createTask(GroupedFleet fleet, Object kind, ConflictCounter counter)
             throws ReflectiveOperationException {
         ProblemRecord record = fleet.createRecord();
+        if (kind.equals(ORDER_KIND)) {
+            int[] hostByItem = IntStream.range(0, record.getItemsCount()).toArray();
+            return budget -> MoveOrder.createPlan(new Fleet(record), hostByItem, new SeededRandom(1), budget);
+        }
         RootTypes types = new RootTypes(PackingRecords.toInstance(record));
         PackingNode root = types.getNode();
         Incumbent incumbent = new Incumbent(
@@ -191,7 +201,7 @@ class ChargedWorkTest {
             Findings findings = new Findings(
                     new PlanSet(state, model.fleet.getRecord()),
                     new MoveBounds(model.fleet, new MoveBound(model.fleet), List.of()),
-                    types.assignItems(incumbent.getHosts()),
+                    new Placement(types.assignItems(incumbent.getHosts())),
                     random);
             MigrationTask task = MigrationTask.newBuilder()
                     .setMethod(method)

@@ -15,6 +15,7 @@ import io.roundpack.migration.fleet.MoveBound;
 import io.roundpack.migration.proto.MigrationState;
 import io.roundpack.migration.proto.MigrationTask;
 import io.roundpack.migration.proto.MigrationTask.Method;
+import io.roundpack.model.PackingRecords;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.records.moves.MoveBranching;
 import io.roundpack.records.moves.MoveCertificate;
@@ -37,14 +38,20 @@ class MoveCertificateTest {
 
     /** A budget of 1 leaves the prices far from their optimum, and gives every tree the widest margins. */
     @ParameterizedTest
-    @CsvSource({"OPENING, 1, 3000000, 0.8", "PROOF, 3, 1000000, 0.9", "PROOF, 2, 1, 0", "BRANCHING, 1, 1000000, 0.98"})
-    void everyClaimHoldsAndNoBoundExceedsTheFewestMoves(Method method, int partCount, long budget, double minTightShare)
+    @CsvSource({
+        "false, OPENING, 1, 3000000, 0.8", "false, PROOF, 3, 1000000, 0.9", "false, PROOF, 2, 1, 0",
+                "false, BRANCHING, 1, 1000000, 0.98",
+        "true, OPENING, 1, 3000000, 0.8", "true, PROOF, 3, 1000000, 0.9", "true, PROOF, 2, 1, 0",
+                "true, BRANCHING, 1, 1000000, 0.95"
+    })
+    void everyClaimHoldsAndNoBoundExceedsTheFewestMoves(
+            boolean hasTypes, Method method, int partCount, long budget, double minTightShare)
             throws InvalidProtocolBufferException {
         int caseCount = 0;
         int tightCount = 0;
         int branchingCount = 0;
         for (int seed = 0; seed < FLEET_COUNT; seed++) {
-            SmallFleet small = new SmallFleet(new SeededRandom(seed));
+            SmallFleet small = new SmallFleet(new SeededRandom(seed), hasTypes);
             int[] minMoveCounts = small.computeMinMoveCounts();
             int minHostCount = Ints.lastIndexOf(minMoveCounts, INFEASIBLE) + 1;
             if (minHostCount > MAX_HOST_COUNT) {
@@ -76,9 +83,7 @@ class MoveCertificateTest {
     private static MigrationState runRound(SmallFleet small, int hostCount, Method method, int partCount, long budget)
             throws InvalidProtocolBufferException {
         MigrationProblem problem = new MigrationProblem(small.record);
-        PlacementRecord incumbent = PlacementRecord.newBuilder()
-                .addAllHosts(Ints.asList(small.findPlacement(hostCount)))
-                .build();
+        PlacementRecord incumbent = PackingRecords.toRecord(small.findPlacement(hostCount));
         SearchState state = new SearchState(new Solution(hostCount, incumbent.toByteString()), 0, ByteString.EMPTY);
         List<ByteString> results = new ArrayList<>();
         for (int part = 0; part < partCount; part++) {
@@ -132,8 +137,8 @@ class MoveCertificateTest {
                         ? leaf.getItemPrices(item) + (isListed ? leaf.getStayPrice() * small.stayCounts[item][host] : 0)
                         : 0);
         long bestValue = 0;
-        for (int pattern = 0; pattern < small.isFeasible.length; pattern++) {
-            if (small.isFeasible[pattern]) {
+        for (int pattern = 0; pattern < SmallFleet.PATTERN_COUNT; pattern++) {
+            if (small.isFeasible[host][pattern]) {
                 bestValue = Math.max(
                         bestValue,
                         SmallFleet.streamItems(pattern)

@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -22,7 +23,13 @@ class SitePlansTest {
         for (int hostCount = 1 + random.nextInt(2), moveCount = random.nextInt(30);
                 moveCount >= 0;
                 hostCount += 1 + random.nextInt(2), moveCount -= 1 + random.nextInt(12)) {
-            front.add(new Score(hostCount, Math.max(0, hostCount - hostLimit), moveCount, moveCount));
+            front.add(new Score(
+                    hostCount,
+                    Math.max(0, hostCount - hostLimit),
+                    random.nextInt(8) / 7,
+                    random.nextInt(8) / 7,
+                    moveCount,
+                    moveCount));
         }
         return front;
     }
@@ -31,15 +38,15 @@ class SitePlansTest {
     void aCombinationCopiesNoHostCountsOfEarlierClusters() {
         int clusterCount = 1000;
         List<List<Score>> fronts =
-                Collections.nCopies(clusterCount, List.of(new Score(1, 0, 1, 1), new Score(2, 0, 0, 0)));
+                Collections.nCopies(clusterCount, List.of(new Score(1, 0, 0, 0, 1, 1), new Score(2, 0, 0, 0, 0, 0)));
         long combinationCount = 3L * clusterCount * clusterCount;
         ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
         long startBytes = threads.getCurrentThreadAllocatedBytes();
 
-        List<Integer> hostCounts = SitePlans.selectHostCounts(fronts, Comparator.comparingInt(Score::moveCount));
+        List<Integer> planIndexes = SitePlans.selectPlanIndexes(fronts, Comparator.comparingInt(Score::moveCount));
 
         assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(500 * combinationCount);
-        assertThat(hostCounts).hasSize(clusterCount).containsOnly(2);
+        assertThat(planIndexes).hasSize(clusterCount).containsOnly(1);
     }
 
     @Test
@@ -48,28 +55,30 @@ class SitePlansTest {
         for (int trial = 0; trial < 1000; trial++) {
             List<List<Score>> fronts =
                     Stream.generate(() -> createFront(random)).limit(3).toList();
-            // With a limit on moves, the hosts above the clusters' limits make the selection a heuristic.
+            // With a limit on moves, obstacles and the hosts above the clusters' limits make the selection a heuristic.
             MigrationRecord.Builder record = MigrationRecord.newBuilder();
             boolean hasMoveLimit = random.nextBoolean();
             if (hasMoveLimit) {
                 record.setMaxMoves(random.nextInt(50));
-                fronts.forEach(front ->
-                        front.replaceAll(score -> new Score(score.hostCount(), 0, score.moveCount(), score.cost())));
+                fronts.forEach(front -> front.replaceAll(
+                        score -> new Score(score.hostCount(), 0, 0, 0, score.moveCount(), score.cost())));
             }
             if (random.nextBoolean()) {
                 record.getGoalBuilder().setHostPrice(random.nextInt(10));
             }
             Comparator<Score> order = new PlanGoal(record.build()).orderScores(3 + random.nextInt(15));
 
-            List<Integer> hostCounts = SitePlans.selectHostCounts(fronts, order);
+            List<Integer> planIndexes = SitePlans.selectPlanIndexes(fronts, order);
 
             Score best = null;
-            Score selected = null;
+
             for (List<Score> combination : Lists.cartesianProduct(fronts)) {
                 Score sum = combination.stream().reduce(Score::addScore).orElseThrow();
                 best = best == null || order.compare(sum, best) < 0 ? sum : best;
-                selected = Lists.transform(combination, Score::hostCount).equals(hostCounts) ? sum : selected;
             }
+            Score selected = IntStream.range(0, fronts.size())
+                    .mapToObj(cluster -> fronts.get(cluster).get(planIndexes.get(cluster)))
+                    .reduce(Score.ZERO, Score::addScore);
             assertThat(selected).as("%s for %s", fronts, record).isEqualTo(best);
         }
     }

@@ -1,20 +1,31 @@
 package io.roundpack.migration;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.primitives.Booleans;
+import com.google.common.primitives.Ints;
 import io.roundpack.migration.proto.HostState;
 import io.roundpack.migration.proto.MigrationRecord;
+import io.roundpack.model.Placement;
 import io.roundpack.packing.node.SeededRandom;
+import io.roundpack.records.packing.HostTypeRecord;
 import io.roundpack.records.packing.ItemRecord;
 import io.roundpack.records.packing.ProblemRecord;
+import io.roundpack.records.packing.RestrictionRecord;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** A random fleet with split affinity groups, conflicts, pins, new VMs and every host state, solved by brute force. */
+/**
+ * A random fleet with split affinity groups, conflicts, pins, new VMs, hosts that are kept on and every host state, solved
+ * by brute force. With types, the hosts also differ in their capacities and in the items that they accept.
+ */
 final class SmallFleet {
     static final int ITEM_COUNT = 9;
     static final int LISTED_HOST_COUNT = 5;
-    static final int MAX_HOST_COUNT = 6;
+    static final int MAX_HOST_COUNT = 7;
+    static final int PATTERN_COUNT = 1 << ITEM_COUNT;
     static final int INFEASIBLE = Integer.MAX_VALUE;
 
     private static final long CAPACITY = 20;
@@ -28,10 +39,14 @@ final class SmallFleet {
     final int[] pinnedHosts = new int[ITEM_COUNT];
     /** By item, then listed host. */
     final int[][] stayCounts = new int[ITEM_COUNT][LISTED_HOST_COUNT];
-    /** By a pattern's bit mask. */
-    final boolean[] isFeasible = new boolean[1 << ITEM_COUNT];
+    /** By listed host, with a last entry for a new one, like the next two. */
+    final int[] types = new int[LISTED_HOST_COUNT + 1];
 
-    SmallFleet(SeededRandom random) {
+    final boolean[] isKeptOn = new boolean[types.length];
+    /** Then by a pattern's bit mask. */
+    final boolean[][] isFeasible = new boolean[types.length][PATTERN_COUNT];
+
+    SmallFleet(SeededRandom random, boolean hasTypes) {
         ProblemRecord.Builder problem =
                 ProblemRecord.newBuilder().addCapacities(CAPACITY).addCapacities(CAPACITY);
         MigrationRecord.Builder migration =
@@ -45,10 +60,89 @@ final class SmallFleet {
             pinnedHosts[item] = item < 2 && random.nextInt(3) == 0 ? item : -1;
             addItem(item, random, problem, migration);
         }
-        record = problem.setMigration(migration.build().toByteString()).build();
-        for (int pattern = 0; pattern < isFeasible.length; pattern++) {
-            isFeasible[pattern] = fitsHost(pattern);
+        for (int host = 0; host < LISTED_HOST_COUNT; host++) {
+            isKeptOn[host] = !isInMaintenance[host] && random.nextInt(6) == 0;
+            if (isKeptOn[host]) {
+                migration.addKeepOnHosts(host);
+            }
         }
+        if (hasTypes) {
+            addTypes(random, problem);
+            for (int host = 0; host < LISTED_HOST_COUNT; host++) {
+                if (!isInMaintenance[host]) {
+                    List<Long> capacities =
+                            problem.getHostTypes(types[host] - 1).getCapacitiesList();
+                    migration
+                            .addHostSizesBuilder()
+                            .setHost(host)
+                            .addAllUsableCapacities(capacities)
+                            .addAllLoadLimits(capacities);
+                }
+            }
+            migration
+                    .getGoalBuilder()
+                    .setExistingHostLimit(countExistingHosts())
+                    .setHostLimit(countExistingHosts());
+        } else {
+            problem.setMinHostCount((int) IntStream.range(0, LISTED_HOST_COUNT)
+                    .filter(this::isRequired)
+                    .count());
+        }
+        record = problem.setMigration(migration.build().toByteString()).build();
+        for (int host = 0; host < types.length; host++) {
+            for (int pattern = 0; pattern < PATTERN_COUNT; pattern++) {
+                isFeasible[host][pattern] = fitsHost(host, pattern);
+            }
+        }
+    }
+
+    private boolean isRequired(int host) {
+        return isKeptOn[host] || Ints.contains(pinnedHosts, host);
+    }
+
+    int countExistingHosts() {
+        return LISTED_HOST_COUNT - Booleans.countTrue(isInMaintenance);
+    }
+
+    /** Consecutive hosts may share a type. Item i has restriction i + 1. */
+    private void addTypes(SeededRandom random, ProblemRecord.Builder problem) {
+        for (int host = 0; host < LISTED_HOST_COUNT; host++) {
+            if (!isInMaintenance[host]) {
+                if (host == 0 || random.nextInt(3) > 0) {
+                    // The hosts that may hold a pin fit every item.
+                    int minCapacity = host < 2 ? 12 : 8;
+                    problem.addHostTypesBuilder()
+                            .addCapacities(Math.min(CAPACITY, minCapacity + random.nextInt(20)))
+                            .addCapacities(
+                                    host > 1 && random.nextInt(30) == 0
+                                            ? 0
+                                            : Math.min(CAPACITY, minCapacity + random.nextInt(20)));
+                }
+                types[host] = problem.getHostTypesCount();
+                HostTypeRecord.Builder type = problem.getHostTypesBuilder(types[host] - 1);
+                type.setMaxCount(type.getMaxCount() + 1).setMinCount(type.getMinCount() + (isRequired(host) ? 1 : 0));
+            }
+            problem.addCurrentHostTypes(isInMaintenance[host] ? -1 : types[host]);
+        }
+        for (int item = 0; item < ITEM_COUNT; item++) {
+            RestrictionRecord.Builder restriction = problem.addRestrictionsBuilder();
+            problem.getItemsBuilder(item).setRestriction(item + 1);
+            for (int type = 1; type <= problem.getHostTypesCount(); type++) {
+                if (pinnedHosts[item] < 0 ? random.nextInt(7) > 0 : types[pinnedHosts[item]] == type) {
+                    restriction.addHostTypes(type);
+                }
+            }
+        }
+    }
+
+    long getCapacity(int host, int dimension) {
+        int type = types[Math.min(host, LISTED_HOST_COUNT)];
+        return type == 0 ? CAPACITY : record.getHostTypes(type - 1).getCapacities(dimension);
+    }
+
+    boolean acceptsItem(int host, int item) {
+        int type = types[Math.min(host, LISTED_HOST_COUNT)];
+        return type == 0 || record.getRestrictions(item).getHostTypesList().contains(type);
     }
 
     private void addItem(
@@ -79,54 +173,108 @@ final class SmallFleet {
         }
     }
 
-    private boolean fitsHost(int pattern) {
+    private boolean fitsHost(int host, int pattern) {
         List<ItemRecord> items = streamItems(pattern).mapToObj(record::getItems).toList();
         List<Integer> groups = items.stream()
                 .flatMap(item -> item.getConflictGroupsList().stream())
                 .toList();
-        return groups.stream().allMatch(group -> Collections.frequency(groups, group) == 1)
+        return streamItems(pattern).allMatch(item -> acceptsItem(host, item))
+                && groups.stream().allMatch(group -> Collections.frequency(groups, group) == 1)
                 && IntStream.range(0, 2)
                         .allMatch(dimension -> items.stream()
                                         .mapToLong(item -> item.getDemands(dimension))
                                         .sum()
-                                <= CAPACITY);
+                                <= getCapacity(host, dimension));
     }
 
     static IntStream streamItems(int pattern) {
         return IntStream.range(0, ITEM_COUNT).filter(item -> (pattern >> item & 1) != 0);
     }
 
-    /** Returns the fewest moved VMs by the greatest number of hosts in use, or {@link #INFEASIBLE}. */
+    /** Returns the fewest moved VMs by the greatest host count, or {@link #INFEASIBLE}. */
     int[] computeMinMoveCounts() {
         int vmCount = Arrays.stream(stayCounts).flatMapToInt(Arrays::stream).sum();
-        // By the hosts in use and the items on the hosts so far.
-        int[][] moveCounts = new int[MAX_HOST_COUNT + 1][isFeasible.length];
-        Arrays.stream(moveCounts).forEach(row -> Arrays.fill(row, INFEASIBLE));
-        Arrays.stream(moveCounts).forEach(row -> row[0] = vmCount);
-        for (int host = 0; host < LISTED_HOST_COUNT + MAX_HOST_COUNT; host++) {
-            int[] gains = computeGains(host);
-            for (int used = MAX_HOST_COUNT; used > 0; used--) {
-                for (int placed = 1; placed < isFeasible.length; placed++) {
-                    for (int pattern = placed; pattern > 0; pattern = (pattern - 1) & placed) {
-                        int before = moveCounts[used - 1][placed ^ pattern];
-                        if (gains[pattern] >= 0 && before != INFEASIBLE) {
-                            moveCounts[used][placed] = Math.min(moveCounts[used][placed], before - gains[pattern]);
-                        }
-                    }
-                }
+        int[] minMoveCounts = new int[MAX_HOST_COUNT + 1];
+        Arrays.setAll(minMoveCounts, hostCount -> {
+            int stayCount = new Search(hostCount).findStayCount(0, PATTERN_COUNT - 1, 0);
+            return stayCount < 0 ? INFEASIBLE : vmCount - stayCount;
+        });
+        return minMoveCounts;
+    }
+
+    /** Returns a feasible placement on at most {@code hostCount} hosts, with few VMs that stay. There must be one. */
+    Placement findPlacement(int hostCount) {
+        Search search = new Search(hostCount);
+        int[] hostByItem = new int[ITEM_COUNT];
+        for (int host = 0, remaining = PATTERN_COUNT - 1, activeCount = 0; remaining > 0; host++) {
+            int pattern = remaining;
+            while (search.findStayCount(host, remaining, activeCount, pattern) < 0) {
+                checkArgument(pattern > 0, "hostCount (%s) is too low.", hostCount);
+                pattern = (pattern - 1) & remaining;
             }
+            for (int item : streamItems(pattern).toArray()) {
+                hostByItem[item] = host;
+            }
+            remaining ^= pattern;
+            activeCount += isActive(host, pattern) ? 1 : 0;
         }
-        return Arrays.stream(moveCounts).mapToInt(row -> row[row.length - 1]).toArray();
+        return new Placement(hostByItem, host -> types[Math.min(host, LISTED_HOST_COUNT)]);
+    }
+
+    private boolean isActive(int host, int pattern) {
+        return pattern > 0 || isKeptOn[Math.min(host, LISTED_HOST_COUNT)];
+    }
+
+    /** A memoized search over the pattern of each host, for one limit on the host count. */
+    private final class Search {
+        private static final int UNKNOWN = -2;
+
+        private final int hostCount;
+        private final int[][] gains;
+        private final int[] stayCounts;
+
+        Search(int hostCount) {
+            this.hostCount = hostCount;
+            int newCount = Math.max(0, hostCount - (record.getHostTypesCount() == 0 ? 0 : countExistingHosts()));
+            gains = IntStream.range(0, LISTED_HOST_COUNT + newCount)
+                    .mapToObj(SmallFleet.this::computeGains)
+                    .toArray(int[][]::new);
+            stayCounts = new int[gains.length * PATTERN_COUNT * (hostCount + 1)];
+            Arrays.fill(stayCounts, UNKNOWN);
+        }
+
+        /** Returns the most VMs of the {@code remaining} items that stay on the hosts from {@code host} on, or -1. */
+        int findStayCount(int host, int remaining, int activeCount) {
+            if (host == gains.length || activeCount > hostCount) {
+                return remaining == 0 && activeCount <= hostCount ? 0 : -1;
+            }
+            int key = (host * PATTERN_COUNT + remaining) * (hostCount + 1) + activeCount;
+            if (stayCounts[key] == UNKNOWN) {
+                int best = findStayCount(host, remaining, activeCount, 0);
+                for (int pattern = remaining; pattern > 0; pattern = (pattern - 1) & remaining) {
+                    best = Math.max(best, findStayCount(host, remaining, activeCount, pattern));
+                }
+                stayCounts[key] = best;
+            }
+            return stayCounts[key];
+        }
+
+        int findStayCount(int host, int remaining, int activeCount, int pattern) {
+            int rest = gains[host][pattern] < 0
+                    ? -1
+                    : findStayCount(host + 1, remaining ^ pattern, activeCount + (isActive(host, pattern) ? 1 : 0));
+            return rest < 0 ? -1 : rest + gains[host][pattern];
+        }
     }
 
     /** Returns for each pattern the VMs that stay if {@code host} holds it, or -1 if it cannot. */
     private int[] computeGains(int host) {
         boolean isListed = host < LISTED_HOST_COUNT;
-        int[] gains = new int[isFeasible.length];
+        int[] gains = new int[PATTERN_COUNT];
         Arrays.setAll(
                 gains,
-                pattern -> isFeasible[pattern]
-                                && !(isListed && isInMaintenance[host])
+                pattern -> isFeasible[Math.min(host, LISTED_HOST_COUNT)][pattern]
+                                && !(pattern > 0 && isListed && isInMaintenance[host])
                                 && streamItems(pattern)
                                         .allMatch(item -> pinnedHosts[item] < 0 || pinnedHosts[item] == host)
                         ? streamItems(pattern)
@@ -134,26 +282,5 @@ final class SmallFleet {
                                 .sum()
                         : -1);
         return gains;
-    }
-
-    /** Returns a feasible placement on at most {@code hostCount} hosts, numbered from 0. There must be one. */
-    int[] findPlacement(int hostCount) {
-        int[] hostByItem = new int[ITEM_COUNT];
-        if (!placeItems(isFeasible.length - 1, 0, hostCount, hostByItem)) {
-            throw new IllegalArgumentException("hostCount (" + hostCount + ") is too low.");
-        }
-        return hostByItem;
-    }
-
-    private boolean placeItems(int remaining, int host, int hostCount, int[] hostByItem) {
-        for (int pattern = remaining; pattern > 0 && host < hostCount; pattern = (pattern - 1) & remaining) {
-            if (isFeasible[pattern]
-                    && (pattern & Integer.lowestOneBit(remaining)) != 0
-                    && placeItems(remaining ^ pattern, host + 1, hostCount, hostByItem)) {
-                streamItems(pattern).forEach(item -> hostByItem[item] = host);
-                return true;
-            }
-        }
-        return remaining == 0;
     }
 }

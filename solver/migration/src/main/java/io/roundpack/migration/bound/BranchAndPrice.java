@@ -51,7 +51,7 @@ public final class BranchAndPrice {
                 break;
             }
             MoveCertificate leaf = MoveCertificate.newBuilder()
-                    .setPrices(new ExactPricing(relaxation, surplus / 4, budget)
+                    .setPrices(new ExactPricing(relaxation, surplus / 4)
                             .computeLeaf(budget.createSlice(budget.getRemaining() / 2)))
                     .build();
             if (Certificates.computeBound(relaxation.model.fleet, relaxation.restrictions, leaf, relaxation.hostLimit)
@@ -83,7 +83,7 @@ public final class BranchAndPrice {
         Fleet fleet = relaxation.model.fleet;
         Optional<MoveBranching> best = Optional.empty();
         double bestScore = 0;
-        for (int host = 0; host < fleet.getHostCount(); host++) {
+        for (int host = 0; host < fleet.getHosts().getListedCount(); host++) {
             if (relaxation.model.getOwnItems(host).length == 0) {
                 // A new host would take its place in the other child.
                 continue;

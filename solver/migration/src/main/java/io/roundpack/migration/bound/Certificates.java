@@ -41,8 +41,8 @@ final class Certificates {
         for (int item = 0; item < leaf.getItemPricesCount(); item++) {
             total = Math.addExact(total, leaf.getItemPrices(item));
         }
-        // No plan uses more hosts than it has items.
-        int freeCount = Math.min(hostCount, fleet.getItemCount());
+        int freeCount = Math.min(hostCount, fleet.getHosts().getMaxActiveCount());
+        int newCount = fleet.getHosts().computeUnlimitedTypeLimit(hostCount);
         long[] values = new long[leaf.getHostValuesCount()];
         for (int host = 0; host < values.length; host++) {
             long value = restrictions.isExcluded(host) ? 0 : leaf.getHostValues(host);
@@ -54,8 +54,15 @@ final class Certificates {
             }
         }
         Arrays.sort(values);
-        for (int index = values.length - 1; freeCount > 0; index--, freeCount--) {
-            total -= Math.max(leaf.getNewHostValue(), index < 0 ? 0 : values[index]);
+        for (int index = values.length - 1; freeCount > 0; freeCount--) {
+            long listedValue = index < 0 ? 0 : values[index];
+            if (newCount > 0 && leaf.getNewHostValue() > listedValue) {
+                total -= leaf.getNewHostValue();
+                newCount--;
+            } else {
+                total -= listedValue;
+                index--;
+            }
         }
         return total;
     }

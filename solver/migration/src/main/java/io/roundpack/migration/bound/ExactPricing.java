@@ -8,13 +8,21 @@ import io.roundpack.migration.columns.Column;
 import io.roundpack.migration.columns.HostModel;
 import io.roundpack.migration.columns.Relaxation;
 import io.roundpack.migration.columns.Restrictions;
+import io.roundpack.migration.fleet.HostTable;
+import io.roundpack.model.HostSupply;
+import io.roundpack.model.Instance;
 import io.roundpack.packing.count.CountKnapsacks;
 import io.roundpack.packing.count.CountTree;
+import io.roundpack.packing.node.ItemNode;
 import io.roundpack.records.moves.MovePrices;
 import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Rounds the prices of a relaxation and proves the value of each host with a count tree. Better columns go to the relaxation. */
 public final class ExactPricing {
@@ -24,6 +32,8 @@ public final class ExactPricing {
     private static final long MIN_MARGIN = 40;
     /** A pass may be behind its schedule by the work of this many hosts. */
     private static final int SLACK_HOST_COUNT = 4;
+
+    private static final long NODE_WORK_PER_ITEM = 300;
 
     private final Relaxation relaxation;
     private final HostModel model;
@@ -36,12 +46,17 @@ public final class ExactPricing {
     private final long marginalValue;
 
     private final long margin;
-    private final CountKnapsacks knapsacks;
+    private final HostTable table;
+    /** Those of the host type of the last tree. */
+    private @Nullable TypeKnapsacks lastKnapsacks;
+
+    private record TypeKnapsacks(int hostType, CountKnapsacks knapsacks) {}
 
     /** @param totalMargin in moves: what the margins of all hosts may cost the bound even if no tree is large */
-    public ExactPricing(Relaxation relaxation, double totalMargin, WorkBudget budget) {
+    public ExactPricing(Relaxation relaxation, double totalMargin) {
         this.relaxation = relaxation;
         model = relaxation.model;
+        table = model.fleet.getHosts();
         restrictions = relaxation.restrictions;
         double hostValue = Math.max(0, relaxation.getHostPrice())
                 + (double) (model.fleet.getVms().size() + 1) / relaxation.hostLimit;
@@ -51,12 +66,11 @@ public final class ExactPricing {
         Arrays.setAll(
                 itemPrices,
                 item -> restrictions.isFixed(item) ? 2L * HOST_DUAL_VALUE : roundPrice(relaxation.getPrice(item)));
-        knownValues = IntStream.range(0, model.fleet.getHostCount())
+        knownValues = IntStream.range(0, model.fleet.getHosts().getListedCount())
                 .mapToLong(this::findKnownValue)
                 .toArray();
         margin = Math.max(MIN_MARGIN, (long) (totalMargin * (double) stayPrice / relaxation.hostLimit));
         marginalValue = findMarginalValue();
-        knapsacks = new CountKnapsacks(model.node, itemPrices, CountTree.MAX_GROUP_ROW_COUNT, budget);
     }
 
     private long roundPrice(double price) {
@@ -70,7 +84,8 @@ public final class ExactPricing {
             values[ownItems[index]] += stayPrice * model.getStayCounts(host)[index];
         }
         for (int item = 0; item < values.length; item++) {
-            values[item] = restrictions.allowsItem(item, host) ? Math.max(0, values[item]) : 0;
+            values[item] =
+                    restrictions.allowsItem(item, host) && table.canHold(host, item) ? Math.max(0, values[item]) : 0;
         }
         return values;
     }
@@ -110,8 +125,12 @@ public final class ExactPricing {
     /** Returns a leaf in which only every {@code partCount}-th host has its value, and the others have 0. */
     public MovePrices computePart(int partIndex, int partCount, WorkBudget totalBudget) {
         int newHost = knownValues.length;
+        int[] representatives = findRepresentatives();
         int[] hosts = IntStream.rangeClosed(0, newHost)
-                .filter(host -> host == newHost || (!restrictions.isExcluded(host) && !isLikeNew(host)))
+                .filter(host -> representatives[host] == host && !restrictions.isExcluded(host))
+                .boxed()
+                .sorted(Comparator.comparingInt(table::getType))
+                .mapToInt(Integer::intValue)
                 .toArray();
         long[] values = new long[newHost + 1];
         WorkBudget budget = totalBudget.createSlice(totalBudget.getRemaining());
@@ -129,7 +148,7 @@ public final class ExactPricing {
                 .setMaxGroupRowCount(CountTree.MAX_GROUP_ROW_COUNT)
                 .addAllItemPrices(Longs.asList(itemPrices))
                 .setNewHostValue(values[newHost]);
-        IntStream.range(0, newHost).forEach(host -> leaf.addHostValues(values[isLikeNew(host) ? newHost : host]));
+        IntStream.range(0, newHost).forEach(host -> leaf.addHostValues(values[representatives[host]]));
         return leaf.build();
     }
 
@@ -150,18 +169,45 @@ public final class ExactPricing {
         return leaf.build();
     }
 
-    private boolean isLikeNew(int host) {
-        return model.getOwnItems(host).length == 0 && !restrictions.isRequired(host);
+    /** Returns for each listed host, and then for a new one, the host whose tree proves its value. The empty hosts of one type share one. */
+    private int[] findRepresentatives() {
+        int[] representatives = new int[knownValues.length + 1];
+        Map<Integer, Integer> emptyHostByType = new HashMap<>();
+        for (int host = knownValues.length; host >= 0; host--) {
+            boolean isEmpty = model.getOwnItems(host).length == 0
+                    && !restrictions.isRequired(host)
+                    && !restrictions.isExcluded(host);
+            Integer other = isEmpty ? emptyHostByType.putIfAbsent(table.getType(host), host) : null;
+            representatives[host] = other == null ? host : other;
+        }
+        return representatives;
+    }
+
+    private CountKnapsacks loadKnapsacks(int hostType, WorkBudget budget) {
+        if (lastKnapsacks == null || lastKnapsacks.hostType() != hostType) {
+            Instance instance = model.fleet.getInstance();
+            boolean isUnlimited = hostType == HostSupply.UNLIMITED_TYPE;
+            budget.charge(isUnlimited ? 0 : NODE_WORK_PER_ITEM * itemPrices.length);
+            lastKnapsacks = new TypeKnapsacks(
+                    hostType,
+                    new CountKnapsacks(
+                            isUnlimited ? model.node : ItemNode.createNode(instance, hostType),
+                            ItemNode.createPrices(instance, hostType, itemPrices),
+                            CountTree.MAX_GROUP_ROW_COUNT,
+                            budget));
+        }
+        return lastKnapsacks.knapsacks();
     }
 
     private long computeValue(int host, long startMargin, long workPerMargin, WorkBudget budget) {
         long knownValue = host < knownValues.length ? knownValues[host] : 0;
-        if (budget.isOverrun()) {
+        boolean isUnusable = host == knownValues.length && table.computeUnlimitedTypeLimit(relaxation.hostLimit) == 0;
+        if (isUnusable || budget.isOverrun()) {
             // The root of a tree cannot stop at a budget, and no pattern is worth more than all items.
             return Arrays.stream(computeDualValues(host)).sum() + startMargin;
         }
         budget.charge(100L * itemPrices.length);
-        return knapsacks
+        return loadKnapsacks(table.getType(host), budget)
                 .openTree(computeDualValues(host))
                 .computeUpperBound(
                         restrictions.isRequired(host) ? knownValue : Math.max(knownValue, marginalValue),

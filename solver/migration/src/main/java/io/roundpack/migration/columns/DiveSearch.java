@@ -52,7 +52,8 @@ public final class DiveSearch {
         this.hostByItem = hostByItem.clone();
         model = root.model;
         fleet = model.fleet;
-        hostIndexLimit = Indexes.findHostLimit(hostByItem, Indexes.findHostLimit(root.hosts, fleet.getHostCount()));
+        hostIndexLimit = Indexes.findHostLimit(
+                hostByItem, Indexes.findHostLimit(root.hosts, fleet.getHosts().getListedCount()));
         bestValues = new double[hostIndexLimit];
         Arrays.setAll(bestValues, host -> Math.max(root.hostPrice, root.findBestValue(host)));
         reserveCost =
@@ -133,17 +134,21 @@ public final class DiveSearch {
     private void improvePart(int partSize, WorkBudget budget) {
         boolean isComplete = isComplete();
         int[][] patterns = Indexes.groupIndexes(hostByItem, hostIndexLimit);
-        int usedCount = (int)
-                Arrays.stream(patterns).filter(pattern -> pattern.length > 0).count();
+        int usedCount = fleet.getHosts().listActiveHosts(hostByItem).length;
         double size = partSize * (0.5 + random.nextDouble()) * (isComplete ? 1 : INCOMPLETE_SIZE_FACTOR);
         int partUsedCount = (int) Math.min(usedCount, Math.ceil(size));
         BitSet hosts = selectHosts(patterns, partUsedCount, isComplete);
         int hostLimit = root.hostLimit
                 - usedCount
-                + (int) hosts.stream().filter(host -> patterns[host].length > 0).count();
+                + (int) hosts.stream().filter(host -> isActive(host, patterns)).count();
         Arrays.stream(root.hosts)
-                .filter(host -> patterns[host].length == 0 && hosts.cardinality() < hostLimit)
+                .filter(host -> !isActive(host, patterns) && hosts.cardinality() < hostLimit)
                 .forEach(hosts::set);
+        if (fleet.getHosts().hasTypes()) {
+            // A host of another type may serve better than those that the moves link to the part.
+            int host = root.hosts[random.nextInt(root.hosts.length)];
+            hosts.set(host, hosts.get(host) || !isActive(host, patterns));
+        }
         int[] items = Arrays.stream(root.items)
                 .filter(item -> hostByItem[item] == Fleet.NO_HOST || hosts.get(hostByItem[item]))
                 .toArray();
@@ -165,6 +170,11 @@ public final class DiveSearch {
         }
     }
 
+    /** Returns whether {@code host} counts against the host limit. */
+    private boolean isActive(int host, int[][] patterns) {
+        return patterns[host].length > 0 || fleet.getHosts().isKeptOn(host);
+    }
+
     /** Returns hosts of which {@code usedCount} are in use: some that the prices rate badly, and some that moves link to them. */
     private BitSet selectHosts(int[][] patterns, int usedCount, boolean isComplete) {
         BitSet hosts = new BitSet();
@@ -175,15 +185,15 @@ public final class DiveSearch {
                 .filter(item -> hostByItem[item] == Fleet.NO_HOST)
                 .forEach(item -> hosts.set(fleet.getOrigin(item)));
         int[] usedHosts = IntStream.range(0, patterns.length)
-                .filter(host -> patterns[host].length > 0)
+                .filter(host -> isActive(host, patterns))
                 .toArray();
-        long count = hosts.stream().filter(host -> patterns[host].length > 0).count();
+        long count = hosts.stream().filter(host -> isActive(host, patterns)).count();
         while (count < usedCount) {
             int host = hosts.isEmpty() || random.nextInt(3) <= (isComplete ? 0 : 1)
                     ? Fleet.NO_HOST
                     : findLinkedHost(hosts, movedItems, patterns);
             host = host == Fleet.NO_HOST ? drawWastefulHost(usedHosts, patterns) : host;
-            count += !hosts.get(host) && patterns[host].length > 0 ? 1 : 0;
+            count += !hosts.get(host) && isActive(host, patterns) ? 1 : 0;
             hosts.set(host);
         }
         return hosts;
@@ -200,7 +210,7 @@ public final class DiveSearch {
             }
             if (hosts.get(target)) {
                 return origin;
-            } else if (patterns[origin].length > 0 || random.nextInt(4) == 0) {
+            } else if (isActive(origin, patterns) || random.nextInt(4) == 0) {
                 return target;
             }
         }
@@ -234,20 +244,24 @@ public final class DiveSearch {
                 .filter(item -> placement[item] == Fleet.NO_HOST && !root.restrictions.isFixed(item))
                 .toArray();
         for (int host = 0; host < patterns.length; host++) {
-            column.clear();
+            column.clear(host);
+            boolean isActive = isActive(host, patterns);
             for (int item : patterns[host]) {
                 if (placement[item] == host) {
                     column.addItem(item);
                 }
             }
             for (int item : model.getOwnItems(host)) {
-                if (column.size > 0 && fleet.getOrigin(item) == host && column.canAdd(item)) {
+                if (isActive && fleet.getOrigin(item) == host && column.canAdd(item)) {
                     column.addItem(item);
                     placement[item] = host;
                 }
             }
             for (int item : unplacedItems) {
-                if (column.size > 0 && placement[item] == Fleet.NO_HOST && column.canAdd(item)) {
+                if (isActive
+                        && placement[item] == Fleet.NO_HOST
+                        && column.canAdd(item)
+                        && fleet.getHosts().acceptsItem(host, item)) {
                     column.addItem(item);
                     placement[item] = host;
                 }

@@ -4,9 +4,12 @@ import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.primitives.Ints;
 import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.fleet.HostTable;
+import io.roundpack.model.HostSupply;
 import io.roundpack.packing.node.ItemNode;
 import io.roundpack.packing.node.PackingNode;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The data of the hosts' knapsacks. Immutable; callers must not modify its arrays. */
@@ -14,9 +17,11 @@ public final class HostModel {
     private static final int[] NO_ITEMS = {};
 
     public final Fleet fleet;
+    /** Has the capacities of a new host, which no other exceeds. */
     public final PackingNode node;
+
     final int dimensionCount;
-    final long[] capacities;
+
     /** Indexed by {@code item * dimensionCount + dimension}. */
     final long[] demands;
     /** The same as fractions of a host. */
@@ -28,6 +33,9 @@ public final class HostModel {
      */
     final double[] minPrices;
 
+    /** The items that some host type does not accept. */
+    final int[] restrictedItems;
+
     private final int[][] ownItems;
     private final int[][] stayCounts;
 
@@ -35,7 +43,7 @@ public final class HostModel {
         this.fleet = fleet;
         node = ItemNode.createNode(fleet.getInstance());
         dimensionCount = node.getDimensionCount();
-        capacities = fleet.getInstance().copyCapacities();
+
         demands = new long[fleet.getItemCount() * dimensionCount];
         shares = new double[demands.length];
         for (int index = 0; index < demands.length; index++) {
@@ -43,9 +51,15 @@ public final class HostModel {
             shares[index] = node.getRelativeDemand(index / dimensionCount, index % dimensionCount);
         }
         List<Multiset<Integer>> itemsByHost = Stream.<Multiset<Integer>>generate(LinkedHashMultiset::create)
-                .limit(fleet.getHostCount())
+                .limit(fleet.getHosts().getListedCount())
                 .toList();
-        fleet.getVms().forEach(vm -> itemsByHost.get(vm.host).add(vm.item));
+        HostTable hosts = fleet.getHosts();
+        fleet.getVms().stream()
+                .filter(vm -> hosts.canHold(vm.host, vm.item))
+                .forEach(vm -> itemsByHost.get(vm.host).add(vm.item));
+        restrictedItems = IntStream.range(0, fleet.getItemCount())
+                .filter(item -> fleet.getInstance().getHostSupply().getRestriction(item) != HostSupply.UNRESTRICTED)
+                .toArray();
         ownItems = itemsByHost.stream()
                 .map(items -> Ints.toArray(items.elementSet()))
                 .toArray(int[][]::new);
@@ -63,7 +77,7 @@ public final class HostModel {
         }
     }
 
-    /** Returns the items that have a VM on {@code host}. */
+    /** Returns the items that have a VM on {@code host} and can stay there. */
     public int[] getOwnItems(int host) {
         return host < ownItems.length ? ownItems[host] : NO_ITEMS;
     }

@@ -35,6 +35,7 @@ final class HostPricer {
 
     private final RankedItems ranked;
     private final List<Column> newColumns = new ArrayList<>();
+    private int currentHost;
     private int[] ownItems = {};
     private int[] fixedItems = {};
     private int[] acceptedItems = new int[16];
@@ -68,7 +69,7 @@ final class HostPricer {
         }
         double noise = NOISE + NOISE_PER_HOST_PRICE * Math.max(0, relaxation.hostPrice);
         double minValue = bestValue - 2 * temperature;
-        long work = 300 + 10L * columns.size();
+        long work = 300 + 10L * columns.size() + 4L * model.restrictedItems.length;
         for (int step = 0; step < stepCount; step++) {
             if (step % STEPS_PER_START == 0) {
                 loadStart(starts.isEmpty() ? fixedItems : starts.get(random.nextInt(starts.size())).items);
@@ -93,6 +94,7 @@ final class HostPricer {
     }
 
     private void enterHost(int host) {
+        currentHost = host;
         int[] items = model.getOwnItems(host);
         ownItems = new int[items.length];
         int count = 0;
@@ -105,6 +107,9 @@ final class HostPricer {
         }
         ownItems = Arrays.copyOf(ownItems, count);
         fixedItems = relaxation.restrictions.listFixedItems(host);
+        for (int item : model.restrictedItems) {
+            isBlocked[item] = !model.fleet.getHosts().acceptsItem(host, item);
+        }
         relaxation.restrictions.getBarredItems(host).forEach(item -> isBlocked[item] = true);
     }
 
@@ -119,7 +124,7 @@ final class HostPricer {
 
     /** The fixed items come first, and no step removes them. */
     private void loadStart(int[] items) {
-        column.clear();
+        column.clear(currentHost);
         for (int item : fixedItems) {
             column.addItem(item);
         }
@@ -141,7 +146,7 @@ final class HostPricer {
     }
 
     private void restoreColumn() {
-        column.clear();
+        column.clear(currentHost);
         for (int index = 0; index < acceptedSize; index++) {
             column.addItem(acceptedItems[index]);
         }

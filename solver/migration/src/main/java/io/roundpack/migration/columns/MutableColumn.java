@@ -3,7 +3,7 @@ package io.roundpack.migration.columns;
 import io.roundpack.packing.node.PackingNode;
 import java.util.Arrays;
 
-/** A feasible pattern under construction. */
+/** A pattern under construction. It checks capacities and conflicts, and leaves the restrictions to its caller. */
 final class MutableColumn {
     /** The mispredicted branches of a candidate that fits but has a conflict. */
     private static final long REJECTION_WORK = 16;
@@ -21,7 +21,7 @@ final class MutableColumn {
     MutableColumn(HostModel model) {
         this.model = model;
         dimensionCount = model.dimensionCount;
-        residuals = model.capacities.clone();
+        residuals = new long[dimensionCount];
         isMember = new boolean[model.fleet.getItemCount()];
     }
 
@@ -29,11 +29,12 @@ final class MutableColumn {
         return isMember[item];
     }
 
-    void clear() {
+    /** Starts an empty pattern for {@code host}. */
+    void clear(int host) {
         while (size > 0) {
             isMember[members[--size]] = false;
         }
-        System.arraycopy(model.capacities, 0, residuals, 0, dimensionCount);
+        System.arraycopy(model.fleet.getHosts().getCapacities(host), 0, residuals, 0, dimensionCount);
     }
 
     boolean canAdd(int item) {

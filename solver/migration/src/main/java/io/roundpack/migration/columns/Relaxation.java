@@ -1,8 +1,9 @@
 package io.roundpack.migration.columns;
 
 import com.google.common.primitives.Ints;
-import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.fleet.HostTable;
 import io.roundpack.migration.fleet.Indexes;
+import io.roundpack.model.HostSupply;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -78,16 +80,27 @@ public final class Relaxation {
         }
     }
 
-    /** An empty host is no better than an unused one that runs VMs and bars no item, so few empty hosts take part. */
+    /** An empty host is no better than an unused one of its type that runs VMs and bars no item, so few empty hosts take part. */
     private static int[] listHosts(HostModel model, Restrictions restrictions, int hostLimit) {
-        Fleet fleet = model.fleet;
-        long runningCount = IntStream.range(0, fleet.getHostCount())
-                .filter(host -> !restrictions.isExcluded(host) && model.getOwnItems(host).length > 0)
-                .count();
-        return fleet.streamAvailableHosts()
-                .filter(host -> !restrictions.isExcluded(host))
-                .limit(Math.max(hostLimit, runningCount) + restrictions.countBarringHosts() + EXTRA_HOST_COUNT)
-                .toArray();
+        HostTable table = model.fleet.getHosts();
+        IntPredicate isDistinct = host -> restrictions.isRequired(host) || model.getOwnItems(host).length > 0;
+        int[] emptyCounts = new int[table.getTypeCount()];
+        Arrays.fill(emptyCounts, hostLimit);
+        IntStream.range(0, table.getListedCount())
+                .filter(isDistinct.and(host -> !restrictions.isExcluded(host)))
+                .forEach(host -> emptyCounts[table.getType(host)]--);
+        int extraCount = restrictions.countBarringHosts() + EXTRA_HOST_COUNT;
+        Arrays.setAll(emptyCounts, type -> Math.max(0, emptyCounts[type]) + extraCount);
+        if (table.hasTypes()) {
+            emptyCounts[HostSupply.UNLIMITED_TYPE] = table.computeUnlimitedTypeLimit(hostLimit);
+        }
+        IntStream.Builder hosts = IntStream.builder();
+        for (int host = 0; host < table.getListedCount() || emptyCounts[HostSupply.UNLIMITED_TYPE] > 0; host++) {
+            if (!restrictions.isExcluded(host) && (isDistinct.test(host) || emptyCounts[table.getType(host)]-- > 0)) {
+                hosts.add(host);
+            }
+        }
+        return hosts.build().toArray();
     }
 
     /** Returns a relaxation with this one's prices and no column. */
@@ -155,7 +168,7 @@ public final class Relaxation {
     void addCurrentPatterns() {
         MutableColumn column = new MutableColumn(model);
         for (int host : hosts) {
-            column.clear();
+            column.clear(host);
             for (int item : Ints.concat(restrictions.listFixedItems(host), model.getOwnItems(host))) {
                 if (column.canAdd(item)) {
                     column.addItem(item);

@@ -2,6 +2,7 @@ package io.roundpack.migration.columns;
 
 import com.google.common.collect.ImmutableSetMultimap;
 import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.fleet.HostTable;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Set;
@@ -9,33 +10,37 @@ import java.util.stream.IntStream;
 
 /** The restrictions of one node of a certificate, as docs/move-bound.md defines them. Immutable. */
 public final class Restrictions {
+    private final HostTable table;
     private final int[] fixedHosts;
     private final ImmutableSetMultimap<Integer, Integer> barredItemsByHost;
     private final BitSet requiredHosts;
     private final BitSet excludedHosts;
 
     private Restrictions(
+            HostTable table,
             int[] fixedHosts,
             ImmutableSetMultimap<Integer, Integer> barredItemsByHost,
             BitSet requiredHosts,
             BitSet excludedHosts) {
+        this.table = table;
         this.fixedHosts = fixedHosts;
         this.barredItemsByHost = barredItemsByHost;
         this.requiredHosts = requiredHosts;
         this.excludedHosts = excludedHosts;
     }
 
-    /** Returns the pins and the hosts in maintenance. */
+    /** Returns the pins, the restrictions of the items, and the hosts that are kept on or in maintenance. */
     public static Restrictions createRoot(Fleet fleet) {
         int[] fixedHosts = new int[fleet.getItemCount()];
         Arrays.setAll(fixedHosts, item -> fleet.isPinned(item) ? fleet.getOrigin(item) : Fleet.NO_HOST);
         BitSet requiredHosts = new BitSet();
         Arrays.stream(fixedHosts).filter(host -> host != Fleet.NO_HOST).forEach(requiredHosts::set);
+        fleet.getHosts().streamKeepOnHosts().forEach(requiredHosts::set);
         BitSet excludedHosts = new BitSet();
-        IntStream.range(0, fleet.getHostCount())
-                .filter(host -> !fleet.acceptsVms(host))
+        IntStream.range(0, fleet.getHosts().getListedCount())
+                .filter(host -> !fleet.getHosts().acceptsVms(host))
                 .forEach(excludedHosts::set);
-        return new Restrictions(fixedHosts, ImmutableSetMultimap.of(), requiredHosts, excludedHosts);
+        return new Restrictions(fleet.getHosts(), fixedHosts, ImmutableSetMultimap.of(), requiredHosts, excludedHosts);
     }
 
     /** Returns the child in which {@code host} is used or not. */
@@ -43,7 +48,7 @@ public final class Restrictions {
         BitSet hosts = (BitSet) (isUsed ? requiredHosts : excludedHosts).clone();
         hosts.set(host);
         return new Restrictions(
-                fixedHosts, barredItemsByHost, isUsed ? hosts : requiredHosts, isUsed ? excludedHosts : hosts);
+                table, fixedHosts, barredItemsByHost, isUsed ? hosts : requiredHosts, isUsed ? excludedHosts : hosts);
     }
 
     /** Returns the child in which {@code host} holds {@code item} or not. The item must not be fixed. */
@@ -51,10 +56,11 @@ public final class Restrictions {
         if (isHeld) {
             int[] childHosts = fixedHosts.clone();
             childHosts[item] = host;
-            return new Restrictions(childHosts, barredItemsByHost, requiredHosts, excludedHosts)
+            return new Restrictions(table, childHosts, barredItemsByHost, requiredHosts, excludedHosts)
                     .branchOnHost(host, true);
         }
         return new Restrictions(
+                table,
                 fixedHosts,
                 ImmutableSetMultimap.<Integer, Integer>builder()
                         .putAll(barredItemsByHost)
@@ -69,7 +75,9 @@ public final class Restrictions {
     }
 
     public boolean allowsItem(int item, int host) {
-        return (!isFixed(item) || fixedHosts[item] == host) && !barredItemsByHost.containsEntry(host, item);
+        return (!isFixed(item) || fixedHosts[item] == host)
+                && !barredItemsByHost.containsEntry(host, item)
+                && table.acceptsItem(host, item);
     }
 
     public int[] listFixedItems(int host) {
@@ -80,6 +88,7 @@ public final class Restrictions {
                 : new int[0];
     }
 
+    /** Returns the items that a branching bars from {@code host}. */
     public Set<Integer> getBarredItems(int host) {
         return barredItemsByHost.get(host);
     }

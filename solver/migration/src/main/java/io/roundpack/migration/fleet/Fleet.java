@@ -1,18 +1,17 @@
 package io.roundpack.migration.fleet;
 
-import io.roundpack.migration.proto.HostState;
+import com.google.common.primitives.Ints;
 import io.roundpack.migration.proto.MigrationRecord;
 import io.roundpack.model.Instance;
 import io.roundpack.model.PackingRecords;
+import io.roundpack.model.Placement;
 import io.roundpack.records.packing.ProblemRecord;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
-import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 
-/** An instance with its hosts and running VMs. Immutable. Hosts from {@link #getHostCount()} on do not exist. */
+/** An instance with its hosts and running VMs. Immutable. */
 public final class Fleet {
     public static final int NO_HOST = -1;
 
@@ -32,6 +31,7 @@ public final class Fleet {
 
     private final Instance instance;
     private final MigrationRecord record;
+    private final HostTable hosts;
     private final List<RunningVm> vms;
     private final int[] origins;
     private final int[] moveCosts;
@@ -45,6 +45,7 @@ public final class Fleet {
     public Fleet(ProblemRecord problem) {
         instance = PackingRecords.toInstance(problem);
         record = PackingRecords.parseMessage(MigrationRecord.parser(), problem.getMigration());
+        hosts = new HostTable(instance, record, problem.getCurrentHostTypesList());
         vms = IntStream.range(0, record.getVmsCount())
                 .mapToObj(index -> new RunningVm(index, record.getVms(index)))
                 .toList();
@@ -52,7 +53,7 @@ public final class Fleet {
         origins = new int[itemCount];
         Arrays.setAll(origins, item -> {
             int host = item < problem.getCurrentHostsCount() ? problem.getCurrentHosts(item) : NO_HOST;
-            return host != NO_HOST && acceptsVms(host) ? host : NO_HOST;
+            return host != NO_HOST && hosts.canHold(host, item) ? host : NO_HOST;
         });
         moveCosts = new int[itemCount];
         vms.forEach(vm -> moveCosts[vm.item] += vm.host == origins[vm.item] ? 1 : 0);
@@ -70,9 +71,10 @@ public final class Fleet {
         }
     }
 
-    private Fleet(Fleet fleet, MigrationRecord record, Weights weights) {
+    private Fleet(Fleet fleet, MigrationRecord record, HostTable hosts, Weights weights) {
         instance = fleet.instance;
         this.record = record;
+        this.hosts = hosts;
         vms = fleet.vms;
         origins = fleet.origins;
         moveCosts = fleet.moveCosts;
@@ -84,12 +86,17 @@ public final class Fleet {
     }
 
     public Fleet withWeights(Weights newWeights) {
-        return new Fleet(this, record, newWeights);
+        return new Fleet(this, record, hosts, newWeights);
     }
 
-    /** {@code newRecord} may differ only in the sizes of hosts. */
+    /** {@code newRecord} may differ only in its {@code host_sizes}. */
     public Fleet withRecord(MigrationRecord newRecord) {
-        return new Fleet(this, newRecord, weights);
+        return new Fleet(this, newRecord, hosts, weights);
+    }
+
+    /** Returns the fleet in which each host has only the storage that its stopped VMs leave. */
+    public Fleet reserveStoppedStorage() {
+        return new Fleet(this, record, new HostTable(hosts, record.getHostsWithStoppedVmsList()), weights);
     }
 
     public Instance getInstance() {
@@ -108,32 +115,21 @@ public final class Fleet {
         return vms;
     }
 
-    public int getHostCount() {
-        return record.getHostsCount();
+    public HostTable getHosts() {
+        return hosts;
     }
 
-    public boolean isPoweredOn(int host) {
-        return host < getHostCount() && record.getHosts(host) == HostState.ON;
+    /** Returns whether every item has a host, and every count, restriction, capacity and conflict holds exactly. */
+    public boolean isFeasible(int[] hostByItem) {
+        return !Ints.contains(hostByItem, NO_HOST)
+                && new Placement(hostByItem, hosts::getType)
+                        .findViolation(instance)
+                        .isEmpty();
     }
 
-    public boolean acceptsVms(int host) {
-        return host >= getHostCount() || record.getHosts(host) != HostState.MAINTENANCE;
-    }
-
-    /** Returns without end the hosts that accept VMs: those that are on, then off, then those that do not exist. */
-    public IntStream streamAvailableHosts() {
-        return IntStream.iterate(0, host -> host + 1).filter(this::acceptsVms);
-    }
-
-    /** Returns the {@code count} hosts below {@code hostLimit} that accept VMs and have the highest value, or else come first. */
-    public int[] selectHosts(int hostLimit, int count, IntToDoubleFunction value) {
-        return IntStream.range(0, hostLimit)
-                .filter(this::acceptsVms)
-                .boxed()
-                .sorted(Comparator.comparingDouble(host -> -value.applyAsDouble(host)))
-                .limit(count)
-                .mapToInt(Integer::intValue)
-                .toArray();
+    /** Returns the {@link #getOrigin} of each item. */
+    public int[] copyOrigins() {
+        return origins.clone();
     }
 
     /** Returns the host on which most VMs of {@code item} can stay, or {@link #NO_HOST}. */

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
-/** A proven lower bound on the VMs that must move. docs/planning.md gives the argument. */
+/** A proven lower bound on the VMs that must move. docs/move-bound.md gives the argument. */
 public final class MoveBound {
     /** By host count, the most VMs that can stay on that many hosts. */
     private final int[] stayingCounts;
@@ -18,8 +18,13 @@ public final class MoveBound {
 
     public MoveBound(Fleet fleet) {
         vmCount = fleet.getVms().size();
-        int[] counts = groupVms(fleet.getVms(), vm -> vm.host).stream()
-                .filter(vms -> fleet.acceptsVms(vms.get(0).host))
+        HostTable hosts = fleet.getHosts();
+        int[] counts = groupVms(
+                        fleet.getVms().stream()
+                                .filter(vm -> hosts.acceptsVms(vm.host) && hosts.acceptsItem(vm.host, vm.item))
+                                .toList(),
+                        vm -> vm.host)
+                .stream()
                 .mapToInt(vms -> countStayingVms(fleet, vms))
                 .sorted()
                 .toArray();
@@ -54,7 +59,7 @@ public final class MoveBound {
         int count = vms.size() - (largestGroupSize - 1);
         for (int dimension = 0; dimension < fleet.getInstance().getDimensionCount(); dimension++) {
             count = Math.min(
-                    count, countFittingVms(vms, dimension, fleet.getInstance().getCapacity(dimension)));
+                    count, countFittingVms(vms, dimension, fleet.getHosts().getCapacities(vms.get(0).host)[dimension]));
         }
         return count;
     }

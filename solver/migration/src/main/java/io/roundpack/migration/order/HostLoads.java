@@ -5,6 +5,7 @@ import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.primitives.Longs;
 import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.fleet.HostTable;
 import io.roundpack.migration.fleet.RunningVm;
 import io.roundpack.migration.proto.HostSize;
 import java.util.Arrays;
@@ -17,6 +18,7 @@ import java.util.Map;
 final class HostLoads {
     private static final int GROUPS_PER_CHECK = 32;
 
+    private final HostTable hosts;
     private final int dimensionCount;
     /** By host. The last entry is for all hosts that do not exist. */
     private final long[][] usableCapacities;
@@ -36,12 +38,13 @@ final class HostLoads {
     private long checkCount;
 
     HostLoads(Fleet fleet) {
+        hosts = fleet.getHosts();
         dimensionCount = fleet.getInstance().getDimensionCount();
-        usableCapacities = new long[fleet.getHostCount() + 1][];
+        usableCapacities = new long[fleet.getHosts().getListedCount() + 1][];
         loadLimits = new long[usableCapacities.length][];
-        Arrays.fill(usableCapacities, fleet.getInstance().copyCapacities());
+        Arrays.setAll(usableCapacities, hosts::getCapacities);
         Arrays.fill(loadLimits, Longs.toArray(fleet.getRecord().getLoadLimitsList()));
-        for (HostSize size : fleet.getRecord().getLargerHostsList()) {
+        for (HostSize size : fleet.getRecord().getHostSizesList()) {
             usableCapacities[size.getHost()] = Longs.toArray(size.getUsableCapacitiesList());
             loadLimits[size.getHost()] = Longs.toArray(size.getLoadLimitsList());
         }
@@ -98,7 +101,7 @@ final class HostLoads {
         return (usesHeadroom ? loadLimits : usableCapacities)[Math.min(host, loadLimits.length - 1)];
     }
 
-    /** Returns whether {@code host} can take {@code vms} in addition to its VMs. */
+    /** Returns whether {@code host} accepts {@code vms} and can take them in addition to its VMs. */
     boolean canReceive(int host, List<RunningVm> vms, boolean usesHeadroom) {
         checkCount++;
         includeHost(host);
@@ -115,7 +118,7 @@ final class HostLoads {
         }
         boolean hasDeficit = !loweredVms.isEmpty() && loweredVms.containsKey(host);
         for (RunningVm vm : vms) {
-            if (vm.groups.length > 0 && hasConflict(vm, host)) {
+            if (!hosts.acceptsItem(host, vm.item) || (vm.groups.length > 0 && hasConflict(vm, host))) {
                 return false;
             }
             hasDeficit |= vm.deficits.length > 0;

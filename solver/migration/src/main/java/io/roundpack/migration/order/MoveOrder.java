@@ -2,13 +2,16 @@ package io.roundpack.migration.order;
 
 import io.roundpack.migration.fleet.Fleet;
 import io.roundpack.migration.fleet.RunningVm;
+import io.roundpack.migration.proto.GoalRecord;
 import io.roundpack.migration.proto.MoveRecord;
+import io.roundpack.migration.proto.Obstacle;
 import io.roundpack.migration.proto.PlanRecord;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 
 /** Orders the moves to a placement, and groups them into steps whose moves may all run at once. */
@@ -23,7 +26,7 @@ public final class MoveOrder {
         loads = HostLoads.createCurrentLoads(fleet);
         maxParallelMoves = fleet.getRecord().getMaxParallelMoves();
         hostByVm = fleet.getVms().stream().mapToInt(vm -> vm.host).toArray();
-        moveCounts = new int[Math.max(hostLimit, fleet.getHostCount())];
+        moveCounts = new int[Math.max(hostLimit, fleet.getHosts().getListedCount())];
     }
 
     /** Returns the plan that leads to the feasible placement {@code hostByItem}, whatever the {@code budget}. */
@@ -31,7 +34,7 @@ public final class MoveOrder {
         MoveSequencer sequencer = new MoveSequencer(fleet, hostByItem, random);
         List<Transfer> remaining = sequencer.findSequence(budget);
         PlanRecord.Builder plan = PlanRecord.newBuilder()
-                .setHostCount((int) Arrays.stream(hostByItem).distinct().count())
+                .setHostCount(fleet.getHosts().countHosts(hostByItem))
                 .setTemporaryHostCount(sequencer.countTemporaryHosts());
         Arrays.stream(hostByItem).forEach(plan::addHosts);
         MoveOrder order = new MoveOrder(
@@ -42,7 +45,17 @@ public final class MoveOrder {
             remaining = order.addStep(remaining, step, plan);
         }
         budget.charge(order.loads.getWorkUnits() + 1000L * fleet.getVms().size());
-        return plan.build();
+        return plan.setObstacle(needsMissingHost(fleet, plan) ? Obstacle.MISSING_HOST : Obstacle.NO_OBSTACLE)
+                .build();
+    }
+
+    private static boolean needsMissingHost(Fleet fleet, PlanRecord.Builder plan) {
+        GoalRecord goal = fleet.getRecord().getGoal();
+        int listedCount = fleet.getHosts().getListedCount();
+        return goal.hasExistingHostLimit()
+                && (plan.getHostCount() > goal.getExistingHostLimit()
+                        || Collections.max(plan.getHostsList()) >= listedCount
+                        || plan.getMovesList().stream().anyMatch(move -> move.getTargetHost() >= listedCount));
     }
 
     /**

@@ -1,5 +1,6 @@
 package io.roundpack.migration.order;
 
+import com.google.common.collect.Iterables;
 import io.roundpack.migration.fleet.Fleet;
 import io.roundpack.migration.fleet.RunningVm;
 import io.roundpack.packing.node.SeededRandom;
@@ -96,8 +97,8 @@ final class MoveSequencer {
                 .computeIfAbsent(unit.target, unused -> new ArrayList<>())
                 .add(unit));
         stagingHosts = new ArrayList<>(IntStream.concat(
-                        Arrays.stream(hostByItem),
-                        IntStream.range(0, fleet.getHostCount()).filter(fleet::isPoweredOn))
+                        Arrays.stream(fleet.getHosts().listActiveHosts(hostByItem)),
+                        IntStream.range(0, fleet.getHosts().getListedCount()).filter(fleet.getHosts()::isPoweredOn))
                 .distinct()
                 .boxed()
                 .toList());
@@ -206,29 +207,40 @@ final class MoveSequencer {
         return pendingUnits.subList(0, sampledCount);
     }
 
-    /** Stages the best of {@code units} that has room on a host, or else the best of all on a further host. */
+    /** Stages the best of {@code units} that has room on a host, or else on one that is off, or else the best of all on a new host. */
     private void stageUnit(List<Unit> units, int hostLimit, Deque<Integer> changedHosts) {
         List<Candidate> candidates = new ArrayList<>();
         units.forEach(unit -> candidates.add(new Candidate(unit, scoreStaging(unit))));
         candidates.sort(Comparator.comparingDouble(candidate -> -candidate.score()));
-        List<Integer> hosts = sampleStagingHosts(hostLimit);
+        if (tryStaging(candidates, sampleStagingHosts(hostLimit), changedHosts)) {
+            return;
+        }
+        int listedCount = fleet.getHosts().getListedCount();
+        Set<Integer> knownHosts = Set.copyOf(stagingHosts);
+        List<Integer> offHosts = IntStream.range(0, listedCount)
+                .filter(host -> fleet.getHosts().acceptsVms(host) && !knownHosts.contains(host))
+                .boxed()
+                .toList();
+        if (!tryStaging(candidates, offHosts, changedHosts)) {
+            int newHost = Math.max(listedCount, Collections.max(knownHosts) + 1);
+            moveToStagingHost(candidates.get(0).unit(), newHost, false, changedHosts);
+        }
+        stagingHosts.add(Iterables.getLast(transfers).targetHost());
+    }
+
+    private boolean tryStaging(List<Candidate> candidates, List<Integer> hosts, Deque<Integer> changedHosts) {
         for (Candidate candidate : candidates) {
             WorkBudget.checkInterrupt();
             for (boolean usesHeadroom : new boolean[] {false, true}) {
                 for (int host : hosts) {
                     if (canStage(candidate.unit(), host, usesHeadroom)) {
                         moveToStagingHost(candidate.unit(), host, usesHeadroom, changedHosts);
-                        return;
+                        return true;
                     }
                 }
             }
         }
-        int host = fleet.streamAvailableHosts()
-                .filter(available -> !stagingHosts.contains(available))
-                .findFirst()
-                .orElseThrow();
-        stagingHosts.add(host);
-        moveToStagingHost(candidates.get(0).unit(), host, false, changedHosts);
+        return false;
     }
 
     /** Returns up to {@code limit} consecutive permanent hosts, the last permanent ones, and the temporary ones. */

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Simulated annealing of a {@link Block}'s search costs plus its {@link OverloadPenalties}. A step tries a few
  * {@link SubsetExchange}s of a bin. Some steps first offer one or two of its items in exchange for any one entry, or try
- * to return a displaced item with a larger change to its two bins. No step adds a conflict.
+ * to return a displaced item with a larger change to its two bins. No step adds a conflict or violates a restriction.
  * See journal/migration-search.md and journal/migration-subsets.md.
  */
 final class Annealer {
@@ -191,12 +191,12 @@ final class Annealer {
         }
     }
 
-    /** Exchanges the whole loads of two bins, which changes no overload. */
+    /** Exchanges the whole loads of two bins, which adds no overload. */
     private void trySwapBins(int bin, int origin, float temperature) {
         int memberCount = block.countMembers(bin) + block.countMembers(origin);
         unchargedWork += 20 + 4L * memberCount;
         float score = computeTransferCost(bin, origin) + computeTransferCost(origin, bin) - temperature * drawNoise();
-        if (score < -temperature * drawNoise()) {
+        if (score < -temperature * drawNoise() && block.canSwapBins(bin, origin)) {
             int[] originMembers = Arrays.copyOfRange(block.getMembers(origin), 1, block.countMembers(origin));
             while (block.countMembers(bin) > 1) {
                 block.moveEntry(block.getMembers(bin)[1], origin);

@@ -1,6 +1,7 @@
 package io.roundpack.migration.search;
 
 import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.fleet.HostTable;
 import io.roundpack.migration.fleet.Indexes;
 import io.roundpack.model.Instance;
 import java.util.Arrays;
@@ -23,7 +24,7 @@ final class Block {
     final int[] origins;
     /** By entry, what the search pays while it is outside its origin: its base cost, unless {@link SizeBias} scales it. */
     final float[] searchCosts;
-    /** Fractions of a host, indexed by {@code entry * dimensionCount + dimension}. */
+    /** Fractions of the mean bin, indexed by {@code entry * dimensionCount + dimension}. */
     final float[] demands;
     /** By bin, the entries whose origin it is. */
     final int[][] originalEntries;
@@ -76,9 +77,9 @@ final class Block {
         searchCosts = baseCosts.clone();
         originalEntries = Indexes.groupIndexes(origins, binCount);
         scales = new double[dimensionCount];
-        Arrays.setAll(scales, dimension -> 1.0 / instance.getCapacity(dimension));
         exactExcesses = new double[binCount * dimensionCount];
-        Arrays.setAll(exactExcesses, index -> -(double) instance.getCapacity(index % dimensionCount));
+        Arrays.setAll(exactExcesses, index -> -(double) getCapacities(index / dimensionCount)[index % dimensionCount]);
+        Arrays.setAll(scales, dimension -> 1 / computeMeanCapacity(dimension));
         exactDemands = new double[entryCount * dimensionCount];
         demands = new float[exactDemands.length];
         for (int index = 0; index < demands.length; index++) {
@@ -108,6 +109,23 @@ final class Block {
                 .filter(item -> Arrays.binarySearch(sortedHosts, hostByItem[item]) >= 0)
                 .toArray();
         return new Block(fleet, hosts, items, hostByItem);
+    }
+
+    private long[] getCapacities(int bin) {
+        return fleet.getHosts().getCapacities(hosts[bin]);
+    }
+
+    private double computeMeanCapacity(int dimension) {
+        double sum = 0;
+        for (int bin = 0; bin < binCount; bin++) {
+            sum += (double) getCapacities(bin)[dimension];
+        }
+        return Math.max(1, sum / binCount);
+    }
+
+    /** Returns a capacity that no bin exceeds, as a fraction of the mean bin. */
+    float getMaxCapacity(int dimension) {
+        return (float) ((double) fleet.getInstance().getCapacity(dimension) * scales[dimension]);
     }
 
     private int findSortKey(int item, int[] hostByItem) {
@@ -187,7 +205,7 @@ final class Block {
         return moveCount == 0 ? 0 : moveCount + memoryCost;
     }
 
-    /** Returns the load minus the capacity, as a fraction of a host. */
+    /** Returns the load minus the capacity, as a fraction of the mean bin. */
     float getExcess(int bin, int dimension) {
         return (float) (exactExcesses[bin * dimensionCount + dimension] * scales[dimension]);
     }
@@ -201,13 +219,36 @@ final class Block {
         return false;
     }
 
-    /** Returns whether {@code entry} conflicts with a member of {@code bin} other than itself and the two ignored. */
+    /** Returns whether two bins can exchange all their members without a new overload or a violated restriction. */
+    boolean canSwapBins(int firstBin, int secondBin) {
+        HostTable table = fleet.getHosts();
+        return (table.getType(hosts[firstBin]) == table.getType(hosts[secondBin])
+                        && Arrays.equals(getCapacities(firstBin), getCapacities(secondBin)))
+                || (table.canHold(hosts[firstBin], listItems(secondBin))
+                        && table.canHold(hosts[secondBin], listItems(firstBin)));
+    }
+
+    private int[] listItems(int bin) {
+        int[] binItems = new int[memberCounts[bin] - 1];
+        Arrays.setAll(binItems, index -> items[members[bin][index + 1]]);
+        return binItems;
+    }
+
+    /**
+     * Returns whether {@code bin} does not accept {@code entry}, or has a member in conflict with it other than itself and
+     * the two ignored.
+     */
     boolean hasConflict(int entry, int bin, int firstIgnored, int secondIgnored) {
         return hasConflict(entry, bin, member -> member == firstIgnored || member == secondIgnored);
     }
 
     boolean hasConflict(int entry, int bin, IntPredicate isIgnored) {
-        int groupCount = items[entry] < 0 ? 0 : fleet.countConflictGroups(items[entry]);
+        if (isVacancy(entry)) {
+            return false;
+        } else if (!fleet.getHosts().acceptsItem(hosts[bin], items[entry])) {
+            return true;
+        }
+        int groupCount = fleet.countConflictGroups(items[entry]);
         for (int index = 1; groupCount > 0 && index < memberCounts[bin]; index++) {
             int member = members[bin][index];
             conflictWork += fleet.estimateConflictWork(items[entry], items[member]);

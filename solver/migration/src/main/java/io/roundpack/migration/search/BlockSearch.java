@@ -27,21 +27,22 @@ public final class BlockSearch {
 
     private BlockSearch() {}
 
-    /** Returns {@code hostCount} hosts: those of {@code hostByItem}, and the others to which the most VMs could return. */
+    /** Returns {@code hostCount} hosts: those that are kept on, those of {@code hostByItem}, and the others to which the most VMs could return. */
     public static int[] selectHosts(Fleet fleet, int[] hostByItem, int hostCount) {
-        long[] values = new long[Indexes.findHostLimit(hostByItem, fleet.getHostCount()) + hostCount];
+        long[] values =
+                new long[Indexes.findHostLimit(hostByItem, fleet.getHosts().getListedCount()) + hostCount];
         for (int item = 0; item < hostByItem.length; item++) {
             values[hostByItem[item]] += Integer.MAX_VALUE;
             if (fleet.getOrigin(item) != Fleet.NO_HOST) {
                 values[fleet.getOrigin(item)] += fleet.getMoveCost(item);
             }
         }
-        return fleet.selectHosts(values.length, hostCount, host -> (double) values[host]);
+        return Arrays.copyOf(fleet.getHosts().rankHosts(values.length, host -> (double) values[host]), hostCount);
     }
 
     /** Returns {@code partCount} disjoint sets of the used hosts, such that many moves stay within one set. */
     public static int[][] partitionHosts(Fleet fleet, int[] hostByItem, int partCount, SeededRandom random) {
-        int[] usedHosts = Arrays.stream(hostByItem).distinct().toArray();
+        int[] usedHosts = fleet.getHosts().listActiveHosts(hostByItem);
         int[] hosts = listRelatedHosts(fleet, hostByItem, usedHosts, hostByItem.length, random);
         return IntStream.range(0, partCount)
                 .mapToObj(part -> Arrays.copyOfRange(

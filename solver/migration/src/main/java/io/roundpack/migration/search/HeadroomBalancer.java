@@ -61,8 +61,7 @@ public final class HeadroomBalancer {
 
     /** Exchanges the items of {@code hostByItem} that move anyway or are new. The placement stays feasible. */
     public static void balanceHosts(Fleet fleet, int[] hostByItem, SeededRandom random, WorkBudget totalBudget) {
-        Block block =
-                Block.selectHosts(fleet, Arrays.stream(hostByItem).distinct().toArray(), hostByItem);
+        Block block = Block.selectHosts(fleet, fleet.getHosts().listActiveHosts(hostByItem), hostByItem);
         new HeadroomBalancer(block).reduceRisk(random, totalBudget);
         block.writeHosts(block.copyBins(), hostByItem);
     }
@@ -198,8 +197,9 @@ public final class HeadroomBalancer {
         long room = GUARD_BITS;
         for (int field = 0; field < Math.min(FIELD_COUNT, dimensionCount); field++) {
             float demand = block.demands[entry * dimensionCount + field];
-            size |= (long) (FIELD_SCALE * demand) << (FIELD_BITS * field);
-            room |= (long) (FIELD_SCALE * (demand - block.getExcess(bin, field)) + 1) << (FIELD_BITS * field);
+            float scale = FIELD_SCALE / block.getMaxCapacity(field);
+            size |= (long) (scale * demand) << (FIELD_BITS * field);
+            room |= (long) (scale * (demand - block.getExcess(bin, field)) + 1) << (FIELD_BITS * field);
         }
         sizes[partnerIndexes[entry]] = size;
         rooms[partnerIndexes[entry]] = room;

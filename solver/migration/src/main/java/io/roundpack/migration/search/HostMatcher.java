@@ -7,7 +7,10 @@ import com.google.common.collect.Multiset;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.fleet.HostTable;
 import io.roundpack.migration.fleet.Indexes;
+import io.roundpack.model.HostSupply;
+import io.roundpack.model.Placement;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,14 +22,14 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.PrimitiveIterator;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
- * Greedily maps the patterns of a placement onto the hosts with which they share the most VMs. Items of one type, with
- * equal demands and conflicts, are interchangeable, so no pattern changes.
+ * Greedily maps the patterns of a placement onto the hosts of their host types with which they share the most VMs. Items
+ * of one type, with equal demands, conflicts and restrictions, are interchangeable, so no pattern changes.
  */
 public final class HostMatcher {
     /** Limits the work for a type with very many copies. */
@@ -38,13 +41,32 @@ public final class HostMatcher {
     /** By type, the items whose origin has no pattern yet. */
     private final List<Set<Integer>> unmatchedItems = new ArrayList<>();
 
-    private final BitSet matchedHosts = new BitSet();
+    private final HostTable table;
+    /** The hosts that can get no pattern: they have one, or would be one too many beside those that must stay on. */
+    private final BitSet closedHosts = new BitSet();
+    /** The hosts that are kept on or hold a pin. */
+    private final BitSet requiredHosts = new BitSet();
+    /** By host type, how many further hosts that are not required may get a pattern. */
+    private final int[] optionalCounts;
+    /** By host type, its listed hosts. */
+    private final int[][] hostsByType;
+
+    private int nextNewHost;
 
     /** The best host for a pattern, which is a multiset of types. */
-    private record Match(int index, Multiset<Integer> pattern, int host, long overlap) {}
+    private record Match(int index, Multiset<Integer> pattern, int hostType, int host, long overlap) {}
 
     private HostMatcher(Fleet fleet) {
         this.fleet = fleet;
+        table = fleet.getHosts();
+        table.streamKeepOnHosts().forEach(requiredHosts::set);
+        optionalCounts = new int[table.getTypeCount()];
+        nextNewHost = table.getListedCount();
+        hostsByType = Indexes.groupIndexes(
+                IntStream.range(0, nextNewHost)
+                        .map(host -> table.acceptsVms(host) ? table.getType(host) : -1)
+                        .toArray(),
+                optionalCounts.length);
         types = new int[fleet.getItemCount()];
         int[] origins = new int[types.length];
         Map<List<?>, Integer> typeByKey = new HashMap<>();
@@ -53,7 +75,8 @@ public final class HostMatcher {
                     ? List.of(item)
                     : List.of(
                             Longs.asList(fleet.getInstance().copyDemands(item)),
-                            Ints.asList(fleet.getInstance().copyConflictGroups(item)));
+                            Ints.asList(fleet.getInstance().copyConflictGroups(item)),
+                            fleet.getInstance().getHostSupply().getRestriction(item));
             types[item] = typeByKey.computeIfAbsent(key, unused -> typeByKey.size());
             if (types[item] == unmatchedItems.size()) {
                 unmatchedItems.add(new LinkedHashSet<>());
@@ -62,56 +85,115 @@ public final class HostMatcher {
             if (origins[item] != Fleet.NO_HOST) {
                 unmatchedItems.get(types[item]).add(item);
             }
+            if (fleet.isPinned(item)) {
+                requiredHosts.set(origins[item]);
+            }
         }
-        itemsByOrigin = Indexes.groupIndexes(origins, fleet.getHostCount());
+        itemsByOrigin = Indexes.groupIndexes(origins, fleet.getHosts().getListedCount());
     }
 
-    /** Returns a host for each item that respects the pins and host states. {@code placement} has any indexes from 0. */
-    public static int[] matchHosts(Fleet fleet, int[] placement) {
+    /** Returns a host for each item that respects the pins and host states, with the host count of {@code placement}. No pinned item may be on a host of another type than its origin. */
+    public static int[] matchHosts(Fleet fleet, Placement placement) {
         return new HostMatcher(fleet).assignItems(placement);
     }
 
-    /** Moves the load of each host that is not on to the first unused host, so that a plan needs the fewest of those. */
-    public static int[] preferExistingHosts(Fleet fleet, int[] hostByItem) {
-        BitSet keptHosts = new BitSet();
-        Arrays.stream(hostByItem).filter(fleet::isPoweredOn).forEach(keptHosts::set);
-        PrimitiveIterator.OfInt freeHosts = fleet.streamAvailableHosts()
-                .filter(host -> !keptHosts.get(host))
-                .iterator();
-        Map<Integer, Integer> replacements = new HashMap<>();
-        return Arrays.stream(hostByItem)
-                .map(host ->
-                        keptHosts.get(host) ? host : replacements.computeIfAbsent(host, unused -> freeHosts.nextInt()))
+    /**
+     * Returns {@code placement} without a pinned item on a host that must be added, which accepts every item in the
+     * instance. Each such item gets a host of its origin's type to itself, if necessary by adding one for another load.
+     */
+    public static Placement restorePins(Fleet fleet, Placement placement) {
+        HostTable table = fleet.getHosts();
+        int[] hostByItem = IntStream.range(0, fleet.getItemCount())
+                .map(placement::getHostOfItem)
                 .toArray();
+        int[] hostTypes = new int[placement.getHostCount() + hostByItem.length];
+        BitSet pinnedHosts = new BitSet();
+        int hostCount = placement.getHostCount();
+        IntStream.range(0, hostCount).forEach(host -> hostTypes[host] = placement.getTypeOfHost(host));
+        for (int item :
+                IntStream.range(0, hostByItem.length).filter(fleet::isPinned).toArray()) {
+            if (hostTypes[hostByItem[item]] != table.getType(fleet.getOrigin(item))) {
+                hostTypes[hostCount] = table.getType(fleet.getOrigin(item));
+                hostByItem[item] = hostCount++;
+            }
+            pinnedHosts.set(hostByItem[item]);
+        }
+        int[] counts = new int[table.getTypeCount()];
+        for (int host : Iterables.concat(
+                pinnedHosts.stream().boxed().toList(),
+                IntStream.range(0, hostCount)
+                        .filter(other -> !pinnedHosts.get(other))
+                        .boxed()
+                        .toList())) {
+            int type = hostTypes[host];
+            if (type != HostSupply.UNLIMITED_TYPE
+                    && ++counts[type]
+                            > fleet.getInstance()
+                                    .getHostSupply()
+                                    .getExistingType(type)
+                                    .maxCount()) {
+                hostTypes[host] = HostSupply.UNLIMITED_TYPE;
+            }
+        }
+        return new Placement(hostByItem, host -> hostTypes[host]);
     }
 
-    private int[] assignItems(int[] placement) {
+    /** Moves the load of each host that is not on to the first unused host that can hold it, so that a plan needs few of those. */
+    public static int[] preferExistingHosts(Fleet fleet, int[] hostByItem) {
+        HostTable table = fleet.getHosts();
+        int[][] patterns = Indexes.groupIndexes(hostByItem, Indexes.findHostLimit(hostByItem, table.getListedCount()));
+        Set<Integer> freeHosts = new LinkedHashSet<>();
+        table.streamKeepOnHosts().filter(host -> patterns[host].length == 0).forEach(freeHosts::add);
+        int[] placement = hostByItem.clone();
+        for (int host = 0; host < patterns.length; host++) {
+            int[] pattern = patterns[host];
+            if (pattern.length == 0) {
+                freeHosts.add(host);
+            } else if (!table.isPoweredOn(host) && !table.isKeptOn(host)) {
+                freeHosts.add(host);
+                int target = freeHosts.stream()
+                        .filter(free -> table.canHold(free, pattern))
+                        .findFirst()
+                        .orElse(host);
+                freeHosts.remove(target);
+                Arrays.stream(pattern).forEach(item -> placement[item] = target);
+            }
+        }
+        return placement;
+    }
+
+    private int[] assignItems(Placement placement) {
+        int[][] patterns = Indexes.groupIndexes(
+                IntStream.range(0, types.length).map(placement::getHostOfItem).toArray(), placement.getHostCount());
+        IntStream.range(0, patterns.length).forEach(host -> optionalCounts[placement.getTypeOfHost(host)]++);
+        requiredHosts.stream().forEach(host -> optionalCounts[table.getType(host)]--);
+        IntStream.range(0, optionalCounts.length).forEach(this::closeOptionalHosts);
         Queue<Match> queue = new PriorityQueue<>(
                 Comparator.<Match>comparingLong(match -> -match.overlap()).thenComparingInt(Match::index));
-        for (int[] items : Indexes.groupIndexes(placement, Indexes.findHostLimit(placement, 0))) {
-            if (items.length > 0) {
-                Multiset<Integer> pattern = LinkedHashMultiset.create();
-                Arrays.stream(items).forEach(item -> pattern.add(types[item]));
-                queue.add(findBestMatch(queue.size(), pattern));
-            }
+        for (int index = 0; index < patterns.length; index++) {
+            Multiset<Integer> pattern = LinkedHashMultiset.create();
+            Arrays.stream(patterns[index]).forEach(item -> pattern.add(types[item]));
+            queue.add(findBestMatch(index, pattern, placement.getTypeOfHost(index)));
         }
         int[] hostByItem = new int[types.length];
         Arrays.fill(hostByItem, Fleet.NO_HOST);
         Map<Integer, Deque<Integer>> vacanciesByType = new HashMap<>();
-        PrimitiveIterator.OfInt availableHosts = fleet.streamAvailableHosts().iterator();
+
         while (!queue.isEmpty()) {
             Match match = queue.remove();
-            if (match.overlap() > 0 && matchedHosts.get(match.host())) {
-                Match next = findBestMatch(match.index(), match.pattern());
+            if (match.overlap() > 0 && closedHosts.get(match.host())) {
+                Match next = findBestMatch(match.index(), match.pattern(), match.hostType());
                 if (next.overlap() < match.overlap()) {
                     queue.add(next);
                     continue;
                 }
                 match = next;
             }
-            int host = match.host();
-            while (host == Fleet.NO_HOST || matchedHosts.get(host)) {
-                host = availableHosts.nextInt();
+            int host = match.overlap() > 0 ? match.host() : findOpenHost(match.hostType());
+            closedHosts.set(host);
+            if (!requiredHosts.get(host)) {
+                optionalCounts[match.hostType()]--;
+                closeOptionalHosts(match.hostType());
             }
             keepItems(match.pattern(), host, hostByItem);
             for (int type : match.pattern()) {
@@ -130,9 +212,25 @@ public final class HostMatcher {
         return hostByItem;
     }
 
+    /** Closes the hosts of {@code hostType} that are not required, if the remaining patterns must fill the required ones. */
+    private void closeOptionalHosts(int hostType) {
+        if (optionalCounts[hostType] <= 0) {
+            Arrays.stream(hostsByType[hostType])
+                    .filter(host -> !requiredHosts.get(host))
+                    .forEach(closedHosts::set);
+        }
+    }
+
+    private int findOpenHost(int hostType) {
+        return Arrays.stream(hostsByType[hostType])
+                .filter(host -> !closedHosts.get(host))
+                .findFirst()
+                .orElseGet(() -> nextNewHost++);
+    }
+
     /** Leaves the items of {@code host} there as far as {@code pattern} has their types, and removes those from it. */
     private void keepItems(Multiset<Integer> pattern, int host, int[] hostByItem) {
-        matchedHosts.set(host);
+
         for (int item : host < itemsByOrigin.length ? itemsByOrigin[host] : new int[0]) {
             unmatchedItems.get(types[item]).remove(item);
             if (pattern.remove(types[item])) {
@@ -141,21 +239,24 @@ public final class HostMatcher {
         }
     }
 
-    private Match findBestMatch(int index, Multiset<Integer> pattern) {
+    private Match findBestMatch(int index, Multiset<Integer> pattern, int hostType) {
         Map<Integer, Long> overlaps = new LinkedHashMap<>();
         for (int type : pattern.elementSet()) {
             Multiset<Integer> sharedCopies = HashMultiset.create();
             for (int item : Iterables.limit(unmatchedItems.get(type), MAX_SCANNED_COPIES)) {
-                if (sharedCopies.add(fleet.getOrigin(item), 1) < pattern.count(type)) {
+                int origin = fleet.getOrigin(item);
+                if (table.getType(origin) == hostType
+                        && !closedHosts.get(origin)
+                        && sharedCopies.add(origin, 1) < pattern.count(type)) {
                     // A pin outweighs all moves, so its pattern gets its host before any other can.
                     long overlap = fleet.isPinned(item) ? Integer.MAX_VALUE : fleet.getMoveCost(item);
-                    overlaps.merge(fleet.getOrigin(item), overlap, Long::sum);
+                    overlaps.merge(origin, overlap, Long::sum);
                 }
             }
         }
         return overlaps.entrySet().stream()
                 .max(Map.Entry.comparingByValue())
-                .map(best -> new Match(index, pattern, best.getKey(), best.getValue()))
-                .orElse(new Match(index, pattern, Fleet.NO_HOST, 0));
+                .map(best -> new Match(index, pattern, hostType, best.getKey(), best.getValue()))
+                .orElse(new Match(index, pattern, hostType, Fleet.NO_HOST, 0));
     }
 }

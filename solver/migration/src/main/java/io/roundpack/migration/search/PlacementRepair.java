@@ -3,44 +3,35 @@ package io.roundpack.migration.search;
 import io.roundpack.migration.fleet.Fleet;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
-import java.util.Arrays;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
-/** Makes the current placement feasible on a given number of hosts, with few moves. */
+/** Makes the current placement feasible on given hosts, with few moves. */
 public final class PlacementRepair {
     private static final Annealer.Schedule SCHEDULE =
             new Annealer.Schedule(3, 0.08f, 0.005f, new Annealer.Ramp(0.2f, 0.1f), new Annealer.Ramp(0.5f, 0), 2);
     /** The high weights keep the tight patterns of a dive, which annealing would not find again. */
     private static final Annealer.Schedule DRAFT_SCHEDULE =
             new Annealer.Schedule(1000, 0.08f, 0.005f, new Annealer.Ramp(0.15f, 0.1f), new Annealer.Ramp(0, 0), 2);
-    /** How much the size of a host's items may count against emptying it, relative to their number. */
-    private static final double MAX_SIZE_WEIGHT = 2;
     /** The search moves an item on at no cost, so its first bin need not be the best. */
     private static final int MAX_SAMPLED_BIN_COUNT = 256;
 
     private PlacementRepair() {}
 
     /**
-     * Returns a host for each item, or nothing if the search found no feasible placement.
+     * Returns one of {@code hosts} for each item, or nothing if the search found no feasible placement.
      *
      * @param moveBound a number of moved VMs that cannot be improved on
      */
     public static Optional<int[]> repairPlacement(
-            Fleet fleet, int hostCount, int moveBound, SeededRandom random, WorkBudget budget) {
-        int[] hostByItem =
-                IntStream.range(0, fleet.getItemCount()).map(fleet::getOrigin).toArray();
-        int[] hosts = selectHosts(fleet, hostCount, MAX_SIZE_WEIGHT * random.nextDouble() * random.nextDouble());
-        return annealPlacement(fleet, hostByItem, hosts, SCHEDULE, moveBound, random, budget);
+            Fleet fleet, int[] hosts, int moveBound, SeededRandom random, WorkBudget budget) {
+        return annealPlacement(fleet, fleet.copyOrigins(), hosts, SCHEDULE, moveBound, random, budget);
     }
 
     /** Like {@link #repairPlacement}, on the hosts of {@code draft}, which is feasible but has no host for some items. */
     public static Optional<int[]> completePlacement(
             Fleet fleet, int[] draft, int moveBound, SeededRandom random, WorkBudget budget) {
-        int[] hosts = Arrays.stream(draft)
-                .filter(host -> host != Fleet.NO_HOST)
-                .distinct()
-                .toArray();
+        int[] hosts = fleet.getHosts().listActiveHosts(draft);
         if (hosts.length == 0
                 || IntStream.range(0, draft.length)
                         .anyMatch(item -> fleet.isPinned(item) && draft[item] == Fleet.NO_HOST)) {
@@ -67,29 +58,6 @@ public final class PlacementRepair {
         boolean feasible = new Annealer(block, schedule, random)
                 .run(hostByItem, Math.max(0, moveBound - fixedMoveCount), budget.createSlice(budget.getRemaining()));
         return feasible ? Optional.of(hostByItem) : Optional.empty();
-    }
-
-    /** Returns the hosts that are the most expensive to empty. Making room for a large VM may take many moves. */
-    private static int[] selectHosts(Fleet fleet, int hostCount, double sizeWeight) {
-        double[] sizes = new double[fleet.getItemCount()];
-        double totalSize = Double.MIN_NORMAL;
-        for (int item = 0; item < sizes.length; item++) {
-            for (int dimension = 0; dimension < fleet.getInstance().getDimensionCount(); dimension++) {
-                double share = (double) fleet.getInstance().getDemand(item, dimension)
-                        / fleet.getInstance().getCapacity(dimension);
-                sizes[item] += share * share;
-            }
-            totalSize += sizes[item];
-        }
-        double[] costs = new double[fleet.getHostCount() + hostCount];
-        for (int item = 0; item < sizes.length; item++) {
-            if (fleet.getOrigin(item) != Fleet.NO_HOST) {
-                costs[fleet.getOrigin(item)] += fleet.isPinned(item)
-                        ? Double.POSITIVE_INFINITY
-                        : fleet.computeSearchCost(item) + sizeWeight * sizes.length * sizes[item] / totalSize;
-            }
-        }
-        return fleet.selectHosts(costs.length, hostCount, host -> costs[host]);
     }
 
     /** Removes the conflicts and assigns every entry. Returns false if one conflicts with every bin, or after an overrun. */

@@ -1,0 +1,206 @@
+package io.roundpack.migration;
+
+import static io.roundpack.migration.SmallFleet.INFEASIBLE;
+import static io.roundpack.migration.SmallFleet.ITEM_COUNT;
+import static io.roundpack.migration.SmallFleet.LISTED_HOST_COUNT;
+import static io.roundpack.migration.SmallFleet.MAX_HOST_COUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.fleet.RunningVm;
+import io.roundpack.migration.proto.MigrationState;
+import io.roundpack.migration.proto.MoveRecord;
+import io.roundpack.migration.proto.Obstacle;
+import io.roundpack.migration.proto.PlanRecord;
+import io.roundpack.model.PackingRecords;
+import io.roundpack.model.Placement;
+import io.roundpack.packing.node.SeededRandom;
+import io.roundpack.search.HeuristicTask;
+import io.roundpack.search.RoundLimits;
+import io.roundpack.search.SearchState;
+import io.roundpack.search.Solution;
+import io.roundpack.search.WorkBudget;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Replays the plans of the phase for small fleets, and compares them with brute force. */
+class SmallFleetPlanTest {
+    private static final int FLEET_COUNT = 200;
+    private static final long TASK_BUDGET = 3_000_000;
+
+    @ParameterizedTest
+    @CsvSource({"false, false, 0.95", "true, false, 0.95", "false, true, 0.7", "true, true, 0.7"})
+    void everyPlanMeetsEveryRuleAndMostHaveTheFewestMoves(boolean hasTypes, boolean isFallback, double minBestShare) {
+        int caseCount = 0;
+        int bestCount = 0;
+        for (int seed = 0; seed < FLEET_COUNT; seed++) {
+            SmallFleet small = new SmallFleet(new SeededRandom(seed), hasTypes);
+            int[] minMoveCounts = small.computeMinMoveCounts();
+            int minHostCount = Ints.lastIndexOf(minMoveCounts, INFEASIBLE) + 1;
+            if (minHostCount <= MAX_HOST_COUNT) {
+                Fleet fleet = new Fleet(small.record);
+                List<PlanRecord> plans = runPhase(small, small.findPlacement(minHostCount), isFallback)
+                        .plans();
+                assertThat(plans.get(0).getHostCount())
+                        .as("the hosts of seed %d", seed)
+                        .isEqualTo(minHostCount);
+                plans.forEach(plan -> checkPlan(small, fleet, plan));
+                caseCount++;
+                int movedCount = fleet.countMovedVms(Ints.toArray(plans.get(0).getHostsList()));
+                bestCount += movedCount == minMoveCounts[minHostCount] ? 1 : 0;
+            }
+        }
+
+        assertThat(bestCount).isGreaterThan((int) (minBestShare * caseCount));
+    }
+
+    @Test
+    void planIsNearlyAlwaysExecutableIfDirectMovesReachAPlacementOnTheExistingHosts() {
+        int caseCount = 0;
+        int blockedCount = 0;
+        for (int seed = 0; seed < 3 * FLEET_COUNT; seed++) {
+            SmallFleet small = new SmallFleet(new SeededRandom(seed), true);
+            int minHostCount = Ints.lastIndexOf(small.computeMinMoveCounts(), INFEASIBLE) + 1;
+            Fleet fleet = new Fleet(small.record);
+            if (minHostCount <= small.countExistingHosts() && hasDirectPlan(small, fleet, new int[ITEM_COUNT], 0)) {
+                caseCount++;
+                PlanRecord plan = runPhase(small, small.findPlacement(minHostCount), false)
+                        .selectPlan();
+                blockedCount += plan.getObstacle() == Obstacle.NO_OBSTACLE ? 0 : 1;
+            }
+        }
+        assertThat(blockedCount).as("the plans that need a missing host").isLessThanOrEqualTo(caseCount / 100);
+        assertThat(caseCount).isGreaterThan(FLEET_COUNT / 2);
+    }
+
+    /** The instance lets a host that must be added accept every item. */
+    @Test
+    void pinsHoldAlthoughTheIncumbentHasOnlyAddedHosts() {
+        for (int seed = 0; seed < FLEET_COUNT / 4; seed++) {
+            SmallFleet small = new SmallFleet(new SeededRandom(seed), true);
+
+            PlanSet plans =
+                    runPhase(small, new Placement(IntStream.range(0, ITEM_COUNT).toArray()), true);
+
+            assertThat(plans.plans()).isNotEmpty().allSatisfy(plan -> checkPlan(small, new Fleet(small.record), plan));
+        }
+    }
+
+    private static PlanSet runPhase(SmallFleet small, Placement placement, boolean isFallback) {
+        Fleet fleet = new Fleet(small.record);
+        MigrationProblem problem = new MigrationProblem(small.record);
+        Solution incumbent = new Solution(
+                placement.computeObjective(fleet.getInstance()),
+                PackingRecords.toRecord(placement).toByteString());
+        ByteString content =
+                isFallback ? problem.computeFallback(incumbent, ByteString.EMPTY, 0, () -> false) : ByteString.EMPTY;
+        for (int round = 1; !isFallback; round++) {
+            SearchState state = new SearchState(incumbent, 0, content);
+            List<ByteString> results = new ArrayList<>();
+            for (HeuristicTask task :
+                    problem.planRound(state, new RoundLimits(round, 4, 1, 1)).heuristics()) {
+                results.add(problem.runTask(
+                        state, task.input(), 100L * round + results.size(), new WorkBudget(TASK_BUDGET)));
+            }
+            if (results.isEmpty()) {
+                break;
+            }
+            content = problem.mergeResults(state, results).content();
+        }
+        return new PlanSet(PackingRecords.parseMessage(MigrationState.parser(), content), fleet.getRecord());
+    }
+
+    private static void checkPlan(SmallFleet small, Fleet fleet, PlanRecord plan) {
+        int[] hostByItem = Ints.toArray(plan.getHostsList());
+        Set<Integer> activeHosts = new HashSet<>(plan.getHostsList());
+        for (int item = 0; item < ITEM_COUNT; item++) {
+            assertThat(allowsItem(small, hostByItem, item, ITEM_COUNT))
+                    .as("item %d in %s", item, plan)
+                    .isTrue();
+        }
+        boolean addsHost = Ints.max(hostByItem) >= LISTED_HOST_COUNT;
+        boolean hasTypes = small.record.getHostTypesCount() > 0;
+        IntStream.range(0, LISTED_HOST_COUNT)
+                .filter(host -> small.isKeptOn[host]
+                        || (hasTypes && Ints.max(hostByItem) >= LISTED_HOST_COUNT && !small.isInMaintenance[host]))
+                .forEach(activeHosts::add);
+        assertThat(plan.getHostCount()).isEqualTo(activeHosts.size());
+        int[] hostByVm = fleet.getVms().stream().mapToInt(vm -> vm.host).toArray();
+        for (MoveRecord move : plan.getMovesList()) {
+            hostByVm[move.getVm()] = move.getTargetHost();
+            addsHost |= move.getTargetHost() >= LISTED_HOST_COUNT;
+            assertThat(small.acceptsItem(move.getTargetHost(), fleet.getVms().get(move.getVm()).item)
+                            && fitsHost(small, fleet, hostByVm, fleet.getVms().get(move.getVm())))
+                    .as("the move %s in %s", move, plan)
+                    .isTrue();
+        }
+        assertThat(fleet.getVms()).allMatch(vm -> hostByVm[vm.index] == hostByItem[vm.item]);
+        assertThat(plan.getObstacle()).isEqualTo(hasTypes && addsHost ? Obstacle.MISSING_HOST : Obstacle.NO_OBSTACLE);
+    }
+
+    /** Returns whether the host of {@code item} may hold it beside the others among the first {@code itemCount}. */
+    private static boolean allowsItem(SmallFleet small, int[] hostByItem, int item, int itemCount) {
+        int host = hostByItem[item];
+        int pattern = IntStream.range(0, itemCount)
+                .filter(other -> hostByItem[other] == host)
+                .map(other -> 1 << other)
+                .sum();
+        return small.isFeasible[Math.min(host, LISTED_HOST_COUNT)][pattern]
+                && !(host < LISTED_HOST_COUNT && small.isInMaintenance[host])
+                && (small.pinnedHosts[item] < 0 || small.pinnedHosts[item] == host);
+    }
+
+    /** Returns whether the host of {@code arrival} is within its capacities, and has no other VM of its groups. */
+    private static boolean fitsHost(SmallFleet small, Fleet fleet, int[] hostByVm, RunningVm arrival) {
+        int host = hostByVm[arrival.index];
+        List<RunningVm> vms =
+                fleet.getVms().stream().filter(vm -> hostByVm[vm.index] == host).toList();
+        return IntStream.range(0, 2)
+                        .allMatch(dimension -> vms.stream()
+                                        .mapToLong(vm -> vm.demands[dimension])
+                                        .sum()
+                                <= small.getCapacity(host, dimension))
+                && vms.stream()
+                        .filter(vm -> vm.index != arrival.index)
+                        .noneMatch(
+                                vm -> Arrays.stream(vm.groups).anyMatch(group -> Ints.contains(arrival.groups, group)));
+    }
+
+    /** Tries every placement on the listed hosts that keeps the hosts of the items below {@code item}. */
+    private static boolean hasDirectPlan(SmallFleet small, Fleet fleet, int[] hostByItem, int item) {
+        if (item == ITEM_COUNT) {
+            return canMoveDirectly(small, fleet, hostByItem);
+        }
+        for (hostByItem[item] = 0; hostByItem[item] < LISTED_HOST_COUNT; hostByItem[item]++) {
+            if (allowsItem(small, hostByItem, item, item + 1) && hasDirectPlan(small, fleet, hostByItem, item + 1)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** An arrival never blocks another one that the final placement allows, so any order of the possible moves serves. */
+    private static boolean canMoveDirectly(SmallFleet small, Fleet fleet, int[] hostByItem) {
+        int[] hostByVm = fleet.getVms().stream().mapToInt(vm -> vm.host).toArray();
+        for (int attempt = 0; attempt < ITEM_COUNT * ITEM_COUNT; attempt++) {
+            int item = attempt % ITEM_COUNT;
+            List<RunningVm> vms =
+                    fleet.getVms().stream().filter(vm -> vm.item == item).toList();
+            int[] next = hostByVm.clone();
+            vms.forEach(vm -> next[vm.index] = hostByItem[item]);
+            if (vms.stream().allMatch(vm -> fitsHost(small, fleet, next, vm))) {
+                System.arraycopy(next, 0, hostByVm, 0, next.length);
+            }
+        }
+        return fleet.getVms().stream().allMatch(vm -> hostByVm[vm.index] == hostByItem[vm.item]);
+    }
+}
