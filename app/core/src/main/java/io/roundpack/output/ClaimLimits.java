@@ -27,21 +27,23 @@ public final class ClaimLimits {
         }
         // Otherwise each run's plan on the fewest hosts is also the best for the totals.
         return definition
-                .setHostsDiffer(workload.describeHostSizes().isPresent())
                 .setMovesLimited(movesLimited)
                 .setSharesLimits(movesLimited && migration.getGoal().getSharesLimits());
     }
 
     /** Derives the fields that a release up to 0.3.0 did not write. */
     public static RunDefinition completeDefinition(RunDefinition definition) throws IOException {
-        return definition.hasSharesLimits()
-                ? definition
-                : setFields(
-                                definition.toBuilder(),
-                                ProblemRecord.parseFrom(definition.getSpec().getProblem()),
-                                InstanceJson.parseWorkload(
-                                        definition.getAttachment().toByteArray()))
-                        .build();
+        if (definition.hasSharesLimits()) {
+            return definition;
+        }
+        Workload workload =
+                InstanceJson.parseWorkload(definition.getAttachment().toByteArray());
+        return setFields(
+                        definition.toBuilder(),
+                        ProblemRecord.parseFrom(definition.getSpec().getProblem()),
+                        workload)
+                .setHostsDiffer(workload.describeHostSizes().isPresent())
+                .build();
     }
 
     /**

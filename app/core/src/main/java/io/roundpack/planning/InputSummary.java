@@ -56,10 +56,10 @@ public final class InputSummary {
 
     /** Clusters get rows of their own only if their hosts differ. */
     private static List<List<String>> tabulateResources(List<Workload> workloads) {
-        List<Resource> firstResources = workloads.get(0).getResources();
+        List<List<String>> firstCapacities = listCapacities(workloads.get(0));
         List<List<String>> rows = new ArrayList<>();
         rows.add(new ArrayList<>(List.of("Resource", "Unit", "Total demand", "Host capacity", "Usable capacity")));
-        if (workloads.stream().allMatch(workload -> workload.getResources().equals(firstResources))) {
+        if (workloads.stream().allMatch(workload -> listCapacities(workload).equals(firstCapacities))) {
             rows.addAll(listResourceRows(workloads));
             return rows;
         }
@@ -73,7 +73,17 @@ public final class InputSummary {
         return rows;
     }
 
+    /** Returns the physical and the usable capacities of each resource. */
+    private static List<List<String>> listCapacities(Workload workload) {
+        return IntStream.range(0, workload.getResources().size())
+                .mapToObj(dimension -> List.of(
+                        CapacityText.formatRange(workload, dimension, Resource::hostCapacity),
+                        CapacityText.formatRange(workload, dimension, Resource::computeUsableQuantity)))
+                .toList();
+    }
+
     private static List<List<String>> listResourceRows(List<Workload> workloads) {
+        List<List<String>> capacities = listCapacities(workloads.get(0));
         List<List<String>> rows = new ArrayList<>();
         for (Resource resource : workloads.get(0).getResources()) {
             int dimension = rows.size();
@@ -84,8 +94,8 @@ public final class InputSummary {
                     resource.name(),
                     resource.unit().isEmpty() ? "none" : resource.unit(),
                     Resource.formatNumber(Resource.roundTotal(demand)),
-                    Resource.formatNumber(resource.hostCapacity()),
-                    Resource.formatNumber(resource.computeUsableQuantity()))));
+                    capacities.get(dimension).get(0),
+                    capacities.get(dimension).get(1))));
         }
         return rows;
     }

@@ -69,6 +69,11 @@ public final class PlanRisks {
                     plans.size() == 1
                             ? " One more empty host makes it all."
                             : " Spare hosts that make it all: " + spareCount + ", at most one in each cluster.");
+            if (plans.stream()
+                    .anyMatch(plan -> plan.getHostFailures().countMissingSpares() > 0
+                            && !plan.getWorkload().hasIdenticalHosts())) {
+                text.append(" Such a host must be as large as the largest, and accept every VM.");
+            }
         }
         if (pinnedCount > 0) {
             text.append(" Hosts whose pinned VMs stay down with them: ")

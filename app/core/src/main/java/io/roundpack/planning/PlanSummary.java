@@ -21,9 +21,14 @@ public final class PlanSummary {
     public static List<String> describePlan(Plan plan, Optional<MoveSummary> moves) {
         Workload workload = plan.getWorkload();
         List<String> lines = new ArrayList<>();
+        List<String> keptEmptyHosts = plan.listKeptEmptyHosts();
+        if (!keptEmptyHosts.isEmpty()) {
+            lines.add("Empty hosts that a rule keeps on, included in the count: " + describeHosts(keptEmptyHosts));
+        }
         int spareCount = workload.getSpareHostCount();
         if (spareCount > 0) {
-            lines.add("Spare hosts: " + spareCount + ", in addition to the " + plan.getHostCount() + " that run VMs ("
+            lines.add("Spare hosts: " + spareCount + ", in addition to the " + plan.getHostCount()
+                    + (keptEmptyHosts.isEmpty() ? " that run VMs (" : " of the plan (")
                     + ((long) spareCount + plan.getHostCount()) + " in all)");
         }
         if (!workload.hasCurrentHosts()) {
@@ -57,8 +62,12 @@ public final class PlanSummary {
         List<String> warnings = new ArrayList<>();
         warnings.addAll(InputSummary.listWarnings(plan));
         if (plan.getWorkload().hasCurrentHosts() && !plan.listNewHosts().isEmpty()) {
-            warnings.add("The plan needs hosts that do not exist: " + describeHosts(plan.listNewHosts()) + ". "
-                    + PlanCsv.HOSTS_FILE_NAME + " lists them with the action add.");
+            warnings.add(
+                    "The plan needs hosts that do not exist: " + describeHosts(plan.listNewHosts()) + ". "
+                            + PlanCsv.HOSTS_FILE_NAME + " lists them with the action add."
+                            + (plan.getWorkload().hasIdenticalHosts()
+                                    ? ""
+                                    : " Each is assumed to have the largest usable capacities and to accept every VM, and the host count includes all existing hosts. List the real ones in --hosts, and solve again."));
         }
         List<String> temporaryHosts = plan.listHosts(HostAction.Kind.TEMPORARY);
         if (!temporaryHosts.isEmpty()) {

@@ -9,6 +9,7 @@ import io.roundpack.migration.MoveSummary;
 import io.roundpack.model.ConflictGroups;
 import io.roundpack.model.Instance;
 import io.roundpack.model.Plan;
+import io.roundpack.model.Workload;
 import io.roundpack.records.ledger.NodeCertificate;
 import io.roundpack.records.packing.BoundCertificate;
 import io.roundpack.records.packing.PriceArgument;
@@ -16,6 +17,7 @@ import io.roundpack.report.RunReport;
 import io.roundpack.report.RunReport.Argument;
 import io.roundpack.report.RunReport.RootBound;
 import io.roundpack.report.TreeForecast;
+import io.roundpack.report.VolumeBounds;
 import io.roundpack.verifier.certificate.RootPrices;
 import java.io.IOException;
 import java.util.Arrays;
@@ -46,26 +48,34 @@ public final class RunReports {
                 bound,
                 caveats,
                 certificate.getBound() <= bound.hostCount()
-                        ? convertCertificate(plan.getWorkload().getInstance(), certificate)
-                        : convertArithmeticBound(plan.getWorkload().getInstance(), bound.hostCount()),
+                        ? convertCertificate(plan.getWorkload(), certificate)
+                        : convertArithmeticBound(plan.getWorkload(), bound.hostCount()),
                 rounds.stream().map(RunReports::convertRound).toList(),
                 rounds.get(rounds.size() - 1).totalWorkerTime(),
                 TreeForecast.fromRound(rounds.get(rounds.size() - 1)));
     }
 
-    static RootBound convertCertificate(Instance instance, BoundCertificate certificate) {
+    static RootBound convertCertificate(Workload workload, BoundCertificate certificate) {
         if (certificate.hasPrices()) {
-            return convertPrices(instance, certificate.getBound(), certificate.getPrices());
+            return convertPrices(workload.getInstance(), certificate.getBound(), certificate.getPrices());
         }
         return certificate.hasPool()
                 ? new RootBound(certificate.getBound(), Argument.POOL, List.of(), 0)
-                : convertArithmeticBound(instance, certificate.getBound());
+                : convertArithmeticBound(workload, certificate.getBound());
     }
 
-    private static RootBound convertArithmeticBound(Instance instance, int bound) {
-        ConflictGroups groups = instance.getConflictGroups();
-        boolean isGroupBound = groups.findLargestGroup().stream().anyMatch(group -> groups.getSize(group) >= bound);
-        return new RootBound(bound, isGroupBound ? Argument.ANTI_AFFINITY_GROUP : Argument.VOLUME, List.of(), 0);
+    /** Names the simplest argument that suffices for {@code bound}. */
+    private static RootBound convertArithmeticBound(Workload workload, int bound) {
+        ConflictGroups groups = workload.getInstance().getConflictGroups();
+        Argument argument = Argument.HOST_TYPES;
+        if (groups.findLargestGroup().stream().anyMatch(group -> groups.getSize(group) >= bound)) {
+            argument = Argument.ANTI_AFFINITY_GROUP;
+        } else if (workload.getInstance().getHostSupply().countRequiredHosts() >= bound) {
+            argument = Argument.REQUIRED_HOSTS;
+        } else if (workload.hasIdenticalHosts() || VolumeBounds.computeBound(workload) >= bound) {
+            argument = Argument.VOLUME;
+        }
+        return new RootBound(bound, argument, List.of(), 0);
     }
 
     private static RootBound convertPrices(Instance instance, int bound, PriceArgument argument) {

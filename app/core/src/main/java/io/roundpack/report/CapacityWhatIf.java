@@ -1,8 +1,11 @@
 package io.roundpack.report;
 
+import com.google.common.primitives.ImmutableIntArray;
 import io.roundpack.model.Instance;
+import io.roundpack.model.Placement;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Resource;
+import io.roundpack.model.Workload;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -10,67 +13,87 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
-/** Empties hosts of a plan by first fit, after one resource's capacity has grown by a quarter. */
+/** Empties hosts of a plan by first fit, after one resource's capacity on every host has grown by a quarter. */
 final class CapacityWhatIf {
     private static final int MAX_ATTEMPT_COUNT = 48;
     private static final BigDecimal GROWTH_FACTOR = new BigDecimal("1.25");
 
     private final Instance instance;
     /** The emptiest first. */
-    private final List<Bin> bins;
+    private final List<Bin> bins = new ArrayList<>();
+
+    /** The number of bins of each host type. */
+    private final int[] usedCounts;
 
     private static final class Bin {
         final List<Integer> items = new ArrayList<>();
         final BitSet groups = new BitSet();
+        final int type;
         final long[] residuals;
         double size;
 
-        Bin(long[] capacities) {
+        Bin(int type, long[] capacities) {
+            this.type = type;
             residuals = capacities.clone();
         }
     }
 
     CapacityWhatIf(Plan plan, int dimension) {
         instance = plan.getWorkload().getInstance();
-        long[] capacities = instance.copyCapacities();
-        capacities[dimension] = enlargeCapacity(
-                        plan.getWorkload().getResources().get(dimension))
-                .min(BigInteger.valueOf(Long.MAX_VALUE))
-                .longValue();
-        Map<String, Bin> binsByHost = new LinkedHashMap<>();
-        BitSet placedItems = new BitSet();
-        for (int vmIndex = 0; vmIndex < plan.getWorkload().getVms().size(); vmIndex++) {
-            int item = plan.getWorkload().getItemOfVm(vmIndex);
-            if (!placedItems.get(item)) {
-                placedItems.set(item);
-                Bin bin = binsByHost.computeIfAbsent(plan.getHostOfVm(vmIndex), host -> new Bin(capacities));
-                changeLoad(bin, item, 1);
-                bin.size += computeSize(item);
-            }
+        Placement placement = plan.getPlacement();
+        usedCounts = new int[instance.getHostSupply().getTypeCount()];
+        Map<Integer, long[]> capacitiesByType = new HashMap<>();
+        for (int host = 0; host < placement.getHostCount(); host++) {
+            int type = placement.getTypeOfHost(host);
+            usedCounts[type]++;
+            bins.add(new Bin(
+                    type,
+                    capacitiesByType.computeIfAbsent(type, key -> enlargeType(plan.getWorkload(), type, dimension))));
         }
-        bins = new ArrayList<>(binsByHost.values());
+        for (int item = 0; item < instance.getItemCount(); item++) {
+            Bin bin = bins.get(placement.getHostOfItem(item));
+            changeLoad(bin, item, 1);
+            bin.size += computeSize(item);
+        }
         bins.sort(Comparator.comparingDouble(bin -> bin.size));
+    }
+
+    /** Hosts of one type can differ in their agents, and so in their growth. The least holds for all. */
+    private static long[] enlargeType(Workload workload, int type, int dimension) {
+        long[] capacities = workload.getInstance().copyCapacities(type);
+        ImmutableIntArray hosts = workload.getHostsOfType(type);
+        capacities[dimension] = (hosts.isEmpty() ? IntStream.of(Workload.NO_HOST) : hosts.stream())
+                .mapToObj(host -> workload.getHostResources(host).get(dimension))
+                .distinct()
+                .map(CapacityWhatIf::enlargeCapacity)
+                .reduce(BigInteger.valueOf(Long.MAX_VALUE), BigInteger::min)
+                .longValue();
+        return capacities;
     }
 
     /** Returns the scaled usable capacity of a larger host. The policy applies, and the result is floored, after the growth. */
     static BigInteger enlargeCapacity(Resource resource) {
         Resource larger = resource.withHostCapacity(resource.hostCapacity().multiply(GROWTH_FACTOR));
-        return larger.scaleQuantity(larger.computeUsableQuantity());
+        return larger.scaleQuantity(larger.computeUsableQuantity()).max(BigInteger.ZERO);
     }
 
     /** Returns whether it found a placement on fewer than {@code hostCount} hosts. */
     boolean findPlacementBelow(int hostCount) {
         for (Bin bin : List.copyOf(bins.subList(0, Math.min(MAX_ATTEMPT_COUNT, bins.size())))) {
-            if (bins.size() >= hostCount && moveItemsOut(bin)) {
+            if (countHosts() >= hostCount && moveItemsOut(bin)) {
                 bins.remove(bin);
+                usedCounts[bin.type]--;
             }
         }
-        return bins.size() < hostCount;
+        return countHosts() < hostCount;
+    }
+
+    private int countHosts() {
+        return instance.getHostSupply().computeObjective(usedCounts);
     }
 
     private boolean moveItemsOut(Bin source) {
@@ -106,7 +129,8 @@ final class CapacityWhatIf {
                 return false;
             }
         }
-        return Arrays.stream(instance.copyConflictGroups(item)).noneMatch(bin.groups::get);
+        return instance.getHostSupply().acceptsItem(bin.type, item)
+                && Arrays.stream(instance.copyConflictGroups(item)).noneMatch(bin.groups::get);
     }
 
     private void changeLoad(Bin bin, int item, int sign) {

@@ -3,7 +3,6 @@ package io.roundpack.report;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Sets;
-import io.roundpack.model.Instance;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Vm;
 import java.util.Comparator;
@@ -30,13 +29,17 @@ record HostRow(LoadRow after, @Nullable LoadRow before) {
                 before.put(vm.currentHost(), vm);
             }
         }
-        Instance instance = plan.getWorkload().getInstance();
         return Sets.union(before.keySet(), after.keySet()).stream()
                 .sorted(HOST_ORDER)
                 .map(host -> new HostRow(
-                        LoadRow.createRow(host, after.get(host), instance, resources),
+                        LoadRow.createRow(
+                                host, after.get(host), plan.getWorkload().getHostResources(host), resources),
                         plan.getWorkload().hasCurrentHosts()
-                                ? LoadRow.createRow(host, before.get(host), instance, resources)
+                                ? LoadRow.createRow(
+                                        host,
+                                        before.get(host),
+                                        plan.getWorkload().getHostResources(host),
+                                        resources)
                                 : null))
                 .toList();
     }

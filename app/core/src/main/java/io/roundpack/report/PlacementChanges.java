@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** How a plan differs from the current placement. */
 record PlacementChanges(
         HostList poweredOffHosts,
+        HostList keptEmptyHosts,
         HostList spareHosts,
         HostList newHosts,
         HostList poweredOnHosts,
@@ -46,6 +47,7 @@ record PlacementChanges(
         List<Plan.Migration> migrations = plan.listMigrations();
         return new PlacementChanges(
                 new HostList(plan.listHostsToPowerOff()),
+                new HostList(plan.listKeptEmptyHosts()),
                 new HostList(plan.listSpareHosts()),
                 new HostList(plan.listNewHosts()),
                 new HostList(plan.listHosts(HostAction.Kind.POWER_ON)),

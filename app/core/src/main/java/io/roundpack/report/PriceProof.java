@@ -45,7 +45,7 @@ record PriceProof(
                     return new PricedItem(
                             Formats.groupDigits(prices.get(item)),
                             Formats.formatPercent(prices.get(item).doubleValue(), threshold.doubleValue()),
-                            LoadRow.createRow(name, vms, workload.getInstance(), resources));
+                            LoadRow.createRow(name, vms, workload.getResources(), resources));
                 })
                 .toList();
         return new PriceProof(

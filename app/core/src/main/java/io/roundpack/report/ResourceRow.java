@@ -2,14 +2,13 @@ package io.roundpack.report;
 
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
-import io.roundpack.model.ExactDemands;
+import io.roundpack.model.HostSizes;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Resource;
 import io.roundpack.model.Workload;
-import io.roundpack.verifier.output.ArithmeticBound;
+import io.roundpack.planning.CapacityText;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.math.RoundingMode;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +17,8 @@ import java.util.stream.IntStream;
 /**
  * The total demand for one resource.
  *
- * @param requiredHosts total demand over usable capacity, rounded up to two decimal places
+ * @param capacity one value, or the range of the hosts that accept VMs
+ * @param requiredHosts the hosts that the total demand fills, the largest first, rounded up to two decimal places
  * @param binding whether a placement below the lower bound was found for 25% more of this resource
  * @param effect what 25% more of this resource is proven to do
  */
@@ -39,29 +39,24 @@ record ResourceRow(
         Workload workload = plan.getWorkload();
         List<BigDecimal> requiredHosts = IntStream.range(
                         0, workload.getResources().size())
-                .mapToObj(dimension -> computeRequiredHosts(workload, dimension))
+                .mapToObj(dimension -> VolumeBounds.computeRequiredHosts(workload, dimension))
                 .toList();
         List<Integer> dimensions = IntStream.range(0, requiredHosts.size())
                 .boxed()
                 .sorted(Comparator.comparing(requiredHosts::get).reversed())
                 .limit(MAX_ROW_COUNT)
                 .toList();
-        Map<Integer, Integer> volumeBounds = Maps.toMap(
-                dimensions,
-                dimension -> ArithmeticBound.computeVolumeBound(
-                        workload,
-                        dimension,
-                        BigInteger.valueOf(workload.getInstance().getCapacity(dimension))));
+        Map<Integer, Integer> volumeBounds =
+                Maps.toMap(dimensions, dimension -> VolumeBounds.roundUp(requiredHosts.get(dimension)));
+        int ruleBound = Ints.max(
+                1, largestGroupSize, workload.getInstance().getHostSupply().countRequiredHosts());
         return dimensions.stream()
                 .sorted()
                 .map(dimension -> {
-                    int enlargedBound = ArithmeticBound.computeVolumeBound(
-                            workload,
-                            dimension,
-                            CapacityWhatIf.enlargeCapacity(
-                                    workload.getResources().get(dimension)));
+                    int enlargedBound = VolumeBounds.roundUp(
+                            VolumeBounds.computeRequiredHosts(workload, dimension, CapacityWhatIf::enlargeCapacity));
                     int whatIfBound = Maps.filterKeys(volumeBounds, other -> !other.equals(dimension)).values().stream()
-                            .reduce(Ints.max(1, largestGroupSize, enlargedBound), Math::max);
+                            .reduce(Math.max(ruleBound, enlargedBound), Math::max);
                     boolean binding = whatIfBound < lowerBound
                             && new CapacityWhatIf(plan, dimension).findPlacementBelow(lowerBound);
                     String effect = whatIfBound >= plan.getHostCount() ? "saves no host" : "unknown";
@@ -71,27 +66,31 @@ record ResourceRow(
                 .toList();
     }
 
-    private static BigDecimal computeRequiredHosts(Workload workload, int dimension) {
-        return new BigDecimal(ExactDemands.sumMinDemands(workload, dimension))
-                .divide(BigDecimal.valueOf(workload.getInstance().getCapacity(dimension)), 2, RoundingMode.CEILING);
-    }
-
     private static ResourceRow createRow(
             Plan plan, int dimension, BigDecimal requiredHosts, boolean binding, String effect) {
         Workload workload = plan.getWorkload();
         Resource resource = workload.getResources().get(dimension);
         BigDecimal total = workload.computeTotalDemand(dimension);
-        BigDecimal usable =
-                resource.toQuantity(BigInteger.valueOf(workload.getInstance().getCapacity(dimension)));
+        double totalCapacity = plan.listCountedHosts().stream()
+                .mapToDouble(host -> floorUsableQuantity(
+                                workload.getHostResources(host).get(dimension))
+                        .doubleValue())
+                .sum();
         return new ResourceRow(
                 dimension,
                 resource.name(),
                 resource.formatQuantity(Resource.roundTotal(total)),
-                resource.formatQuantity(resource.hostCapacity()),
-                resource.formatQuantity(usable),
+                (CapacityText.formatRange(workload, dimension, Resource::hostCapacity) + " " + resource.unit()).strip(),
+                (CapacityText.formatRange(workload, dimension, ResourceRow::floorUsableQuantity) + " "
+                                + resource.unit())
+                        .strip(),
                 requiredHosts,
-                Formats.formatPercent(total.doubleValue(), usable.doubleValue() * plan.getHostCount()),
+                Formats.formatPercent(total.doubleValue(), totalCapacity),
                 binding,
                 effect);
+    }
+
+    static BigDecimal floorUsableQuantity(Resource resource) {
+        return resource.toQuantity(BigInteger.valueOf(HostSizes.computeUsableCapacity(resource)));
     }
 }

@@ -37,10 +37,14 @@ public record RunReport(
 
     /** What a bound rests on. */
     public enum Argument {
+        /** keep_on, pins and --min-hosts. */
+        REQUIRED_HOSTS,
         VOLUME,
         ANTI_AFFINITY_GROUP,
         PRICES,
-        POOL
+        POOL,
+        /** Totals and prices that no counts of the host types satisfy. */
+        HOST_TYPES
     }
 
     /**

@@ -22,6 +22,7 @@ public final class SiteReport {
             int hostCount,
             int lowerBound,
             int gap,
+            boolean smallestSizeOnly,
             int moveCount,
             String movedMemory,
             int powerOffCount,
@@ -99,6 +100,8 @@ public final class SiteReport {
                 sumCounts(results, RunResult::getHostCount),
                 sumCounts(results, RunResult::getLowerBound),
                 sumCounts(results, RunResult::getGap),
+                plans.stream()
+                        .anyMatch(plan -> plan.getWorkload().describeHostSizes().isPresent()),
                 sumCounts(plans, plan -> plan.listMigrations().size()),
                 MoveText.describeMemory(plans).orElse(""),
                 sumCounts(plans, plan -> plan.listHostsToPowerOff().size()),

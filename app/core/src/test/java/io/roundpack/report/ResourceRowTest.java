@@ -1,7 +1,9 @@
 package io.roundpack.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
+import io.roundpack.model.Host;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.InputSource;
 import io.roundpack.model.Plan;
@@ -16,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
@@ -60,5 +63,30 @@ class ResourceRowTest {
         assertThat(ResourceRow.createRows(plan, 3, 0))
                 .extracting(ResourceRow::effect)
                 .containsExactly("saves a host");
+    }
+
+    /** The two VMs need both hosts, until the large one has 25 cpu. That helps only if it accepts the second VM. */
+    @ParameterizedTest
+    @CsvSource({"'', saves a host", "small, unknown"})
+    void rowsOfMixedHostsUseEachHostsSizeAndRules(String allowedHost, String expectedEffect) {
+        Resource cpu = new Resource("cpu", "", BigInteger.ONE, BigDecimal.valueOf(20), BigDecimal.ONE, BigDecimal.ZERO);
+        Workload workload = new Workload(
+                new InputSource("", InputOptions.NONE, List.of()),
+                List.of(cpu),
+                List.of(
+                        new Vm("a", 2, List.of(18L), null, List.of(), "large"),
+                        new Vm("b", 3, List.of(6L), null, List.of(), "small")
+                                .withHostRules(Set.of(), allowedHost.isEmpty() ? Set.of() : Set.of(allowedHost))),
+                List.of(new Host("large", Host.State.ON), new Host("small", Host.State.ON, List.of(BigDecimal.TEN))));
+        Plan plan = new Plan(workload, List.of("large", "small"));
+
+        List<ResourceRow> rows = ResourceRow.createRows(plan, 2, 0);
+
+        assertThat(rows)
+                .extracting(ResourceRow::capacity, ResourceRow::requiredHosts, ResourceRow::load, ResourceRow::effect)
+                .containsExactly(tuple("10 to 20", new BigDecimal("1.40"), "80.0", expectedEffect));
+        assertThat(HostRow.createRows(plan, rows))
+                .flatExtracting(row -> row.after().loads())
+                .containsExactly("90.0", "60.0");
     }
 }

@@ -20,12 +20,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -77,7 +79,7 @@ class HostsAfterPlanTest {
             Optional<Plan> plan = generatePlan(hosts, vms);
             if (plan.isPresent()) {
                 ExecutedPlan executed = new ExecutedPlan(hosts, vms, plan.get());
-                executed.checkFailures(plan.get().getHostFailures());
+                executed.checkFailures(plan.get().getHostFailures(), plan.get().getHostCount());
                 executed.checkNextHosts(parseRows(NextHostsCsv.formatHosts(List.of(plan.get()))));
             }
         }
@@ -201,7 +203,7 @@ class HostsAfterPlanTest {
             caseCounts.addAll(actionByHost.values());
         }
 
-        void checkFailures(HostFailures failures) {
+        void checkFailures(HostFailures failures, int hostCount) {
             List<String> usedHosts = vms.stream()
                     .filter(VmRow::isPlaced)
                     .map(this::getHost)
@@ -218,7 +220,7 @@ class HostsAfterPlanTest {
             assertThat(failures)
                     .as("%s on %s with %s and %s", vms, hosts, hostByVm, actionByHost)
                     .isEqualTo(new HostFailures(
-                            usedHosts.size() - expectedHosts.size(), expectedHosts, List.of(), (int) pinnedHostCount));
+                            hostCount - expectedHosts.size(), expectedHosts, List.of(), (int) pinnedHostCount));
             caseCounts.add("absorbed", failures.absorbedCount());
             caseCounts.add("unabsorbed", expectedHosts.size());
         }
@@ -251,19 +253,36 @@ class HostsAfterPlanTest {
             return List.of("keep", "spare", "add", "power_on").contains(actionByHost.get(host));
         }
 
-        /** An added host has the size that the plan assumes. */
+        /** An added host has, in each resource, the size of the host with the greatest usable capacity. */
         private HostRow findHost(String name) {
-            List<HostRow> usableHosts = hosts.stream()
-                    .filter(host -> List.of("on", "off").contains(host.state))
-                    .toList();
             return hosts.stream()
                     .filter(host -> host.name.equals(name))
                     .findAny()
-                    .orElse(new HostRow(
-                            name,
-                            "on",
-                            Collections.min(Lists.transform(usableHosts, HostRow::cpu)),
-                            Collections.min(Lists.transform(usableHosts, HostRow::disk))));
+                    .orElseGet(() -> new HostRow(
+                            name, "on", findLargestCpuHost().cpu, Math.min(MAX_DISK, findLargestDiskHost().disk)));
+        }
+
+        private HostRow findLargestCpuHost() {
+            return findLargestHost(host -> 9 * CPU_OVERCOMMIT * host.cpu - 10 * sumAgents(host, VmRow::cpu));
+        }
+
+        private HostRow findLargestDiskHost() {
+            return findLargestHost(host -> Math.min(MAX_DISK, host.disk) - sumAgents(host, VmRow::disk));
+        }
+
+        private HostRow findLargestHost(ToIntFunction<HostRow> usableCapacity) {
+            return hosts.stream()
+                    .filter(host -> List.of("on", "off").contains(host.state))
+                    .max(Comparator.comparingInt(usableCapacity))
+                    .orElseThrow();
+        }
+
+        /** A host that is off reserves the demand of the agent too. */
+        private int sumAgents(HostRow host, ToIntFunction<VmRow> demand) {
+            return vms.stream()
+                    .filter(vm -> vm.isAgent() && (vm.host.equals(host.name) || host.state.equals("off")))
+                    .mapToInt(demand)
+                    .sum();
         }
 
         private String getHost(VmRow vm) {
@@ -293,11 +312,9 @@ class HostsAfterPlanTest {
             return !vm.affinity.isEmpty() && vm.affinity.equals(other.affinity);
         }
 
-        /** Every host reserves the demand of the agent, wherever that runs. */
         private boolean fitsHost(HostRow host, List<VmRow> residents) {
-            List<VmRow> members = vms.stream()
-                    .filter(vm -> vm.isAgent() || residents.contains(vm))
-                    .toList();
+            List<VmRow> members = residents.stream().filter(vm -> !vm.isAgent()).toList();
+            boolean exists = hosts.contains(host);
             List<String> groups = members.stream()
                     .map(VmRow::antiAffinity)
                     .filter(group -> !group.isEmpty())
@@ -306,8 +323,10 @@ class HostsAfterPlanTest {
                                     .filter(vm -> vm.state.equals("running"))
                                     .mapToInt(VmRow::cpu)
                                     .sum()
-                            <= CPU_OVERCOMMIT * host.cpu
-                    && members.stream().mapToInt(VmRow::disk).sum() <= Math.min(MAX_DISK, host.disk)
+                            <= CPU_OVERCOMMIT * host.cpu - sumAgents(exists ? host : findLargestCpuHost(), VmRow::cpu)
+                    && members.stream().mapToInt(VmRow::disk).sum()
+                            <= Math.min(MAX_DISK, host.disk)
+                                    - sumAgents(exists ? host : findLargestDiskHost(), VmRow::disk)
                     && Set.copyOf(groups).size() == groups.size()
                     && members.stream()
                             .allMatch(vm ->

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The hosts of each group's members after a plan, so that a stopped VM can start where it is left. */
 final class GroupMembers {
+    private final Workload workload;
     private final Set<String> targetHosts;
     /** A host is repeated for each member, so that one can be removed. */
     private final ListMultimap<String, String> hostsByAffinityGroup = ArrayListMultimap.create();
@@ -25,8 +26,9 @@ final class GroupMembers {
 
     /** {@code targetHosts} are those to which a stopped VM can be relocated. */
     GroupMembers(Plan plan, Iterable<String> targetHosts) {
+        workload = plan.getWorkload();
         this.targetHosts = ImmutableSet.copyOf(targetHosts);
-        List<Vm> vms = plan.getWorkload().getVms();
+        List<Vm> vms = workload.getVms();
         for (int vmIndex = 0; vmIndex < vms.size(); vmIndex++) {
             Vm vm = vms.get(vmIndex);
             String host = plan.getHostOfVm(vmIndex);
@@ -46,11 +48,17 @@ final class GroupMembers {
                 || vm.antiAffinityGroups().stream().anyMatch(group -> arrivedGroups.containsEntry(vm.host(), group));
     }
 
-    /** Returns whether the groups of {@code vm} allow it on {@code host}, given the members that were added. */
+    /** Returns whether the required labels and the allowed hosts of {@code vm} admit {@code host}. */
+    boolean acceptsVm(UnplannedVm vm, String host) {
+        return workload.acceptsUnplannedVm(workload.findHostIndex(host), vm);
+    }
+
+    /** Returns whether the rules and groups of {@code vm} allow it on {@code host}, given the members that were added. */
     boolean allowsHost(UnplannedVm vm, String host) {
         List<String> requiredHosts =
                 vm.affinityGroup() == null ? List.of() : hostsByAffinityGroup.get(vm.affinityGroup());
-        return (requiredHosts.isEmpty() || requiredHosts.contains(host))
+        return acceptsVm(vm, host)
+                && (requiredHosts.isEmpty() || requiredHosts.contains(host))
                 && vm.antiAffinityGroups().stream()
                         .noneMatch(group -> hostsByAntiAffinityGroup.containsEntry(group, host));
     }

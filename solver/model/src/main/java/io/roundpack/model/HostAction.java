@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** What a plan does with one host: a row of hosts.csv. */
 public record HostAction(String hostName, Kind kind) {
@@ -56,6 +57,22 @@ public record HostAction(String hostName, Kind kind) {
         return Math.max(names.size(), workload.getMinHostCount());
     }
 
+    /** Returns the sum of each host's shares of an added host's capacities; none if hosts are identical. A large spare absorbs more. */
+    private static Map<String, Double> computeSizes(Workload workload) {
+        Instance instance = workload.getInstance();
+        Map<String, Double> sizeByName = new HashMap<>();
+        for (int type = 1; type < instance.getHostSupply().getTypeCount(); type++) {
+            long[] capacities = instance.copyCapacities(type);
+            double size = IntStream.range(0, capacities.length)
+                    .mapToDouble(dimension -> (double) capacities[dimension] / instance.getCapacity(dimension))
+                    .sum();
+            workload.getHostsOfType(type)
+                    .forEach(
+                            host -> sizeByName.put(workload.getHosts().get(host).name(), size));
+        }
+        return sizeByName;
+    }
+
     /** Lists {@code usedHosts}, then the other existing hosts, then the spares and temporary hosts that do not exist. A host among {@code targetHosts} is the first choice for a spare that is not on. */
     static List<HostAction> listActions(Workload workload, List<String> usedHosts, List<String> targetHosts) {
         Map<String, Host.State> states = new HashMap<>();
@@ -69,11 +86,13 @@ public record HostAction(String hostName, Kind kind) {
         Set<String> usedNames = Set.copyOf(usedHosts);
         Set<String> temporaryNames = new LinkedHashSet<>(targetHosts);
         temporaryNames.removeAll(usedNames);
+        Map<String, Double> sizeByName = computeSizes(workload);
         List<Host> emptyHosts = workload.getHosts().stream()
                 .filter(host -> !usedNames.contains(host.name()))
                 .sorted(Comparator.comparing((Host host) -> !host.mustBeOn())
                         .thenComparing(Host::state)
-                        .thenComparing(host -> host.state() == Host.State.OFF && !temporaryNames.contains(host.name())))
+                        .thenComparing(host -> host.state() == Host.State.OFF && !temporaryNames.contains(host.name()))
+                        .thenComparingDouble(host -> -sizeByName.getOrDefault(host.name(), 0.0)))
                 .toList();
         Set<String> stoppedVmHosts = workload.getUnplannedVms().stream()
                 .filter(vm -> vm.kind() == UnplannedVm.Kind.STOPPED)

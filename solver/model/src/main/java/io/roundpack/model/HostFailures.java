@@ -3,8 +3,8 @@ package io.roundpack.model;
 import java.util.List;
 
 /**
- * What happens after a plan if one host that runs VMs fails. A failure is absorbed if the host's VMs can restart on the
- * other hosts that are on, within their {@link Resource#computeLoadLimit} and all groups, while no other VM moves.
+ * What happens after a plan if one of its hosts, apart from the spares, fails. A failure is absorbed if the host's VMs can restart on the
+ * other hosts that are on, within their {@link Resource#computeLoadLimit} and all groups and rules on hosts, while no other VM moves.
  * Stopped VMs keep their storage. Pinned VMs and their affinity groups cannot restart elsewhere, and stay down in any case.
  *
  * @param absorbedCount the hosts for which such a restart was found
@@ -14,7 +14,7 @@ import java.util.List;
  */
 public record HostFailures(
         int absorbedCount, List<String> unabsorbedHosts, List<String> undecidedHosts, int pinnedHostCount) {
-    /** Returns a number of further empty hosts with which every failure is absorbed: any host's VMs fit an empty one. */
+    /** Returns a number of further empty hosts with which every failure is absorbed: any host's VMs fit an empty one of its kind. */
     public int countMissingSpares() {
         return unabsorbedHosts.isEmpty() && undecidedHosts.isEmpty() ? 0 : 1;
     }

@@ -107,6 +107,11 @@ public final class HostSupply {
         return isTypeAllowed(getRestriction(item), type);
     }
 
+    /** Returns the number of hosts that stay on in every placement. */
+    public int countRequiredHosts() {
+        return computeObjective(new int[getTypeCount()]);
+    }
+
     boolean matchesItemCount(int itemCount) {
         return restrictionByItem.isEmpty() || restrictionByItem.length() == itemCount;
     }

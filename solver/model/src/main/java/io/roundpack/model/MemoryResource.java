@@ -3,6 +3,7 @@ package io.roundpack.model;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.roundpack.model.schema.ResourceKind;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
@@ -19,15 +20,13 @@ public record MemoryResource(int dimension, Resource resource, Optional<BigDecim
     /** Matches normalized names. */
     private static final Pattern NAME = Pattern.compile("(max|v)?(mem|memory|ram)(size)?\\(?([kmgt]i?b)?\\)?");
 
-    /** Returns the first resource that has a name such as memory, mem or ram. */
+    /** Returns the first resource that is declared as memory, or has no declared kind and a name such as mem or ram. */
     public static Optional<MemoryResource> findResource(Workload workload) {
         List<Resource> resources = workload.getResources();
         int kilobyte =
                 requireNonNullElse(workload.getSource().options().reading().kilobyte(), 1024);
         return IntStream.range(0, resources.size())
-                .filter(dimension -> NAME.matcher(
-                                Names.normalizeName(resources.get(dimension).name()))
-                        .matches())
+                .filter(dimension -> isMemory(workload, resources.get(dimension).name()))
                 .mapToObj(dimension -> new MemoryResource(
                         dimension,
                         resources.get(dimension),
@@ -36,6 +35,16 @@ public record MemoryResource(int dimension, Resource resource, Optional<BigDecim
                                 .filter(unit -> unit.kind() == Unit.Kind.SIZE)
                                 .flatMap(unit -> unit.computeFactorTo(requireNonNull(Unit.findUnit("GiB")), kilobyte))))
                 .findFirst();
+    }
+
+    private static boolean isMemory(Workload workload, String name) {
+        return workload.getSource()
+                .options()
+                .reading()
+                .schema()
+                .findResourceKind(name)
+                .map(kind -> kind == ResourceKind.MEMORY)
+                .orElseGet(() -> NAME.matcher(Names.normalizeName(name)).matches());
     }
 
     /** Returns the sum over the rows of migrations.csv, in the resource's unit. */

@@ -176,6 +176,21 @@ public final class Plan {
         return hostNames;
     }
 
+    /** Returns the hosts that {@link #getHostCount} counts: those of {@link #getHostNames}, then the empty ones. */
+    public List<String> listCountedHosts() {
+        Set<HostAction.Kind> kinds = Set.of(HostAction.Kind.KEEP, HostAction.Kind.POWER_ON, HostAction.Kind.ADD);
+        return listHostActions().stream()
+                .filter(action -> kinds.contains(action.kind()))
+                .map(HostAction::hostName)
+                .limit(hostCount)
+                .toList();
+    }
+
+    /** Returns the hosts that run no VM, and are on only because of a rule. */
+    public List<String> listKeptEmptyHosts() {
+        return listCountedHosts().subList(hostNames.size(), hostCount);
+    }
+
     public String getHostOfVm(int vmIndex) {
         return hostByVm.get(vmIndex);
     }
@@ -193,6 +208,11 @@ public final class Plan {
     /** Returns this plan with moves in execution order. It does not check them. */
     public Plan withMigrations(List<Migration> migrations) {
         return new Plan(this, List.copyOf(migrations), UnplannedAction::listActions);
+    }
+
+    /** Returns this plan with stored actions, one for each of {@link Workload#getUnplannedVms()}. It does not check them. */
+    public Plan withUnplannedActions(List<UnplannedAction> actions) {
+        return new Plan(this, orderedMigrations, plan -> actions);
     }
 
     /** Returns this plan with the targets of releases up to 0.5.0, to audit their results. Those targets may overfill a host. */

@@ -7,21 +7,28 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Ordering;
-import com.google.common.collect.Streams;
 import io.roundpack.model.UnplannedAction.Kind;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses the action of each unplanned VM, and the target of each stopped one that must leave its host. */
+/**
+ * Chooses the action of each unplanned VM, and the target of each stopped one that must leave its host.
+ *
+ * <p>Whether storage is missing is judged once, from the complete targets: the VMs that leave an emptied host without one
+ * must fit together into what the targets leave. The strategies only propose targets.
+ */
 final class RelocationPlanner {
     private final List<UnplannedVm> vms;
     private final Map<String, HostAction.Kind> hostActions = new HashMap<>();
@@ -39,6 +46,7 @@ final class RelocationPlanner {
         ROUND_ROBIN,
         /** Includes the VMs that block no move without a target. */
         SEARCH_FOR_ALL_VMS,
+        /** Leaves storage for every VM that could block the plan, even on a host that its groups deny. */
         SEARCH,
         /** On a host that lacks storage, the large VMs stay and the small ones leave. */
         SEARCH_FOR_SMALL_VMS
@@ -54,7 +62,7 @@ final class RelocationPlanner {
     }
 
     static List<UnplannedAction> listActions(Plan plan) {
-        List<UnplannedAction> firstActions = new RelocationPlanner(plan).listActions(Strategy.ROUND_ROBIN, List.of());
+        List<UnplannedAction> firstActions = new RelocationPlanner(plan).listActions(Strategy.ROUND_ROBIN);
         if (!plan.getWorkload().getSource().searchesRelocations()) {
             // A stored result keeps its actions, unless they may be executed and overfill a host.
             List<UnplannedAction> actions = listLegacyActions(plan);
@@ -70,7 +78,7 @@ final class RelocationPlanner {
         List<UnplannedAction> bestActions = firstActions;
         for (Strategy strategy : List.of(Strategy.SEARCH_FOR_ALL_VMS, Strategy.SEARCH, Strategy.SEARCH_FOR_SMALL_VMS)) {
             if (countMissingTargets(bestActions) > 0) {
-                List<UnplannedAction> actions = new RelocationPlanner(plan).listActions(strategy, firstActions);
+                List<UnplannedAction> actions = new RelocationPlanner(plan).listActions(strategy);
                 if (countMissingTargets(actions) < countMissingTargets(bestActions)) {
                     bestActions = actions;
                 }
@@ -80,7 +88,7 @@ final class RelocationPlanner {
     }
 
     static List<UnplannedAction> listLegacyActions(Plan plan) {
-        return new RelocationPlanner(plan).listActions(Strategy.LATE_ROUND_ROBIN, List.of());
+        return new RelocationPlanner(plan).listActions(Strategy.LATE_ROUND_ROBIN);
     }
 
     /** Returns {@link Long#MAX_VALUE} if one of them blocks the plan. */
@@ -92,8 +100,7 @@ final class RelocationPlanner {
                         .count();
     }
 
-    /** The later searches omit the VMs that block no move although they have no target in {@code firstActions}. */
-    private List<UnplannedAction> listActions(Strategy strategy, List<UnplannedAction> firstActions) {
+    private List<UnplannedAction> listActions(Strategy strategy) {
         Map<Integer, UnplannedAction> actionByIndex = new HashMap<>();
         // A pinned VM has the first claim on its host's storage, and one that its groups displace the last.
         // The checkers derive which displaced VMs keep their storage from the order of the rows.
@@ -128,33 +135,72 @@ final class RelocationPlanner {
         Map<UnplannedVm, String> targets = switch (strategy) {
             case LATE_ROUND_ROBIN, ROUND_ROBIN -> Map.of();
             case SEARCH_FOR_ALL_VMS -> searchAllTargets(actions);
-            case SEARCH, SEARCH_FOR_SMALL_VMS -> searchTargets(actions, firstActions);
+            case SEARCH, SEARCH_FOR_SMALL_VMS -> searchTargets(actions);
         };
         relocationsByGroup.values().removeIf(action -> targets.containsKey(action.vm()));
         TargetBounds bounds = new TargetBounds(listTargetHosts(), storage, groups, movesFirst);
         actions.replaceAll(action -> needsTarget(action)
-                ? completeAction(
-                        action,
+                ? action.withTarget(
                         targets.containsKey(action.vm())
                                 ? targets.get(action.vm())
                                 : assignTarget(
                                         action,
                                         relocationsByGroup.removeAll(action.vm().affinityGroup()),
-                                        bounds),
-                        bounds)
+                                        bounds))
                 : action);
+        Set<UnplannedVm> unstoredVms = findUnstoredVms(
+                actions.stream()
+                        .filter(action -> action.targetHost() == null && needsStorage(action))
+                        .map(UnplannedAction::vm)
+                        .toList(),
+                bounds);
+        actions.replaceAll(action -> unstoredVms.contains(action.vm()) ? action.withMissingStorage() : action);
         return actions;
     }
 
-    private Map<UnplannedVm, String> searchTargets(List<UnplannedAction> actions, List<UnplannedAction> firstActions) {
-        List<UnplannedVm> requiredVms = new ArrayList<>();
-        Streams.forEachPair(actions.stream(), firstActions.stream(), (action, first) -> {
-            boolean mayBlockPlan = isEmptied(action.vm().host()) && (first.targetHost() != null || first.lacksTarget());
-            if (needsTarget(action) && (action.precedesMoves() || mayBlockPlan)) {
-                requiredVms.add(action.vm());
+    /** A VM whose rules on hosts admit no target can only stay, as a pinned one does, so it needs no other storage. */
+    private boolean needsStorage(UnplannedAction action) {
+        UnplannedVm vm = action.vm();
+        return needsTarget(action)
+                && isEmptied(vm.host())
+                && ((vm.requiredLabels().isEmpty() && vm.allowedHosts().isEmpty())
+                        || listTargetHosts().stream().anyMatch(host -> groups.acceptsVm(vm, host)));
+    }
+
+    /** Returns none of {@code leavingVms} if all fit the free storage together, whatever their groups, and else some of them. */
+    private Set<UnplannedVm> findUnstoredVms(List<UnplannedVm> leavingVms, TargetBounds bounds) {
+        Deque<String> hosts = new ArrayDeque<>(listTargetHosts());
+        Map<UnplannedVm, String> hostByVm = new HashMap<>();
+        Set<UnplannedVm> unstoredVms = new HashSet<>();
+        for (UnplannedVm vm : leavingVms) {
+            if (!bounds.mayHaveStorage(vm)) {
+                unstoredVms.add(vm);
+                continue;
             }
-        });
-        return createSearch().reserveTargets(requiredVms);
+            String host = findNextHost(
+                    hosts, name -> groups.acceptsVm(vm, name) && storage.reserveStorage(vm, name, movesFirst));
+            if (host == null) {
+                bounds.tightenBounds(vm);
+                unstoredVms.add(vm);
+            } else {
+                hostByVm.put(vm, host);
+            }
+        }
+        if (unstoredVms.isEmpty() || hostByVm.isEmpty()) {
+            return unstoredVms;
+        }
+        hostByVm.forEach((vm, host) -> storage.releaseStorage(vm, host, movesFirst));
+        return createSearch().reserveTargets(leavingVms, vm -> false).isPresent() ? Set.of() : unstoredVms;
+    }
+
+    private Map<UnplannedVm, String> searchTargets(List<UnplannedAction> actions) {
+        List<UnplannedVm> leavingVms = actions.stream()
+                .filter(action -> needsStorage(action) || (needsTarget(action) && action.precedesMoves()))
+                .map(UnplannedAction::vm)
+                .toList();
+        return createSearch()
+                .reserveTargets(leavingVms, vm -> !isEmptied(vm.host()))
+                .orElse(Map.of());
     }
 
     private Map<UnplannedVm, String> searchAllTargets(List<UnplannedAction> actions) {
@@ -162,7 +208,8 @@ final class RelocationPlanner {
                 .reservePossibleTargets(actions.stream()
                         .filter(RelocationPlanner::needsTarget)
                         .map(UnplannedAction::vm)
-                        .toList());
+                        .toList())
+                .orElse(Map.of());
     }
 
     private RelocationSearch createSearch() {
@@ -208,17 +255,6 @@ final class RelocationPlanner {
         return new UnplannedAction(vm, Kind.STAY, null, false, false);
     }
 
-    private UnplannedAction completeAction(UnplannedAction action, @Nullable String target, TargetBounds bounds) {
-        boolean lacksTarget = target == null
-                && (action.precedesMoves()
-                        || (isEmptied(action.vm().host())
-                                && (!bounds.mayHaveStorage(action.vm())
-                                        || Stream.concat(usedHosts.stream(), spareHosts.stream())
-                                                .noneMatch(host ->
-                                                        storage.hasStorage(List.of(action.vm()), host, movesFirst)))));
-        return new UnplannedAction(action.vm(), action.kind(), target, action.precedesMoves(), lacksTarget);
-    }
-
     /** The first VM of an affinity group prefers a host for all of {@code groupActions}, because the others must follow it. */
     private @Nullable String assignTarget(
             UnplannedAction action, List<UnplannedAction> groupActions, TargetBounds bounds) {
@@ -247,14 +283,21 @@ final class RelocationPlanner {
                 .filter(action -> movesFirst || action.precedesMoves())
                 .map(UnplannedAction::vm)
                 .toList();
-        for (int attempt = 0; attempt < targets.size(); attempt++) {
-            String host = targets.remove();
-            targets.add(host);
-            if (actions.stream()
-                            .allMatch(
-                                    action -> !host.equals(action.vm().host()) && groups.allowsHost(action.vm(), host))
-                    && storage.hasStorage(Lists.transform(actions, UnplannedAction::vm), host, false)
-                    && storage.hasStorage(earlyVms, host, true)) {
+        return findNextHost(
+                targets,
+                host -> actions.stream()
+                                .allMatch(action ->
+                                        !host.equals(action.vm().host()) && groups.allowsHost(action.vm(), host))
+                        && storage.hasStorage(Lists.transform(actions, UnplannedAction::vm), host, false)
+                        && storage.hasStorage(earlyVms, host, true));
+    }
+
+    /** Rotates {@code hosts} past the first one that passes {@code test}, and returns it. */
+    private static @Nullable String findNextHost(Deque<String> hosts, Predicate<String> test) {
+        for (int attempt = 0; attempt < hosts.size(); attempt++) {
+            String host = hosts.remove();
+            hosts.add(host);
+            if (test.test(host)) {
                 return host;
             }
         }

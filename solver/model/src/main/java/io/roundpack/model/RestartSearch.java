@@ -34,8 +34,11 @@ final class RestartSearch {
     /** An item of the failed host, and the hosts on which it fits if no other item goes there. */
     private record Candidates(int item, int[] hosts) {}
 
+    private final Workload workload;
     private final Instance instance;
-    /** By host, then dimension. The spare hosts follow those of the placement. */
+    /** The index in the workload of each host that is on. */
+    private final int[] hostIndexes;
+    /** By host, then dimension. The empty hosts follow those of the placement. */
     private final long[][] freeCapacities;
 
     private final int[] hostByItem;
@@ -48,18 +51,19 @@ final class RestartSearch {
     private int bindingDimension;
 
     private RestartSearch(Plan plan, int[] pinnedHosts) {
-        Workload workload = plan.getWorkload();
+        workload = plan.getWorkload();
         instance = workload.getInstance();
         Set<String> hostNames = new LinkedHashSet<>(plan.getHostNames());
-        Stream.of(HostAction.Kind.SPARE, HostAction.Kind.POWER_ON, HostAction.Kind.ADD)
+        Stream.of(HostAction.Kind.KEEP, HostAction.Kind.SPARE, HostAction.Kind.POWER_ON, HostAction.Kind.ADD)
                 .map(plan::listHosts)
                 .forEach(hostNames::addAll);
+        hostIndexes = hostNames.stream().mapToInt(workload::findHostIndex).toArray();
         freeCapacities = new long[hostNames.size()][];
-        long[] plannedLimits = listLoadLimits(workload.getResources());
+        long[] addedLimits = listLoadLimits(workload.getResources());
         for (String name : hostNames) {
             List<Resource> resources = workload.getHostResources(name);
             freeCapacities[unpinnedItemsByHost.size()] =
-                    resources.equals(workload.getResources()) ? plannedLimits.clone() : listLoadLimits(resources);
+                    resources.equals(workload.getResources()) ? addedLimits.clone() : listLoadLimits(resources);
             unpinnedItemsByHost.add(new ArrayList<>());
         }
         hostByItem = IntStream.range(0, instance.getItemCount())
@@ -76,11 +80,11 @@ final class RestartSearch {
                 hostNames.stream().map(groupStoppedVms(plan)::get),
                 Arrays.stream(freeCapacities),
                 (vms, capacities) -> subtractStorage(vms, workload.getResources(), capacities));
-        subtractDeficits(workload);
+        subtractDeficits();
     }
 
     /** A lowered item lacks under one scaled unit, which it needs wherever it shares a host with another load. */
-    private void subtractDeficits(Workload workload) {
+    private void subtractDeficits() {
         BitSet dimensions = new BitSet();
         for (int item : ExactDemands.findLoweredItems(workload).stream().toArray()) {
             long[] capacities = freeCapacities[hostByItem[item]];
@@ -125,7 +129,9 @@ final class RestartSearch {
     }
 
     private static long[] listLoadLimits(List<Resource> resources) {
-        return resources.stream().mapToLong(Resource::computeLongLoadLimit).toArray();
+        return resources.stream()
+                .mapToLong(resource -> Math.max(0, resource.computeLongLoadLimit()))
+                .toArray();
     }
 
     static HostFailures analyzeFailures(Plan plan) {
@@ -133,7 +139,7 @@ final class RestartSearch {
         List<String> unabsorbedHosts = new ArrayList<>();
         List<String> undecidedHosts = new ArrayList<>();
         RestartSearch search = new RestartSearch(plan, pinnedHosts);
-        for (int host = 0; host < plan.getHostCount(); host++) {
+        for (int host = 0; host < plan.getHostNames().size(); host++) {
             if (!search.canRestartItems(host)) {
                 (search.remainingWork < 0 ? undecidedHosts : unabsorbedHosts)
                         .add(plan.getHostNames().get(host));
@@ -169,7 +175,7 @@ final class RestartSearch {
         return hasTotalRoom(contested) && assignItems(contested);
     }
 
-    /** The spare hosts come first, so that the search needs no backtracking if one of them has room for all items. */
+    /** The empty hosts come first, so that the search needs no backtracking if one of them has room for all items. */
     private int[] listCandidateHosts(int item, int failedHost, int maxCount) {
         BitSet excludedHosts = findConflictingHosts(item);
         excludedHosts.set(failedHost);
@@ -178,7 +184,7 @@ final class RestartSearch {
         for (int host = excludedHosts.previousClearBit(freeCapacities.length - 1);
                 host >= 0 && count < hosts.length;
                 host = excludedHosts.previousClearBit(host - 1)) {
-            if (fitsHost(item, host)) {
+            if (fitsHost(item, host) && workload.acceptsItem(hostIndexes[host], item)) {
                 hosts[count++] = host;
             }
         }

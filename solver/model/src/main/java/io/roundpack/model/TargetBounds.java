@@ -3,6 +3,7 @@ package io.roundpack.model;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -16,14 +17,18 @@ final class TargetBounds {
     private final GroupMembers groups;
     private final boolean movesFirst;
 
-    /** Each covers the hosts that its groups allow. */
+    /** Each covers the hosts that its groups and rules allow. */
     private final Map<GroupKey, Predicate<UnplannedVm>> boundByGroups = new HashMap<>();
 
     private Predicate<UnplannedVm> storageBound = vm -> true;
 
-    private record GroupKey(@Nullable String affinityGroup, List<String> antiAffinityGroups) {
+    private record GroupKey(
+            @Nullable String affinityGroup,
+            List<String> antiAffinityGroups,
+            Set<String> requiredLabels,
+            Set<String> allowedHosts) {
         GroupKey(UnplannedVm vm) {
-            this(vm.affinityGroup(), vm.antiAffinityGroups());
+            this(vm.affinityGroup(), vm.antiAffinityGroups(), vm.requiredLabels(), vm.allowedHosts());
         }
     }
 
@@ -40,7 +45,7 @@ final class TargetBounds {
         return storageBound.test(vm);
     }
 
-    /** Returns false only if no host that the groups of {@code vm} allow has storage for it. */
+    /** Returns false only if no host that the groups and rules of {@code vm} allow has storage for it. */
     boolean mayHaveTarget(UnplannedVm vm) {
         return mayHaveStorage(vm)
                 && boundByGroups.getOrDefault(new GroupKey(vm), storageBound).test(vm);

@@ -276,9 +276,11 @@ public final class Workload {
         return containsHost(hostsByItem.get(item), host);
     }
 
-    /** Returns whether the required labels and the allowed hosts of {@code vm} admit a host. */
+    /** Returns whether the required labels and the allowed hosts of {@code vm} admit a host. An added one has no labels. */
     public boolean acceptsUnplannedVm(int host, UnplannedVm vm) {
-        return host < 0 || host >= hosts.size() || hosts.get(host).meetsRules(vm.requiredLabels(), vm.allowedHosts());
+        return host < 0 || host >= hosts.size()
+                ? vm.requiredLabels().isEmpty() && vm.allowedHosts().isEmpty()
+                : hosts.get(host).meetsRules(vm.requiredLabels(), vm.allowedHosts());
     }
 
     private boolean containsHost(BitSet hostSet, int host) {

@@ -32,8 +32,11 @@ record RunSummary(
         Optional<CheckedBound> bound,
         boolean hostsDiffer,
         long remainingMillis) {
+    /** Only a run of a release up to 0.7.0 has this field. */
     static final String CAVEAT_FIELD = "bound_caveat";
-    static final String CAVEAT = "The hosts differ. The bound and the optimum hold for the smallest size only.";
+
+    static final String CAVEAT =
+            "The hosts differ, and the release that started this run planned them as the smallest. The bound and the optimum hold for the smallest size only. Solve the input again for the real sizes.";
 
     static RunSummary fromDirectory(DirectoryStatus status, Path directory) throws IOException {
         Optional<String> defect = StoredProof.findDefect(directory, status);

@@ -3,6 +3,7 @@ package io.roundpack.model.input;
 import static io.roundpack.model.input.SiteFixture.listActions;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.roundpack.model.Host;
 import io.roundpack.model.Workload;
 import java.nio.file.Path;
 import java.util.List;
@@ -11,7 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A host that is closed although its excluded rows fit it limits what the bounds claim. */
+/** A host is closed only if its excluded rows exceed its own size. */
 class ClosedHostTest {
     @TempDir
     private Path directory;
@@ -22,12 +23,12 @@ class ClosedHostTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"name/h1/h2, 8, true", "'', 8, true", "name/h1/h2, 9.5, false", "'', 9.5, false"})
-    void boundsHaveACaveatUnlessTheHostIsOverloadedBesideItsOwnAgents(String hosts, String demand, boolean hasCaveat) {
+    @CsvSource({"name/h1/h2, 8, ON", "'', 8, ON", "name/h1/h2, 9.5, UNAVAILABLE", "'', 9.5, UNAVAILABLE"})
+    void hostIsClosedOnlyIfItIsOverloadedBesideItsOwnAgents(String hosts, String demand, Host.State expectedState) {
         Workload workload = readRows(hosts, "vCLS-1,1,h1/vCLS-2,3,h2/x," + demand + ",h1/a,1,h1/b,7,h2");
 
-        assertThat(listActions(workload, "new-1", "h2")).contains("h1,unchanged");
-        assertThat(workload.describeHostSizes().isPresent()).isEqualTo(hasCaveat);
+        assertThat(workload.getHosts().get(workload.findHostIndex("h1")).state())
+                .isEqualTo(expectedState);
     }
 
     @Test
@@ -35,6 +36,5 @@ class ClosedHostTest {
         Workload workload = readRows("name,cpu/small,4/h2,10", "x1,5,small/x2,6,h2/a,1,h2");
 
         assertThat(listActions(workload, "h2", "h2")).contains("h2,keep", "small,unchanged");
-        assertThat(workload.describeHostSizes()).isEmpty();
     }
 }

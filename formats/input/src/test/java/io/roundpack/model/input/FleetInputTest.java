@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.roundpack.formats.output.InstanceJson;
 import io.roundpack.model.BadInputException;
-import io.roundpack.model.Host;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
@@ -108,10 +107,8 @@ class FleetInputTest {
                         reading.setRvtools(true).setHostsFile(file.toString()).setInclude(List.of("Cluster=Prod")));
 
         assertThat(WorkloadReader.readWorkload(file, options).getHosts())
-                .containsExactly(
-                        new Host("p1", Host.State.ON),
-                        new Host("p2", Host.State.MAINTENANCE),
-                        new Host("p3", Host.State.ON));
+                .extracting(host -> host.name() + " " + host.state())
+                .containsExactly("p1 ON", "p2 MAINTENANCE", "p3 ON");
     }
 
     @ParameterizedTest

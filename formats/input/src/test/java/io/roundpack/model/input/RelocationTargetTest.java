@@ -4,7 +4,6 @@ import static io.roundpack.model.WorkloadFixture.createOptions;
 import static io.roundpack.model.input.SiteFixture.listActions;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import io.roundpack.model.Outcome;
@@ -176,8 +175,8 @@ class RelocationTargetTest {
                 .withHosts("name,cpu,disk/h1,10,0/h2,10,100");
         String rows = HEADER + "/a,1,0,h1,running,/s,1,%d,h2,stopped,";
 
-        assertThatThrownBy(() -> site.readRows(rows.formatted(40)))
-                .hasMessageContaining("the smallest host has 0 of \"disk\"");
+        assertThat(new Plan(site.readRows(rows.formatted(40)), List.of("h1")).getRelocationOutcome())
+                .isEqualTo(Outcome.STORAGE_MISSING);
         assertThat(listActions(site.readRows(rows.formatted(0)), "h1")).endsWith("s,stopped,h2,relocate,h1");
     }
 }

@@ -122,8 +122,7 @@ class UnplannedRowsTest {
     }
 
     @Test
-    void boundsHaveTheSizeCaveatIfTheOnlyLargerHostIsClosedForItsExcludedRows(@TempDir Path directory)
-            throws IOException {
+    void excludedRowThatFitsOnlyItsLargerHostIsPinnedThere(@TempDir Path directory) throws IOException {
         Path hostsFile = Files.writeString(directory.resolve("hosts.csv"), "name,cpu\nh1,10\nh2,40\n");
         Workload workload = readRows(
                 "name,cpu,current_host,team/a,1,h1,us/b,1,h2,us/large,12,h2,other",
@@ -131,7 +130,7 @@ class UnplannedRowsTest {
                         "cpu=40",
                         reading -> reading.setExclude(List.of("team=other")).setHostsFile(hostsFile.toString())));
 
-        assertThat(workload.describeHostSizes()).get().asString().contains("cpu 10", "that size only");
+        assertThat(listActions(workload, "h2", "h2", "h2")).containsExactly("h2,keep", "h1,power_off");
     }
 
     @Test
@@ -203,19 +202,19 @@ class UnplannedRowsTest {
     }
 
     @Test
-    void agentsReduceEveryHostAndStopWithTheirs() {
+    void agentsReduceTheirOwnHostAndStopWithTheirs() {
         InputOptions options = createOptions("cpu=10", reading -> reading.setAgents(List.of("job=log*")));
         String rows =
                 "name,cpu,current_host,job/log,1.5,h1,logs/log,1.5,h2,logs/log,1.5,drained,logs/a,4,h1,web/b,4,h2,web";
         Workload workload = readRows(rows, options);
 
         assertThat(workload.getInstance().getCapacity(0)).isEqualTo(8);
-        assertThat(workload.describeHostSizes()).isEmpty();
+        assertThat(workload.hasIdenticalHosts()).isTrue();
         assertThat(listActions(workload, "h1", "h1"))
                 .containsExactly("h1,keep", "h2,power_off", "log,agent,h1,stay,", "log,agent,h2,stop,");
         Workload unequal = readRows(rows + "/scan,1,h2,logscan", options);
-        assertThat(unequal.getInstance().getCapacity(0)).isEqualTo(7);
-        assertThat(unequal.describeHostSizes()).get().asString().contains("cpu 7.5", "that size only");
+        assertThat(unequal.getInstance().copyCapacities(1)).containsExactly(8);
+        assertThat(unequal.getInstance().copyCapacities(2)).containsExactly(7);
         assertThatThrownBy(() -> readRows("name,cpu,job/log,1,logs/a,1,web", options))
                 .hasMessageContaining("row 2: name \"log\" is a per-host agent, but the file has no current_host");
     }

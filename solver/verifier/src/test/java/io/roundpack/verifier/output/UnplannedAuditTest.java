@@ -82,7 +82,7 @@ class UnplannedAuditTest {
         }
         List<UnplannedVm> stoppedVms = new ArrayList<>();
         for (int row = hostCount; row < hostCount + stoppedCount; row++) {
-            List<BigDecimal> demands = List.of(BigDecimal.valueOf((lacksStorage ? 60_000 : 20_000) - row, 4));
+            List<BigDecimal> demands = List.of(BigDecimal.valueOf((lacksStorage ? 60_000 : 6_000) - row, 4));
             stoppedVms.add(
                     new UnplannedVm("vm" + row, row, UnplannedVm.Kind.STOPPED, "source", demands, null, groups, false));
         }

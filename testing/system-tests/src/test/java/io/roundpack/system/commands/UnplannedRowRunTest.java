@@ -107,7 +107,7 @@ class UnplannedRowRunTest extends CommandTestBase {
     }
 
     @Test
-    void standaloneCheckerRequiresTheCaveatOfAClosedHostAndSumsTheExactDemands() throws IOException {
+    void bothCheckersSumTheExactDemandsBesideAHostsOwnAgents() throws IOException {
         solveRows("""
                 name,cpu,current_host
                 vCLS-1,1,h1
@@ -117,7 +117,6 @@ class UnplannedRowRunTest extends CommandTestBase {
                 b,5,h2
                 """, "--host=cpu=10", "--exclude=name=x");
 
-        assertEditIsRejected("result.json", "bound_caveat", "note", "lacks bound_caveat", false);
         assertEditIsRejected(
                 "instance.json",
                 "1.500000000000000000000000001",
@@ -348,9 +347,7 @@ class UnplannedRowRunTest extends CommandTestBase {
                 .expectExit(10);
     }
 
-    /** With the last two rows exchanged, the outcome is storage_missing. */
     @Test
-    @ExpectedFailure("but was: 0")
     void storageThatALaterRowTakesIsMissing() throws IOException {
         Files.writeString(harness.resolvePath("vms.csv"), """
                 name,cpu,disk,current_host,state,anti_affinity_group
