@@ -2,14 +2,17 @@
 
 import json
 import subprocess
+import sys
 import time
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from harness.mixed.plans import find_violations
 from harness.suites import LOWER_COLUMNS, UPPER_COLUMNS, Instance
 
 # A solve process that outlives its deadline by this much is treated as hung.
 SOLVE_GRACE_SECONDS = 60
+STANDALONE_CHECKER = Path(__file__).resolve().parents[2] / "solver/verifier/standalone/check_run.py"
 
 
 @dataclass(frozen=True)
@@ -27,7 +30,7 @@ class Measurement:
     instance: Instance
     # The content of result.json; empty if the run wrote none.
     result: dict = field(default_factory=dict)
-    # The wall time of each successful command, including JVM startup: solve, verify, full.
+    # The wall time of each successful command, including JVM startup: solve, standalone, verify, full.
     command_seconds: dict[str, float] = field(default_factory=dict)
     # Wrong answers, failed commands and missed deadlines. One of them fails the suite.
     errors: list[str] = field(default_factory=list)
@@ -38,14 +41,12 @@ def measure_instance(instance: Instance, options: RunOptions) -> Measurement:
     run_directory = options.output_directory / instance.name
     run_directory.parent.mkdir(parents=True, exist_ok=True)
 
-    def run_command(label: str, arguments: list, timeout_seconds: int) -> bool:
+    def run_command(label: str, arguments: list, timeout_seconds: int, program: Path | str = options.launcher) -> bool:
         log_path = run_directory.with_name(f"{run_directory.name}.{label}.log")
         start_time = time.monotonic()
         try:
             with log_path.open("wb") as log:
-                subprocess.run(
-                    [options.launcher, *arguments], stdout=log, stderr=log, timeout=timeout_seconds, check=True
-                )
+                subprocess.run([program, *arguments], stdout=log, stderr=log, timeout=timeout_seconds, check=True)
         except subprocess.TimeoutExpired:
             measurement.errors.append(f"{label} timed out after {timeout_seconds} s")
         except subprocess.CalledProcessError as error:
@@ -57,8 +58,9 @@ def measure_instance(instance: Instance, options: RunOptions) -> Measurement:
     solve_arguments = ["solve", instance.path, "--output", run_directory, "--deadline", f"{options.deadline_seconds}s"]
     if host := instance.reference.get("host"):
         solve_arguments += ["--host", host]
-    if hosts_file := instance.reference.get("hosts_file"):
-        solve_arguments += ["--hosts", instance.path.with_name(hosts_file)]
+    hosts_path = instance.get_hosts_path()
+    if hosts_path:
+        solve_arguments += ["--hosts", hosts_path]
     launch_time = time.time()
     if not run_command(
         "solve", solve_arguments + options.solve_arguments, options.deadline_seconds + SOLVE_GRACE_SECONDS
@@ -70,6 +72,9 @@ def measure_instance(instance: Instance, options: RunOptions) -> Measurement:
     if overrun_seconds > 0:
         measurement.errors.append(f"deadline missed by {overrun_seconds:.2f} s")
     measurement.errors += find_contradictions(instance, measurement.result)
+    if hosts_path:
+        measurement.errors += find_violations(instance.path, hosts_path, run_directory, measurement.result["hosts"])
+        run_command("standalone", [STANDALONE_CHECKER, run_directory], options.verify_timeout_seconds, sys.executable)
     if run_command("verify", ["verify", run_directory], options.verify_timeout_seconds) and options.verifies_fully:
         run_command("full", ["verify", run_directory, "--full"], options.verify_timeout_seconds)
     return measurement

@@ -12,13 +12,13 @@ NIGHTLY_TARGETS = {60: (48, 3), 120: (60, 1)}
 
 
 def get_headings(suite: Suite) -> list[str]:
-    measured = ["hosts", "bound", "gap", "rounds", "wall_s", "worker_s", "verify_s", "full_s"]
+    measured = ["hosts", "bound", "gap", "moves", "rounds", "wall_s", "worker_s", "verify_s", "full_s"]
     return ["instance", *measured, *suite.reference_headings.values(), "errors"]
 
 
 def get_cells(suite: Suite, measurement: Measurement) -> list[str]:
     result, command_seconds = measurement.result, measurement.command_seconds
-    counts = [result.get(key, "") for key in ("hosts", "lower_bound", "gap", "rounds")]
+    counts = [result.get(key, "") for key in ("hosts", "lower_bound", "gap", "migrations", "rounds")]
     durations = [
         command_seconds.get("solve"),
         result.get("worker_seconds"),
@@ -65,7 +65,8 @@ def format_totals(solved: list[Measurement]) -> list[str]:
     durations = [f"worker {sum(result['worker_seconds'] for result in results):.0f}"]
     for label in ("solve", "verify", "full"):
         if seconds := [each.command_seconds[label] for each in solved if label in each.command_seconds]:
-            durations.append(f"{label} {sum(seconds):.1f} (max {max(seconds):.1f})")
+            median_seconds = statistics.median(seconds)
+            durations.append(f"{label} {sum(seconds):.1f} (median {median_seconds:.1f}, max {max(seconds):.1f})")
     return [
         f"hosts {sum(result['hosts'] for result in results)}, "
         f"bound {sum(result['lower_bound'] for result in results)}, "

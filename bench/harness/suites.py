@@ -17,6 +17,9 @@ class Instance:
     path: Path
     reference: dict[str, str] = field(default_factory=dict)
 
+    def get_hosts_path(self) -> Path | None:
+        return self.path.with_name(self.reference["hosts_file"]) if self.reference.get("hosts_file") else None
+
     def get_reference_values(self, columns: tuple[str, ...]) -> dict[str, int]:
         """Returns the values of those columns that are present and not blank."""
         return {column: int(self.reference[column]) for column in columns if self.reference.get(column)}
@@ -49,7 +52,10 @@ def read_suite(name: str, directory: Path) -> Suite:
         headings = {"published_lower": "lower", "published_upper": "upper", "optimum": "optimum"}
         return Suite(name, read_reference_table(directory / "public" / "reference.csv"), headings)
     if name == "index":
-        return Suite(name, read_reference_table(directory / "index.csv"), {})
+        instances = read_reference_table(directory / "index.csv")
+        headings = {"current_hosts": "current", "optimum": "optimum"}
+        columns = instances[0].reference if instances else {}
+        return Suite(name, instances, {column: headings[column] for column in headings if column in columns})
     paths = sorted(directory.rglob("*.vbp"))
     return Suite(name, [Instance(str(path.relative_to(directory).with_suffix("")), path) for path in paths], {})
 

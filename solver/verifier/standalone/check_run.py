@@ -13,8 +13,14 @@ import re
 import sys
 from collections import Counter, defaultdict
 from fractions import Fraction
+from functools import reduce
 from itertools import groupby
 from pathlib import Path
+
+# The format_version of an instance.json in which every host is filled up to the same size, and accepts every VM.
+ONE_SIZE_VERSION = 1
+# The actions of the hosts that are on after the plan.
+STAYING_ON = ("keep", "spare", "power_on", "add")
 
 
 def check_condition(condition, message):
@@ -43,7 +49,7 @@ def compute_limit_quantity(resource):
 
 
 def compute_capacity(resource):
-    return math.floor(compute_usable_quantity(resource) * resource["scale"])
+    return max(0, math.floor(compute_usable_quantity(resource) * resource["scale"]))
 
 
 def compute_exact_loads(resources, vms):
@@ -74,34 +80,97 @@ def list_closed_hosts(instance):
     return closed_hosts | {vm["host"] for vm in instance.get("unplanned_vms", []) if vm["kind"] == "immovable"}
 
 
+def list_kept_hosts(instance):
+    return {host["name"] for host in instance.get("hosts", []) if host.get("keep_on")} - list_closed_hosts(instance)
+
+
+def list_open_hosts(instance):
+    return list_host_states(instance).keys() - list_closed_hosts(instance)
+
+
+def get_min_host_count(instance):
+    return instance["source"]["options"].get("min_hosts", 0)
+
+
 def list_real_resources(instance):
-    """Returns the resources of each host at its real size, after checking that the planned size fits it."""
-    resources, closed_hosts = instance["resources"], list_closed_hosts(instance)
-    resources_by_host = defaultdict(lambda: resources)
-    for host in instance.get("hosts", []):
-        pairs = list(zip(resources, host.get("capacities", [])))
-        is_large_enough = all(capacity >= resource["host_capacity"] for resource, capacity in pairs)
-        check_condition(is_large_enough, f"host {host['name']!r} is smaller than the planned size")
-        if pairs:
-            resources_by_host[host["name"]] = [dict(resource, host_capacity=capacity) for resource, capacity in pairs]
-    agent_demands = Counter()
+    """Returns the resources of each host, with its own capacities and agents. An added host has the instance's."""
+    resources, states, open_hosts = instance["resources"], list_host_states(instance), list_open_hosts(instance)
+    capacities_by_host = {host["name"]: host.get("capacities") for host in instance.get("hosts", [])}
+    agent_demands = defaultdict(lambda: [0] * len(resources))
     for vm in instance.get("unplanned_vms", []):
-        if vm["kind"] == "agent" and vm["host"] not in closed_hosts:
-            agent_demands.update({(vm["host"], dimension): demand for dimension, demand in enumerate(vm["demands"])})
-    for (host, dimension), demand in agent_demands.items():
-        is_reserved = demand <= resources[dimension].get("agent_demand", 0)
-        check_condition(is_reserved, f"the agents of host {host!r} need more than agent_demand")
+        if vm["kind"] == "agent":
+            agent_demands[vm["host"]] = list(map(sum, zip(agent_demands[vm["host"]], vm["demands"])))
+    largest_demands = list(map(max, zip(*(agent_demands[host] for host in open_hosts))))
+    resources_by_host = defaultdict(lambda: resources)
+    for host, state in states.items():
+        capacities = capacities_by_host.get(host) or [resource["host_capacity"] for resource in resources]
+        demands = largest_demands if state == "off" and host in open_hosts else agent_demands[host]
+        resources_by_host[host] = []
+        for resource, capacity, demand in zip(resources, capacities, demands):
+            if instance["format_version"] == ONE_SIZE_VERSION:
+                is_large_enough = capacity >= resource["host_capacity"]
+                check_condition(is_large_enough, f"host {host!r} is smaller than the planned size")
+                is_reserved = demand <= resource.get("agent_demand", 0) or host not in open_hosts
+                check_condition(is_reserved, f"the agents of host {host!r} need more than agent_demand")
+                demand = resource.get("agent_demand", 0)
+            resources_by_host[host].append(dict(resource, host_capacity=capacity, agent_demand=demand))
     return resources_by_host
 
 
+class HostRules:
+    """Where a VM may run, apart from room, pins and states. Whoever adds a host must make it meet every rule."""
+
+    def __init__(self, instance: dict) -> None:
+        self.instance, self.resources_by_host = instance, list_real_resources(instance)
+        self.labels_by_host = {host: set() for host in list_host_states(instance)}
+        self.labels_by_host |= {host["name"]: set(host.get("labels", [])) for host in instance.get("hosts", [])}
+
+    def list_needs(self, vm: dict) -> tuple:
+        """Overcommit applies to a sum. So a host must physically have what the VM needs, or as much as its own."""
+        min_capacities = []
+        for dimension in self.instance.get("physical_dimensions", []) if "kind" not in vm else []:
+            quantity = compute_exact_loads(self.instance["resources"], [vm])[dimension]
+            if vm.get("current_host") is not None:
+                quantity = min(quantity, self.resources_by_host[vm["current_host"]][dimension]["host_capacity"])
+            min_capacities.append((dimension, quantity))
+        return frozenset(vm.get("required_labels", [])), frozenset(vm.get("allowed_hosts", [])), tuple(min_capacities)
+
+    def find_violated_rule(self, needs: tuple, host: str) -> str:
+        """Returns the rule that keeps a VM with `needs` off `host`, or an empty string."""
+        required_labels, allowed_hosts, min_capacities = needs
+        if host not in self.labels_by_host:
+            return ""
+        if not required_labels <= self.labels_by_host[host]:
+            return "its required_labels"
+        if allowed_hosts and host not in allowed_hosts:
+            return "its allowed_hosts"
+        for dimension, quantity in min_capacities:
+            if self.resources_by_host[host][dimension]["host_capacity"] < quantity:
+                return f"the host's physical {self.instance['resources'][dimension]['name']}"
+        return ""
+
+    def check_accepted(self, vm: dict, host: str) -> None:
+        rule = self.find_violated_rule(self.list_needs(vm), host)
+        check_condition(not rule, f"VM {vm['name']!r} must not be on host {host!r}, because of {rule}")
+
+
+def count_hosts(instance, used_hosts):
+    """Counts the hosts that run a VM or that a rule keeps on. With host types, an added one makes all others count."""
+    open_hosts = list_open_hosts(instance)
+    counts_all = instance.get("host_types") and not used_hosts <= open_hosts
+    kept_hosts = open_hosts if counts_all else list_kept_hosts(instance)
+    return max(get_min_host_count(instance), len(used_hosts | kept_hosts))
+
+
 def check_placement(instance, rows):
-    """Checks every capacity, group, pin and host state, and returns the host count."""
-    names = sorted(vm["name"] for vm in instance["vms"])
+    """Checks every capacity, group, pin, rule on hosts and host state, and returns the host count."""
+    names, rules = sorted(vm["name"] for vm in instance["vms"]), HostRules(instance)
     check_condition(sorted(name for name, _ in rows) == names, "placement.csv must list each VM exactly once")
     host_by_name, host_by_group, vms_by_host = dict(rows), {}, defaultdict(list)
     for vm in instance["vms"]:
         host, group = host_by_name[vm["name"]], vm.get("affinity_group")
         vms_by_host[host].append(vm)
+        rules.check_accepted(vm, host)
         if group is not None:
             check_condition(host_by_group.setdefault(group, host) == host, f"affinity group {group!r} is split")
         if vm.get("pinned"):
@@ -110,14 +179,15 @@ def check_placement(instance, rows):
         check_condition(host not in vms_by_host, f"host {host!r} is in maintenance or unavailable")
     for host, vms in vms_by_host.items():
         exact_loads = compute_exact_loads(instance["resources"], vms)
-        for dimension, resource in enumerate(instance["resources"]):
+        has_one_size = instance["format_version"] == ONE_SIZE_VERSION
+        for dimension, resource in enumerate(instance["resources"] if has_one_size else rules.resources_by_host[host]):
             load, capacity = sum(vm["demands"][dimension] for vm in vms), compute_capacity(resource)
             check_condition(load <= capacity, f"host {host!r} is overloaded: {resource['name']} {load} > {capacity}")
             message = f"host {host!r} is overloaded: the exact demands for {resource['name']} exceed its capacity"
-            check_condition(exact_loads[dimension] <= compute_usable_quantity(resource), message)
+            check_condition(exact_loads[dimension] <= max(0, compute_usable_quantity(resource)), message)
         for group, count in Counter(group for vm in vms for group in vm["anti_affinity_groups"]).items():
             check_condition(count == 1, f"host {host!r} holds {count} VMs of anti-affinity group {group!r}")
-    return len(vms_by_host)
+    return count_hosts(instance, set(vms_by_host))
 
 
 def check_target(resources, host, vms, arriving_vm):
@@ -126,10 +196,10 @@ def check_target(resources, host, vms, arriving_vm):
     exact_loads = compute_exact_loads(resources, vms)
     for dimension, resource in enumerate(resources):
         load = sum(vm["demands"][dimension] for vm in vms)
-        limit = compute_limit_quantity(resource) * resource["scale"]
+        limit = max(0, compute_limit_quantity(resource)) * resource["scale"]
         check_condition(load <= limit, f"{move} exceeds capacity x overcommit: {resource['name']} {load} > {limit}")
         message = f"{move} exceeds capacity x overcommit with the exact demands for {resource['name']}"
-        check_condition(exact_loads[dimension] <= compute_limit_quantity(resource), message)
+        check_condition(exact_loads[dimension] <= max(0, compute_limit_quantity(resource)), message)
         uses_headroom |= load > compute_capacity(resource)
     groups = set(arriving_vm["anti_affinity_groups"])
     is_joined = any(vm is not arriving_vm and groups.intersection(vm["anti_affinity_groups"]) for vm in vms)
@@ -148,7 +218,8 @@ def replay_moves(instance, result, moves, final_hosts):
     for name, vm in vms.items():
         vms_by_host[vm["current_host"]][name] = vm
         names_by_group[vm.get("affinity_group")].add(name)
-    closed_hosts, real_resources = list_closed_hosts(instance), list_real_resources(instance)
+    closed_hosts, rules = list_closed_hosts(instance), HostRules(instance)
+    real_resources = rules.resources_by_host
     for expected_step, (step, step_moves) in enumerate(groupby(moves, key=lambda move: int(move[3])), start=1):
         check_condition(step == expected_step, f"migrations.csv: step is {step}, expected {expected_step}")
         targets, moving_vms_by_host = {}, defaultdict(list)
@@ -157,6 +228,7 @@ def replay_moves(instance, result, moves, final_hosts):
             check_condition(is_on_source, f"step {step}: VM {name!r} cannot move from {source!r} to {target!r}")
             check_condition(not vms[name].get("pinned"), f"step {step}: VM {name!r} is pinned")
             check_condition(target not in closed_hosts, f"step {step}: {target!r} is in maintenance or unavailable")
+            rules.check_accepted(vms[name], target)
             targets[name], vms_by_host[target][name] = target, vms[name]
             headroom_move_count += check_target(real_resources[target], target, vms_by_host[target].values(), vms[name])
             loads = compute_exact_loads(instance["resources"], vms_by_host[target].values())
@@ -199,11 +271,12 @@ def check_host_actions(instance, result, host_rows, used_hosts, target_hosts):
     is_complete = len(actions) == len(host_rows) and expected_hosts <= actions.keys()
     check_condition(is_complete, "hosts.csv must list each host once")
     stopped_vm_hosts = {vm["host"] for vm in instance.get("unplanned_vms", []) if vm["kind"] == "stopped"}
+    kept_hosts, empty_count = list_kept_hosts(instance), result["hosts"] - len(used_hosts)
     for host, action in actions.items():
-        is_used, is_target = host in used_hosts, host in target_hosts
+        is_used, is_target = host in used_hosts or host in kept_hosts, host in target_hosts
         power_off = "power_off_after_relocation" if host in stopped_vm_hosts else "power_off"
         allowed_actions = {
-            "on": ["keep"] if is_used else ["spare", power_off],
+            "on": ["keep"] if is_used else ["spare", power_off] + (["keep"] if empty_count else []),
             "off": ["power_on"] + ([] if is_used else ["temporary" if is_target else "off"]),
             "new": ["add"] + (["temporary"] if is_target and not is_used else []),
             "maintenance": ["maintenance"],
@@ -213,10 +286,15 @@ def check_host_actions(instance, result, host_rows, used_hosts, target_hosts):
         check_condition(action in allowed_actions, f"hosts.csv: the action of {host!r} must be {allowed_text}")
     # Version 0.1.0 had no row for a spare that does not exist.
     if "hosts_to_add" in result:
-        spare_count = sum(actions[host] in ("spare", "power_on", "add") for host in actions.keys() - used_hosts)
+        spare_count = sum(action in STAYING_ON for action in actions.values()) - result["hosts"]
         expected_spare_count = instance["source"]["options"]["spare_hosts"]
         check_condition(spare_count == expected_spare_count, f"hosts.csv has {spare_count} spare hosts")
         check_fields(result, {"hosts_to_add": Counter(actions.values())["add"]})
+    has_allowed_hosts = any(vm.get("allowed_hosts") for vm in instance["vms"])
+    can_add_hosts = not (instance.get("hosts") or instance.get("host_types") or has_allowed_hosts)
+    if result.get("outcome") == "executable" and not can_add_hosts:
+        missing_hosts = sorted(host for host in actions if host not in states)
+        check_condition(not missing_hosts, f"the outcome is executable, but the hosts {missing_hosts} do not exist")
     return actions
 
 
@@ -235,10 +313,12 @@ def check_storage(instance, actions, host_by_name, peak_loads, stopped_rows, out
             hosts_by_group[group].add(host)
             if host != old_host:
                 violations.add((group, old_host if group[0] else host))
-    real_resources, used_hosts = list_real_resources(instance), set(host_by_name.values())
+    rules, used_hosts = HostRules(instance), set(host_by_name.values())
+    real_resources = rules.resources_by_host
     residuals = {host: list(map(compute_usable_quantity, real_resources[host])) for host in used_hosts}
     # Up to release 0.3.0, no spare was a target.
-    spare_actions = ("spare", "power_on", "add") if instance["source"].get("relocates_to_spares") else ()
+    keeps_empty_hosts = count_hosts(instance, used_hosts) > len(used_hosts)
+    spare_actions = STAYING_ON if instance["source"].get("relocates_to_spares") or keeps_empty_hosts else ()
     spares = {host for host, action in actions.items() if action in spare_actions} - used_hosts
     spare_residuals = {host: list(map(compute_usable_quantity, real_resources[host])) for host in spares}
     targets, eviction_targets, storage_errors = used_hosts | spares, set(), []
@@ -260,7 +340,8 @@ def check_storage(instance, actions, host_by_name, peak_loads, stopped_rows, out
 
     def allows_host(vm, host):
         groups = [group for group in list_groups(vm) if hosts_by_group[group]]
-        return not vm.get("pinned") and all((host in hosts_by_group[group]) == group[0] for group in groups)
+        is_barred = vm.get("pinned") or rules.find_violated_rule(rules.list_needs(vm), host)
+        return not is_barred and all((host in hosts_by_group[group]) == group[0] for group in groups)
 
     def is_displaced(vm):
         """The moves take a VM of its affinity group away, or bring one of an anti-affinity group."""
@@ -273,7 +354,7 @@ def check_storage(instance, actions, host_by_name, peak_loads, stopped_rows, out
             storage_errors.append(message)
         for table in list_tables(entry, host):
             subtract_demands(table, host, entry[1]["demands"])
-        message = f"unplanned.csv: host {host!r} violates the pin or a group of {entry[0][0]!r}"
+        message = f"unplanned.csv: host {host!r} violates a rule or a group of {entry[0][0]!r}"
         check_condition(entry[0][3] == "stay" or allows_host(entry[1], host), message)
         for group in list_groups(entry[1]) if host in targets else []:
             hosts_by_group[group].add(host)
@@ -384,6 +465,15 @@ def check_plan(directory, instance, result, rows):
         print(f"Not checked: the lower bound of {bound} moves. `roundpack verify --full` proves it.")
 
 
+def check_largest_size(instance):
+    """Checks that no host exceeds the instance's resources, on which the bounds that ignore the host types rest."""
+    resources_by_host = list_real_resources(instance)
+    for host in list_open_hosts(instance) if instance["format_version"] != ONE_SIZE_VERSION else []:
+        for resource, largest in zip(resources_by_host[host], instance["resources"]):
+            is_covered = compute_capacity(resource) <= compute_capacity(largest)
+            check_condition(is_covered, f"host {host!r} has more usable {resource['name']} than the instance")
+
+
 def check_volume_bound(instance, certificate):
     resource = instance["resources"][certificate["dimension"]]
     total, capacity = sum(vm["demands"][certificate["dimension"]] for vm in instance["vms"]), compute_capacity(resource)
@@ -425,6 +515,142 @@ def check_price_bound(instance, certificate, rows):
     )
 
 
+def list_item_vms(instance):
+    """Returns the VMs of each item, after checking that an affinity group or pins tie them to one host."""
+    vms_by_item = [[] for _ in instance["items"]]
+    for vm, item in zip(instance["vms"], instance["vm_items"]):
+        vms_by_item[item].append(vm)
+    for item, vms in enumerate(vms_by_item):
+        pinned_vms = [vm for vm in vms if vm.get("pinned")]
+        groups = {vm.get("affinity_group") for vm in pinned_vms or vms[:1]} - {None}
+        is_tied = len(vms) == 1 or all(vm.get("pinned") or vm.get("affinity_group") in groups for vm in vms)
+        is_tied &= len({vm["current_host"] for vm in pinned_vms}) <= 1
+        check_condition(is_tied, f"no rule ties the VMs of item {item} to one host")
+    return vms_by_item
+
+
+class HostTypes:
+    """The host types of docs/host-types.md. Their capacities and counts are derived from the hosts that each names."""
+
+    def __init__(self, instance: dict) -> None:
+        self.instance, self.rules, self.vms_by_item = instance, HostRules(instance), list_item_vms(instance)
+        self.demands = [list(map(sum, zip(*(vm["demands"] for vm in vms)))) for vms in self.vms_by_item]
+        open_hosts, named_hosts = list_open_hosts(instance), [each["hosts"] for each in instance.get("host_types", [])]
+        is_partition = not named_hosts or sorted(host for hosts in named_hosts for host in hosts) == sorted(open_hosts)
+        check_condition(is_partition, "host_types must name each host that accepts VMs once")
+        # None stands for an added host.
+        self.hosts_by_type = [[None, *([] if named_hosts else open_hosts)], *named_hosts]
+        self.type_by_host = {host: index for index, hosts in enumerate(self.hosts_by_type) for host in hosts}
+        divisors = [reduce(math.gcd, column) or 1 for column in zip(*self.demands)]
+        self.capacities = []
+        for hosts in self.hosts_by_type:
+            sizes = (map(compute_capacity, self.rules.resources_by_host[host]) for host in hosts)
+            self.capacities.append([max(each) // divisor * divisor for each, divisor in zip(zip(*sizes), divisors)])
+        pinned_hosts = {vm["current_host"] for vm in instance["vms"] if vm.get("pinned")}
+        self.required_hosts = list_kept_hosts(instance) | pinned_hosts
+        types_by_needs = {}
+        self.types_by_item = []
+        for vms in self.vms_by_item:
+            pinned_host = next((vm["current_host"] for vm in vms if vm.get("pinned")), None)
+            needs = pinned_host, frozenset(map(self.rules.list_needs, vms))
+            if needs not in types_by_needs:
+                types_by_needs[needs] = self.find_accepting_types(*needs)
+            self.types_by_item.append(types_by_needs[needs])
+
+    def find_accepting_types(self, pinned_host, needs: frozenset) -> frozenset:
+        hosts = self.type_by_host if pinned_host is None else [None, pinned_host]
+        is_accepted = {host: not any(self.rules.find_violated_rule(each, host) for each in needs) for host in hosts}
+        return frozenset(self.type_by_host[host] for host in hosts if is_accepted[host])
+
+    def derive_cut(self, cut: dict, earlier_cuts: list) -> tuple[int, list[int]]:
+        """Returns the total of a cut, and its threshold for each type."""
+        host_types = range(len(self.capacities))
+        factors = cut.get("multipliers") or cut.get("weights") or cut.get("item_prices") or []
+        check_condition(min(factors, default=0) >= 0, f"a {cut['kind']} cut has a negative factor")
+        if cut["kind"] == "sum":
+            terms = [earlier_cuts[index] for index in cut["cuts"]]
+            thresholds = [weigh_values(factors, [term[1][index] for term in terms]) for index in host_types]
+            return weigh_values(factors, [total for total, _ in terms]), thresholds
+        if cut["kind"] == "prices":
+            total, items = sum(factors), [item for item, price in enumerate(factors) if price > 0]
+            claimed = {index: claim["threshold"] for claim in cut["claims"] for index in claim["host_types"]}
+            return total, [claimed[index] if index in claimed else total * self.admits_any(index, items)
+                           for index in host_types]
+        items = [item for item, entry in enumerate(self.instance["items"])
+                 if not cut["restrictions"] or entry.get("restriction", 0) in cut["restrictions"]]
+        if cut["kind"] == "volume":
+            total = sum(weigh_values(factors, self.demands[item]) for item in items)
+            thresholds = [weigh_values(factors, capacities) for capacities in self.capacities]
+        else:
+            items = [item for item in items if cut["group"] in self.instance["items"][item]["conflict_groups"]]
+            self.check_conflict(items)
+            total, thresholds = len(items), [1] * len(host_types)
+        accepting_types = frozenset().union(*{self.types_by_item[item] for item in items})
+        return total, [threshold * (index in accepting_types) for index, threshold in enumerate(thresholds)]
+
+    def admits_any(self, host_type: int, items: list[int]) -> bool:
+        return any(host_type in self.types_by_item[item]
+                   and all(demand <= limit for demand, limit in zip(self.demands[item], self.capacities[host_type]))
+                   for item in items)
+
+    def check_conflict(self, items: list[int]) -> None:
+        """Checks that `items` share an anti-affinity group, or are pinned to different hosts."""
+        members = [self.vms_by_item[item] for item in items]
+        sizes = Counter(group for vms in members for group in {g for vm in vms for g in vm["anti_affinity_groups"]})
+        pinned_hosts = {vm["current_host"] for vms in members for vm in vms if vm.get("pinned")}
+        check_condition(max([len(pinned_hosts), *sizes.values()]) == len(items), f"no rule separates the items {items}")
+
+
+def weigh_values(weights, values):
+    return sum(weight * value for weight, value in zip(weights, values))
+
+
+def check_host_counts(types, cuts, steps, max_count):
+    """Checks that no counts of the host types with a sum of at most `max_count` satisfy all cuts."""
+    existing_types = types.hosts_by_type[1:]
+    root = [(0, max(0, max_count - sum(map(len, existing_types))))]
+    open_nodes = [root + [(len(types.required_hosts.intersection(hosts)), len(hosts)) for hosts in existing_types]]
+    for step in steps:
+        check_condition(open_nodes, "the steps continue after their last leaf")
+        ranges = open_nodes.pop()
+        if "cut" not in step:
+            index, count = step["host_type"], step["count"]
+            check_condition(index >= 0 and ranges[index][0] <= count < ranges[index][1], f"{step} is out of range")
+            for child_range in ((count + 1, ranges[index][1]), (ranges[index][0], count)):
+                open_nodes.append([*ranges[:index], child_range, *ranges[index + 1:]])
+            continue
+        free_count, max_sum = max_count - sum(lower for lower, _ in ranges), 0
+        if free_count >= 0:
+            total, thresholds = cuts[step["cut"]]
+            for threshold, (lower, upper) in sorted(zip(thresholds, ranges), reverse=True):
+                added_count = min(free_count, upper - lower)
+                free_count, max_sum = free_count - added_count, max_sum + threshold * (lower + added_count)
+            check_condition(max_sum < total, f"bound {max_count + 1} does not follow from cut {step['cut']}")
+    check_condition(not open_nodes, "the steps end with an open node")
+
+
+def check_host_type_bound(instance, certificate, rows):
+    types, bound, cuts = HostTypes(instance), certificate["bound"], []
+    if bound <= max(get_min_host_count(instance), len(types.required_hosts)):
+        return f"At least {bound} hosts are needed: the rules keep that many on."
+    host_by_name, items_by_host = dict(rows), defaultdict(set)
+    for vm, item in zip(instance["vms"], instance["vm_items"]):
+        items_by_host[host_by_name[vm["name"]]].add(item)
+    for cut in certificate["host_cuts"]:
+        cuts.append(types.derive_cut(cut, cuts))
+        for host, items in items_by_host.items() if cut["kind"] == "prices" else []:
+            value = sum(cut["item_prices"][item] for item in items)
+            threshold = cuts[-1][1][types.type_by_host.get(host, 0)]
+            check_condition(value <= threshold, f"host {host!r} has the dual value {value}, above {threshold}")
+    check_host_counts(types, cuts, certificate["steps"], bound - 1)
+    if not any(cut.get("claims") for cut in certificate["host_cuts"]):
+        return f"At least {bound} hosts are needed: no fewer hosts have room for the VMs that they accept."
+    return (
+        f"At least {bound} hosts are needed if no feasible pattern has a dual value above its host type's threshold.\n"
+        "Not checked: patterns that the placement does not use. `roundpack verify --full` searches them all."
+    )
+
+
 def check_result(result, host_count, is_complete=True):
     gap = host_count - result["lower_bound"]
     status = "optimal" if is_complete and not gap else "feasible"
@@ -433,7 +659,9 @@ def check_result(result, host_count, is_complete=True):
 
 
 def has_unused_room(instance):
-    """Returns whether some host has more room than the planned size, for which alone the bounds hold."""
+    """Returns whether a release up to 0.7.0 planned hosts as the smallest one, for which alone its bounds hold."""
+    if instance["format_version"] != ONE_SIZE_VERSION:
+        return False
     resources, unplanned_vms = instance["resources"], instance.get("unplanned_vms", [])
     free_reserves = {host: [resource.get("agent_demand", 0) for resource in resources]
                      for host, state in list_host_states(instance).items() if state == "on"}
@@ -449,20 +677,33 @@ def has_unused_room(instance):
     )
 
 
+def compute_any_size_bound(instance):
+    """Returns the hosts that a total demand or a group needs, if every host is the largest and has no agents."""
+    sizes = Counter(group for vm in instance["vms"] for group in vm["anti_affinity_groups"])
+    bounds = [1, *sizes.values(), len({vm["current_host"] for vm in instance["vms"] if vm.get("pinned")})]
+    totals = compute_exact_loads(instance["resources"], instance["vms"])
+    for total, resources in zip(totals, zip(*list_real_resources(instance).values())):
+        capacity = max(compute_usable_quantity(dict(resource, agent_demand=0)) for resource in resources)
+        bounds.append(math.ceil(total / capacity))
+    return max(bounds)
+
+
 def check_caveat(result, is_required):
     check_condition("bound_caveat" in result or not is_required, "result.json lacks bound_caveat, but the hosts differ")
-    if is_required:
+    if "bound_caveat" in result:
         print("The hosts differ, so the bounds hold only for the smallest usable capacity.")
 
 
 def check_run(directory):
     instance, result = read_json(directory / "instance.json"), read_json(directory / "result.json")
+    check_condition(instance["format_version"] in (1, 2), "instance.json: format_version must be 1 or 2")
     rows, certificate = read_rows(directory / "placement.csv"), read_json(directory / "root-prices.json")
     host_count = check_placement(instance, rows)
     check_result(result, host_count)
+    check_largest_size(instance)
     print(f"The placement of {len(rows)} VMs on {host_count} hosts is feasible.")
     check_plan(directory, instance, result, rows)
-    check_caveat(result, has_unused_room(instance))
+    check_caveat(result, has_unused_room(instance) and result["lower_bound"] > compute_any_size_bound(instance))
     check_condition(result.get("proof_check") != "failed", "result.json records a failed proof check")
     if instance["source"].get("rounded_resources"):
         print("The next bound is for demands that were rounded up. `roundpack verify` checks that for the exact ones.")
@@ -470,6 +711,8 @@ def check_run(directory):
         print(check_volume_bound(instance, certificate))
     elif certificate["argument"] == "conflict_group":
         print(check_conflict_bound(instance, certificate))
+    elif certificate["argument"] == "host_types":
+        print(check_host_type_bound(instance, certificate, rows))
     elif certificate["argument"] == "pool":
         print(f"Not checked: the pattern pool behind the bound {certificate['bound']}. `roundpack verify --full` does.")
     else:
@@ -510,11 +753,12 @@ def check_fleet(directory):
     bound = sum(read_json(path / "result.json")["lower_bound"] for path in clusters.values())
     result = read_json(directory / "result.json")
     check_condition(result["lower_bound"] == bound, f"result.json: lower_bound is not the clusters' sum ({bound})")
-    check_result(result, len(cluster_by_host), is_complete=not refused_names)
-    check_caveat(result, any(has_unused_room(read_json(path / "instance.json")) for path in clusters.values()))
+    host_count = sum(read_json(path / "result.json")["hosts"] for path in clusters.values())
+    check_result(result, host_count, is_complete=not refused_names)
+    check_caveat(result, any("bound_caveat" in read_json(path / "result.json") for path in clusters.values()))
     for name in refused_names:
         print(f"Cluster {name!r} was refused, and has no plan.")
-    print(f"The {len(clusters)} clusters share no host. In all: {len(cluster_by_host)} hosts, bound {bound}.")
+    print(f"The {len(clusters)} clusters share no host. In all: {host_count} hosts, bound {bound}.")
 
 
 if __name__ == "__main__":

@@ -6,8 +6,11 @@ import com.google.common.primitives.Ints;
 import io.roundpack.model.Instance;
 import io.roundpack.records.ledger.NodeCertificate;
 import io.roundpack.records.packing.BoundCertificate;
+import io.roundpack.records.packing.HostTypeArgument;
+import io.roundpack.records.packing.HostTypeCut;
 import io.roundpack.records.packing.PriceArgument;
 import io.roundpack.records.packing.SubsetRowCut;
+import io.roundpack.verifier.VerificationException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
@@ -39,6 +42,7 @@ public final class RootPrices {
             fields.put("group", certificate.getConflictGroup().getGroup());
         } else if (certificate.hasHostTypes()) {
             fields.put("argument", "host_types");
+            putHostTypeArgument(instance, certificate.getHostTypes(), fields);
         } else if (certificate.hasPool()) {
             fields.put("argument", "pool");
             fields.put("min_dual_value", certificate.getPool().getDefinition().getMinDualValue());
@@ -64,6 +68,65 @@ public final class RootPrices {
                 prices.getCutsList().stream()
                         .map(cut -> formatCut(cut, typeByItem))
                         .toList());
+    }
+
+    private static void putHostTypeArgument(Instance instance, HostTypeArgument argument, Map<String, Object> fields) {
+        int[] typeByItem = TypeTable.groupItems(instance);
+        fields.put(
+                "host_cuts",
+                argument.getCutsList().stream()
+                        .map(cut -> formatHostTypeCut(cut, typeByItem))
+                        .toList());
+        fields.put(
+                "steps",
+                argument.getStepsList().stream()
+                        .map(step -> step.hasSplit()
+                                ? ImmutableMap.of(
+                                        "host_type",
+                                        step.getSplit().getHostType(),
+                                        "count",
+                                        step.getSplit().getCount())
+                                : ImmutableMap.of("cut", step.getCut()))
+                        .toList());
+    }
+
+    private static Map<String, Object> formatHostTypeCut(HostTypeCut cut, int[] typeByItem) {
+        return switch (cut.getKindCase()) {
+            case VOLUME ->
+                ImmutableMap.of(
+                        "kind", "volume",
+                        "weights", cut.getVolume().getWeightsList(),
+                        "restrictions", cut.getVolume().getRestrictionsList());
+            case CONFLICT_GROUP ->
+                ImmutableMap.of(
+                        "kind", "conflict_group",
+                        "group", cut.getConflictGroup().getGroup(),
+                        "restrictions", cut.getConflictGroup().getRestrictionsList());
+            case PRICES ->
+                ImmutableMap.of(
+                        "kind", "prices",
+                        "item_prices",
+                                Arrays.stream(typeByItem)
+                                        .mapToLong(cut.getPrices()::getPrices)
+                                        .toArray(),
+                        "claims",
+                                cut.getPrices().getClaimsList().stream()
+                                        .map(claim -> ImmutableMap.of(
+                                                "host_types",
+                                                claim.getHostTypesList(),
+                                                "threshold",
+                                                claim.getThreshold()))
+                                        .toList());
+            case SUM ->
+                ImmutableMap.of(
+                        "kind",
+                        "sum",
+                        "cuts",
+                        cut.getSum().getCutsList(),
+                        "multipliers",
+                        cut.getSum().getMultipliersList());
+            case KIND_NOT_SET -> throw new VerificationException("a cut of the root certificate has no kind");
+        };
     }
 
     /** Returns for each item the type whose price it has. A claim about a projection implies that about the items. */
