@@ -2,6 +2,7 @@ package io.roundpack.cli;
 
 import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
+import io.roundpack.cli.input.InitCommand;
 import io.roundpack.cli.node.ClusterCommand;
 import io.roundpack.cli.node.CredentialsCommand;
 import io.roundpack.cli.node.MasterCommand;
@@ -56,6 +57,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
 public final class Main {
     private static final List<Class<?>> SUBCOMMANDS = List.of(
             SolveCommand.class,
+            InitCommand.class,
             ResumeCommand.class,
             StatusCommand.class,
             VerifyCommand.class,
@@ -99,7 +101,8 @@ public final class Main {
     private static boolean isQuery(ParseResult parsed) {
         return parsed.hasSubcommand()
                 ? isQuery(parsed.subcommand())
-                : List.of("status", "list").contains(parsed.commandSpec().name())
+                : List.of("status", "list", "init")
+                                .contains(parsed.commandSpec().name())
                         || parsed.hasMatchedOption("--detach");
     }
 

@@ -16,6 +16,8 @@ import io.roundpack.model.Resource;
 import io.roundpack.model.UnplannedAction;
 import io.roundpack.model.UnplannedVm;
 import io.roundpack.model.Workload;
+import io.roundpack.model.schema.ColumnSchema;
+import io.roundpack.model.schema.InputSchema;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +29,7 @@ public final class InputSummary {
     private InputSummary() {}
 
     /**
-     * Returns the resource table, the rows that are not placed and the unused columns.
+     * Returns the resource table, the rows that are not placed and what was ignored.
      *
      * @param workloads the clusters of one input
      */
@@ -49,8 +51,27 @@ public final class InputSummary {
             lines.add("Rows that a filter excludes, but that run on the plan's hosts, so they count and stay there: "
                     + source.pinnedExcludedRowCount() + ". If they are not running, pass --stopped instead.");
         }
-        addColumns("Unused columns: ", source.unusedColumns(), lines);
-        addColumns("Unused columns of --hosts: ", source.unusedHostColumns(), lines);
+        lines.addAll(listIgnoredContent(source));
+        return lines;
+    }
+
+    /** Returns a line for each kind of content that the plan disregards because the user has ignored it. */
+    public static List<String> listIgnoredContent(InputSource source) {
+        List<String> lines = new ArrayList<>();
+        InputSchema schema = source.options().reading().schema();
+        addNames("Ignored columns: ", source.unusedColumns(), lines);
+        addNames("Ignored columns of --hosts: ", source.unusedHostColumns(), lines);
+        addNames("Ignored sheets: ", schema.ignoredSheets(), lines);
+        addNames("Ignored comments: ", schema.ignoredComments(), lines);
+        addNames("Ignored labels: ", schema.ignoredLabels(), lines);
+        addNames(
+                "Ignored values: ",
+                schema.vms().columns().stream()
+                        .flatMap(column -> column.values().entrySet().stream()
+                                .filter(value -> value.getValue().equals(ColumnSchema.IGNORE))
+                                .map(value -> column.header() + "=" + value.getKey()))
+                        .toList(),
+                lines);
         return lines;
     }
 
@@ -100,7 +121,7 @@ public final class InputSummary {
         return rows;
     }
 
-    private static void addColumns(String label, List<String> headers, List<String> lines) {
+    private static void addNames(String label, List<String> headers, List<String> lines) {
         if (!headers.isEmpty()) {
             lines.add(label + headers.stream().map(BadInputException::quoteText).collect(joining(", ")));
         }
@@ -160,7 +181,7 @@ public final class InputSummary {
         return warnings;
     }
 
-    /** Names the resources that count as storage if the plan lacks some, because one may count only for its unknown name. */
+    /** Names the resources that count as storage if the plan lacks some, because the declared kind of one may be wrong. */
     private static String describeStorage(Plan plan) {
         List<Resource> resources = plan.getWorkload().getResources();
         List<UnplannedVm> vms = plan.listUnplannedActions().stream()
@@ -175,7 +196,6 @@ public final class InputSummary {
         return names.isEmpty()
                 ? ""
                 : " A stopped VM keeps its " + joinEntries(names)
-                        + " as storage. If only running VMs use a resource, call it"
-                        + " running_NAME in --host, and pass --column running_NAME=HEADER.";
+                        + " as storage. If only running VMs use a resource, pass --resource-kind NAME=runtime.";
     }
 }

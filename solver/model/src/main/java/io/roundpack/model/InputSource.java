@@ -1,5 +1,6 @@
 package io.roundpack.model;
 
+import io.roundpack.model.schema.ClusterPolicy;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -8,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * Where a workload came from. Reading the same bytes with the same options gives an equal workload.
  *
  * @param sha256 the hash of the input file, in lower-case hexadecimal
- * @param unusedColumns the headers of the columns that were not read
+ * @param unusedColumns the headers of the ignored columns that have a value; up to 0.7.0, of all that were not read
  * @param unusedHostColumns the same for the hosts file
  * @param excludedRowCount the rows of the whole file that are not VMs of a workload, because of a filter or their state
  * @param pinnedExcludedRowCount the rows of the whole file that a filter pinned, because they run on a planned host
@@ -65,6 +66,18 @@ public record InputSource(
                 options.spareHosts() > 0,
                 /* searchesRelocations= */ false,
                 List.of());
+    }
+
+    public int getSpareHostCount() {
+        return findPolicy().map(ClusterPolicy::spareHosts).orElse(options.spareHosts());
+    }
+
+    public int getMinHostCount() {
+        return findPolicy().map(ClusterPolicy::minHosts).orElse(options.minHosts());
+    }
+
+    private Optional<ClusterPolicy> findPolicy() {
+        return Optional.ofNullable(cluster).map(options.reading().schema().clusters()::get);
     }
 
     /** Returns which demands were rounded, if any. */

@@ -16,6 +16,13 @@ public final class Names {
         return WORD_SEPARATORS.removeFrom(convertToAscii(name)).toLowerCase(Locale.ROOT);
     }
 
+    /** Returns the letters and digits of {@code text}, in lower case. */
+    public static String simplifyText(String text) {
+        return CharMatcher.forPredicate(Character::isLetterOrDigit)
+                .retainFrom(convertToAscii(text))
+                .toLowerCase(Locale.ROOT);
+    }
+
     /**
      * Replaces the full-width forms that East Asian input methods type. Unicode's NFKC would also turn an exponent into
      * a digit.

@@ -202,7 +202,7 @@ public final class Workload {
     }
 
     public int getSpareHostCount() {
-        return source.options().spareHosts();
+        return source.getSpareHostCount();
     }
 
     /** Returns the demand of all VMs for one resource, in its unit. */
@@ -305,7 +305,7 @@ public final class Workload {
 
     /** Returns the value of --min-hosts. */
     public int getMinHostCount() {
-        return source.options().minHosts();
+        return source.getMinHostCount();
     }
 
     /**

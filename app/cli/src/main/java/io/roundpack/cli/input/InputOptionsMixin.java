@@ -31,13 +31,6 @@ public final class InputOptionsMixin {
     private List<String> host = new ArrayList<>();
 
     @Option(
-            names = "--column",
-            paramLabel = "NAME=HEADER",
-            description =
-                    "Reads a resource, name, count, namespace, current_host, pinned, cluster, affinity_group or anti_affinity_group from the column with this header.")
-    private List<String> columns = new ArrayList<>();
-
-    @Option(
             names = "--unit",
             paramLabel = "RESOURCE=UNIT",
             description = "The unit of a column's plain numbers, such as memory=MiB.")
@@ -85,7 +78,7 @@ public final class InputOptionsMixin {
     public InputOptions toInputOptions() {
         return new InputOptions(
                 parsePairs("--host", host),
-                parsePairs("--column", columns),
+                Map.of(),
                 parsePairs("--unit", units),
                 parsePairs("--overcommit", overcommit),
                 parsePairs("--headroom", headroom),
@@ -99,16 +92,24 @@ public final class InputOptionsMixin {
         return arguments.stream().flatMap(PAIR_SPLITTER::splitToStream).toList();
     }
 
-    /** Unlike picocli's map options, refuses a repeated name instead of keeping its last value. */
-    static Map<String, String> parsePairs(String option, List<String> arguments) {
-        Map<String, String> values = new LinkedHashMap<>();
+    static List<Map.Entry<String, String>> listPairs(String option, List<String> arguments) {
+        List<Map.Entry<String, String>> pairs = new ArrayList<>();
         for (String pair : splitPairs(arguments)) {
             List<String> parts = NAME_SPLITTER.splitToList(pair);
             if (parts.size() != 2 || parts.contains("")) {
                 throw new BadInputException(option + " " + quoteText(pair) + " must have the form NAME=VALUE.");
             }
-            if (values.put(parts.get(0), parts.get(1)) != null) {
-                throw new BadInputException(option + " names " + quoteText(parts.get(0)) + " twice.");
+            pairs.add(Map.entry(parts.get(0), parts.get(1)));
+        }
+        return pairs;
+    }
+
+    /** Unlike picocli's map options, refuses a repeated name instead of keeping its last value. */
+    static Map<String, String> parsePairs(String option, List<String> arguments) {
+        Map<String, String> values = new LinkedHashMap<>();
+        for (Map.Entry<String, String> pair : listPairs(option, arguments)) {
+            if (values.put(pair.getKey(), pair.getValue()) != null) {
+                throw new BadInputException(option + " names " + quoteText(pair.getKey()) + " twice.");
             }
         }
         return values;

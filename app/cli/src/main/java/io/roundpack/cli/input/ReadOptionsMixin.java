@@ -1,11 +1,12 @@
 package io.roundpack.cli.input;
 
 import io.roundpack.model.ReadOptions;
-import io.roundpack.model.schema.InputSchema;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The picocli mixin for {@link ReadOptions}. */
@@ -23,12 +24,8 @@ final class ReadOptionsMixin {
             description = "The sheet of the --hosts workbook. Default: the one named vHost or Hosts.")
     private @Nullable String hostsSheet;
 
-    @Option(
-            names = "--hosts-column",
-            paramLabel = "NAME=HEADER",
-            description =
-                    "Reads a resource, name, state, maintenance, schedulable or cluster from this column of --hosts.")
-    private List<String> hostsColumns = new ArrayList<>();
+    @Mixin
+    private SchemaMixin schema = new SchemaMixin();
 
     @Option(
             names = "--hosts-unit",
@@ -91,7 +88,7 @@ final class ReadOptionsMixin {
     @Option(
             names = "--ignore-column",
             paramLabel = "HEADER",
-            description = "Ignores a column that carries, or seems to carry, a rule, a state or a count.")
+            description = "Ignores a column. Every column with a value must be canonical, mapped or ignored.")
     private List<String> ignoredColumns = new ArrayList<>();
 
     @Option(
@@ -135,9 +132,9 @@ final class ReadOptionsMixin {
                 literalValues,
                 hostsFile == null ? null : hostsFile.toAbsolutePath().toString(),
                 hostsSheet,
-                InputOptionsMixin.parsePairs("--hosts-column", hostsColumns),
+                Map.of(),
                 InputOptionsMixin.parsePairs("--hosts-unit", hostsUnits),
                 hostsIgnoredColumns,
-                InputSchema.EMPTY);
+                schema.toSchema());
     }
 }

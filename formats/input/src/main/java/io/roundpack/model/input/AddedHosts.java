@@ -5,7 +5,6 @@ import static com.google.common.collect.ImmutableMultiset.toImmutableMultiset;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Streams;
-import io.roundpack.formats.output.PlanCsv;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.HostAction;
 import java.util.List;
@@ -31,32 +30,16 @@ final class AddedHosts {
     private AddedHosts() {}
 
     /**
-     * Refuses {@code table} if it has an added host with a provisional name and without a VM. Spares are added before the first move, so a
+     * Refuses an added host with a provisional name and without a VM. Spares are added before the first move, so a
      * VM on any added host confirms them. {@code clusters} has the cluster of each row, and {@code spareCount} applies to each cluster.
      */
-    static void checkHosts(
-            Table table,
-            String nameHeader,
-            List<Optional<String>> clusters,
-            int spareCount,
-            VmColumns vmColumns,
-            InputErrors errors) {
-        if (!table.hasColumn(NextHostsCsv.ACTION_HEADER)) {
-            return;
-        }
-        int actionIndex = table.getColumnIndex(NextHostsCsv.ACTION_HEADER);
-        int nameIndex = table.getColumnIndex(nameHeader);
-        List<Entry> entries = Streams.zip(
-                        table.getRows().stream(),
-                        clusters.stream(),
-                        (row, cluster) -> new Entry(
-                                PlanCsv.unescapeField(row.getField(nameIndex)), cluster, row.getField(actionIndex)))
+    static void checkHosts(HostRows hosts, List<Optional<String>> clusters, int spareCount, Set<String> currentHosts) {
+        List<String> actions = hosts.readTexts(HostFields.PLAN_ACTION);
+        List<Entry> entries = Streams.mapWithIndex(
+                        hosts.listNames().stream(),
+                        (name, index) -> new Entry(name, clusters.get((int) index), actions.get((int) index)))
                 .toList();
         List<Entry> addedEntries = entries.stream().filter(Entry::isProvisional).toList();
-        if (addedEntries.isEmpty() || vmColumns.findHeaderRow().isEmpty()) {
-            return;
-        }
-        Set<String> currentHosts = Set.copyOf(vmColumns.readCurrentHosts());
         boolean isExecuted = addedEntries.stream().anyMatch(entry -> currentHosts.contains(entry.name));
         Multiset<Optional<String>> idleHostClusters = entries.stream()
                 .filter(entry -> entry.hasAction(HostAction.Kind.SPARE)
@@ -70,11 +53,13 @@ final class AddedHosts {
                 .map(BadInputException::quoteText)
                 .toList();
         if (!idleNames.isEmpty()) {
-            errors.addColumnError("a host that an earlier plan added has no VM, so it may not exist: "
-                    + BadInputException.joinEntries(idleNames)
-                    + ". If that plan was not executed, pass the hosts file that it read. If only this host is missing, remove its row."
-                    + " If it exists, write its real name, or keep under "
-                    + NextHostsCsv.ACTION_HEADER + ".");
+            hosts.getTable()
+                    .errors()
+                    .addColumnError("a host that an earlier plan added has no VM, so it may not exist: "
+                            + BadInputException.joinEntries(idleNames)
+                            + ". If that plan was not executed, pass the hosts file that it read. If only this host is missing, remove its row."
+                            + " If it exists, write its real name, or keep under "
+                            + HostFields.PLAN_ACTION.name() + ".");
         }
     }
 }

@@ -63,12 +63,13 @@ final class AgentNames {
     }
 
     /** {@code isPinned} tests a row number. */
-    void checkRows(List<Cell> names, List<Optional<String>> clusters, IntPredicate isPinned) {
+    void checkRows(
+            List<Cell> names, List<Optional<String>> hosts, List<Optional<String>> clusters, IntPredicate isPinned) {
         Map<Optional<String>, List<Candidate>> rowsByCluster = new LinkedHashMap<>();
         Map<Optional<String>, Set<String>> hostsByCluster = new HashMap<>();
         for (int index = 0; index < names.size(); index++) {
             Cell name = names.get(index);
-            String host = rules.get(index).currentHost();
+            String host = hosts.get(index).orElse(null);
             if (host == null) {
                 continue;
             }

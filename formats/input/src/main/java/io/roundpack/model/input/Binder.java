@@ -7,6 +7,7 @@ import static io.roundpack.model.Names.normalizeName;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.roundpack.model.BadInputException;
+import io.roundpack.model.ShellArguments;
 import io.roundpack.model.input.BoundColumn.Origin;
 import io.roundpack.model.schema.ColumnSchema;
 import io.roundpack.model.schema.TableSchema;
@@ -48,7 +49,7 @@ final class Binder {
         for (int index = 0; index < headers.size(); index++) {
             String header = headers.get(index);
             exactIndexes
-                    .computeIfAbsent(normalizeName(header), key -> new ArrayList<>())
+                    .computeIfAbsent(computeHeaderKey(header), key -> new ArrayList<>())
                     .add(index);
             unitlessIndexes
                     .computeIfAbsent(normalizeName(Header.parseHeader(header).name()), key -> new ArrayList<>())
@@ -86,11 +87,18 @@ final class Binder {
             }
         }
         columns.sort(Comparator.comparingInt(BoundColumn::index));
-        return new Binding(
+        Binding binding = new Binding(
                 kind,
                 columns.stream().filter(column -> !isResource(column)).toList(),
                 columns.stream().filter(this::isResource).toList(),
                 ignoredHeaders);
+        undeclared.addTable(table, binding);
+        return binding;
+    }
+
+    /** A header also matches the text that a message advises for it. */
+    private static String computeHeaderKey(String header) {
+        return normalizeName(ShellArguments.sanitizeText(header));
     }
 
     private boolean isResource(BoundColumn column) {
@@ -106,7 +114,7 @@ final class Binder {
 
     /** Returns the columns with this header or, if there are none, with this header followed by a unit. */
     private List<Integer> findIndexes(String header) {
-        String key = normalizeName(header);
+        String key = computeHeaderKey(header);
         return exactIndexes.getOrDefault(key, unitlessIndexes.getOrDefault(key, List.of()));
     }
 

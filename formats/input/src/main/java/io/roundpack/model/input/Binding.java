@@ -2,6 +2,8 @@ package io.roundpack.model.input;
 
 import static io.roundpack.model.Names.normalizeName;
 
+import io.roundpack.model.ReadOptions;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 
@@ -31,6 +33,36 @@ record Binding(
                 .findFirst();
     }
 
+    BoundColumn getResourceColumn(String resource) {
+        return findResourceColumn(resource).orElseThrow();
+    }
+
+    /** Returns the index of a field's column, or -1. */
+    int findIndex(Field field) {
+        return findColumn(field).map(BoundColumn::index).orElse(-1);
+    }
+
+    Optional<List<Cell>> readCells(Table table, Field field) {
+        return findColumn(field).map(column -> column.readCells(table));
+    }
+
+    /** Returns the name of each VM, which is row-N in a table without names. */
+    List<Cell> readNames(Table table) {
+        return readCells(table, VmFields.NAME)
+                .orElseGet(() -> table.getRows().stream()
+                        .map(row -> new Cell(row.number(), VmFields.NAME.name(), "row-" + row.number(), false))
+                        .toList());
+    }
+
+    /** Returns the unchecked current host of each VM. */
+    List<Optional<String>> listHostTexts(Table table, ReadOptions options) {
+        return readCells(table, VmFields.CURRENT_HOST)
+                .map(cells -> cells.stream()
+                        .map(cell -> Optional.of(cell.text()).filter(text -> !LabelChecker.isEmpty(text, options)))
+                        .toList())
+                .orElse(Collections.nCopies(table.getRows().size(), Optional.empty()));
+    }
+
     List<String> listResourceNames() {
         return resourceColumns.stream().map(column -> column.field().name()).toList();
     }
@@ -40,7 +72,9 @@ record Binding(
         for (BoundColumn column : columns) {
             if (!column.field().values().isEmpty()) {
                 table.listDistinctTexts(column.index()).stream()
-                        .filter(text -> column.findValue(text).isEmpty() && !emptyValues.contains(text))
+                        .filter(text -> column.findValue(text).isEmpty()
+                                && !text.equals(LabelChecker.KUBERNETES_NONE)
+                                && !emptyValues.contains(text))
                         .forEach(text -> undeclared.addValue(kind, column, text));
             }
         }

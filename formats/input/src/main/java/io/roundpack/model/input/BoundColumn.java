@@ -2,6 +2,7 @@ package io.roundpack.model.input;
 
 import static io.roundpack.model.Names.normalizeName;
 
+import io.roundpack.model.ShellArguments;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,9 +27,9 @@ record BoundColumn(int index, String header, Field field, String unit, Map<Strin
         DECLARED
     }
 
-    /** Letter case does not distinguish values. */
+    /** Letter case does not distinguish values, and a value matches the text that a message advises for it. */
     static String computeValueKey(String text) {
-        return text.toLowerCase(Locale.ROOT);
+        return ShellArguments.sanitizeText(text).strip().toLowerCase(Locale.ROOT);
     }
 
     /**

@@ -1,13 +1,19 @@
 package io.roundpack.model.input;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Strings;
+import com.google.common.collect.Lists;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.Resource;
 import io.roundpack.model.Unit;
+import io.roundpack.model.schema.ClusterPolicy;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Applies --overcommit and --headroom to a host's capacities. */
@@ -20,6 +26,33 @@ final class CapacityPolicy {
         overcommit = new OptionValues("--overcommit", options.overcommit());
         headroom = new OptionValues("--headroom", options.headroom());
         kilobyte = options.reading().kilobyte();
+    }
+
+    /** Returns {@code columns} with the overcommit and headroom that {@code policy} sets in place of those of {@code options}. */
+    static List<ResourceColumn> applyPolicy(List<ResourceColumn> columns, InputOptions options, ClusterPolicy policy) {
+        CapacityPolicy clusterPolicy =
+                new CapacityPolicy(options.withOvercommit(replaceValues(options.overcommit(), policy.overcommit()))
+                        .withHeadroom(replaceValues(options.headroom(), policy.headroom())));
+        List<ResourceColumn> result = columns.stream()
+                .map(column -> {
+                    Resource resource = column.resource();
+                    return column.withResource(clusterPolicy
+                            .createResource(
+                                    resource.name(),
+                                    requireNonNull(Unit.findUnit(resource.unit())),
+                                    resource.hostCapacity())
+                            .withScale(resource.scale()));
+                })
+                .toList();
+        clusterPolicy.checkResources(Lists.transform(result, ResourceColumn::resource));
+        return result;
+    }
+
+    private static Map<String, String> replaceValues(Map<String, String> values, Map<String, String> replacements) {
+        Map<String, String> result = new LinkedHashMap<>(values);
+        result.keySet().removeIf(name -> OptionValues.containsName(List.copyOf(replacements.keySet()), name));
+        result.putAll(replacements);
+        return result;
     }
 
     record Capacity(BigDecimal amount, Unit unit) {}

@@ -177,7 +177,7 @@ final class ClusterBuilder {
                 if (vm.demands().get(dimension) > capacity) {
                     errors.addError(CapacityPolicy.createOversizeError(
                             columns.get(dimension).getCell(vm.row()), resource));
-                    oversizeNames.put(vm.row(), new Cell(vm.row(), ColumnHeaders.NAME, vm.name(), false));
+                    oversizeNames.put(vm.row(), new Cell(vm.row(), VmFields.NAME.name(), vm.name(), false));
                 }
             }
         }

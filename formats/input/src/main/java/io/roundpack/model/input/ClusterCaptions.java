@@ -18,7 +18,7 @@ final class ClusterCaptions {
 
     /** {@code clusters} has the cluster of each row to place. */
     static void checkRows(Table allRows, List<Optional<String>> clusters, ReadOptions options, InputErrors errors) {
-        if (clusters.stream().anyMatch(Optional::isPresent) || RuleColumns.isIgnored(ColumnHeaders.CLUSTER, options)) {
+        if (clusters.stream().anyMatch(Optional::isPresent) || Declarations.isIgnored(VmFields.CLUSTER, options)) {
             return;
         }
         Set<String> captions = new HashSet<>();

@@ -1,8 +1,12 @@
 package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Streams;
 import io.roundpack.model.Host;
@@ -24,16 +28,15 @@ import java.util.stream.Stream;
  * in several datacenters becomes DATACENTER/NAME, and likewise for vCenters.
  */
 final class Clusters {
-    static final List<List<String>> QUALIFIER_HEADERS =
-            List.of(List.of("Datacenter"), List.of("VI SDK Server", "vCenter"));
+    private static final List<Field> QUALIFIERS = List.of(VmFields.DATACENTER, VmFields.VCENTER);
 
+    /** The last alternative is the parent folder that PowerCLI shows for a standalone host. */
     private static final Pattern STANDALONE =
-            Pattern.compile("(?i)\\W?(stand.?alone(.hosts?)?|no.cluster|(un|not.|non.)clustered)\\W?");
+            Pattern.compile("(?i)\\W?(stand.?alone(.hosts?)?|no.cluster|(un|not.|non.)clustered)\\W?|(?-i:host)");
 
-    /** A row's cluster, and its text for each of {@link #QUALIFIER_HEADERS}, which is empty if it is unknown. */
+    /** A row's cluster, and its text for each of {@link #QUALIFIERS}, which is empty if it is unknown. */
     record Location(Optional<String> cluster, List<String> qualifiers) {
-        static final Location UNKNOWN =
-                new Location(Optional.empty(), Collections.nCopies(QUALIFIER_HEADERS.size(), ""));
+        static final Location UNKNOWN = new Location(Optional.empty(), Collections.nCopies(QUALIFIERS.size(), ""));
 
         Optional<String> formatKey() {
             return cluster.map(name -> qualifiers + name);
@@ -61,16 +64,14 @@ final class Clusters {
             List<Optional<String>> hosts,
             List<UnplannedRow> unplannedRows,
             List<HostsFile.Entry> inventory,
-            ReadOptions options,
             InputErrors errors) {
         this.inventory = inventory;
-        List<Location> allLocations = StandaloneHosts.separateVms(
+        List<Location> allLocations = separateStandaloneVms(
                 Stream.concat(hosts.stream(), unplannedRows.stream().map(UnplannedRow::host))
                         .toList(),
                 Stream.concat(locations.stream(), unplannedRows.stream().map(UnplannedRow::location))
                         .toList(),
-                inventory,
-                options);
+                inventory);
         List<List<Optional<String>>> qualifiedNames = qualifyNames(List.of(
                 allLocations, inventory.stream().map(HostsFile.Entry::location).toList()));
         List<Optional<String>> clusters = qualifiedNames.get(0);
@@ -137,19 +138,13 @@ final class Clusters {
 
     /** Reads the location of each row. A standalone host, for which RVTools shows no cluster, becomes one of its own. */
     static List<Location> readLocations(
-            Table table,
-            Optional<List<Cell>> clusterCells,
-            List<Optional<String>> hosts,
-            ReadOptions options,
-            InputErrors errors) {
+            Table table, Binding binding, List<Optional<String>> hosts, ReadOptions options, InputErrors errors) {
+        Optional<List<Cell>> clusterCells = binding.readCells(table, VmFields.CLUSTER);
         if (clusterCells.isEmpty()) {
             return Collections.nCopies(hosts.size(), Location.UNKNOWN);
         }
-        List<Optional<List<Cell>>> qualifierColumns = QUALIFIER_HEADERS.stream()
-                .map(headers -> headers.stream()
-                        .filter(header -> table.hasUnusedColumn(header) && !RuleColumns.isIgnored(header, options))
-                        .findFirst()
-                        .map(header -> table.readColumn(header, header)))
+        List<Optional<List<Cell>>> qualifierColumns = QUALIFIERS.stream()
+                .map(field -> binding.readCells(table, field))
                 .toList();
         List<Location> locations = new ArrayList<>();
         for (Optional<String> cluster : new LabelReader(options, errors).parseNames(clusterCells.get())) {
@@ -166,6 +161,28 @@ final class Clusters {
         return locations;
     }
 
+    /** A VM on a host that --hosts lists as a cluster of its own may name any folder that is no listed cluster. */
+    private static List<Location> separateStandaloneVms(
+            List<Optional<String>> hosts, List<Location> locations, List<HostsFile.Entry> inventory) {
+        Multiset<Optional<String>> hostCounts =
+                HashMultiset.create(Lists.transform(inventory, entry -> entry.location().cluster));
+        Set<Optional<String>> standaloneHosts = inventory.stream()
+                .filter(entry ->
+                        entry.location().cluster.equals(Optional.of(entry.host().name())))
+                .map(entry -> entry.location().cluster)
+                .filter(cluster -> hostCounts.count(cluster) == 1)
+                .collect(toSet());
+        return Streams.zip(
+                        hosts.stream(),
+                        locations.stream(),
+                        (host, location) -> standaloneHosts.contains(host)
+                                        && location.cluster.isPresent()
+                                        && !hostCounts.contains(location.cluster)
+                                ? new Location(host, location.qualifiers)
+                                : location)
+                .toList();
+    }
+
     /** Returns the cluster of each row of each table. It is unknown where an ambiguous name lacks its qualifier. */
     private static List<List<Optional<String>>> qualifyNames(List<List<Location>> tables) {
         List<List<Optional<String>>> names = new ArrayList<>();
@@ -174,7 +191,7 @@ final class Clusters {
         if (names.stream().allMatch(clusters -> clusters.stream().allMatch(Optional::isEmpty))) {
             return names;
         }
-        for (int level = 0; level < QUALIFIER_HEADERS.size(); level++) {
+        for (int level = 0; level < QUALIFIERS.size(); level++) {
             Set<Optional<String>> ambiguousNames = new HashSet<>();
             for (int table = 0; table < tables.size(); table++) {
                 SetMultimap<Optional<String>, String> qualifiers = HashMultimap.create();

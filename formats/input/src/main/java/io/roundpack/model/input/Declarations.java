@@ -10,6 +10,7 @@ import io.roundpack.model.schema.ResourceKind;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Collects what the user declares, in the schema and in the options that stand for its entries. */
@@ -35,5 +36,22 @@ final class Declarations {
                 .flatMap(names -> names.keySet().stream())
                 .forEach(name -> namesByKey.putIfAbsent(normalizeName(name), name));
         return List.copyOf(namesByKey.values());
+    }
+
+    /** Returns whether a stopped VM uses {@code resource}. Counting one without a kind cannot overfill a host. */
+    static boolean isStorage(String resource, ReadOptions options) {
+        return findResourceKind(resource, options).orElse(ResourceKind.STORAGE) == ResourceKind.STORAGE;
+    }
+
+    static Optional<ResourceKind> findResourceKind(String resource, ReadOptions options) {
+        return options.schema()
+                .findResourceKind(resource)
+                .or(() -> RvTools.getFormat(options).findResourceKind(resource));
+    }
+
+    /** Returns whether the user has declared that the VM table has no such column, or that it does not matter. */
+    static boolean isIgnored(Field field, ReadOptions options) {
+        return OptionValues.containsName(options.ignoredColumns(), field.name())
+                || options.schema().vms().isIgnored(field.name());
     }
 }

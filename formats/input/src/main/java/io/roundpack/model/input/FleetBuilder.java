@@ -8,6 +8,7 @@ import io.roundpack.model.BadInputException;
 import io.roundpack.model.Host;
 import io.roundpack.model.HostLabels;
 import io.roundpack.model.HostRecord;
+import io.roundpack.model.InputOptions;
 import io.roundpack.model.InputSource;
 import io.roundpack.model.SkippedCluster;
 import io.roundpack.model.UnplannedVm;
@@ -25,7 +26,13 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /** Builds the workload of each cluster of a table. An error that is confined to one cluster skips only that one. */
-record FleetBuilder(List<ResourceColumn> columns, Clusters clusters, RowRoles roles, List<UnplannedVm> unplannedVms) {
+record FleetBuilder(
+        InputOptions options,
+        List<ResourceColumn> columns,
+        Clusters clusters,
+        RowRoles roles,
+        List<UnplannedVm> unplannedVms,
+        SourceRules sourceRules) {
 
     /**
      * Returns the valid workloads in file order.
@@ -61,6 +68,10 @@ record FleetBuilder(List<ResourceColumn> columns, Clusters clusters, RowRoles ro
                 skippedClusters.add(new SkippedCluster(cluster.orElse(""), List.copyOf(hostNames), listedHosts, null));
                 continue;
             }
+            List<ResourceColumn> clusterColumns = cluster.map(
+                            options.reading().schema().clusters()::get)
+                    .map(policy -> CapacityPolicy.applyPolicy(columns, options, policy))
+                    .orElse(columns);
             try {
                 if (hasInventory ? hosts.isEmpty() : hasHosts && hostNames.isEmpty()) {
                     throw BadInputException.forRow(
@@ -70,9 +81,18 @@ record FleetBuilder(List<ResourceColumn> columns, Clusters clusters, RowRoles ro
                 }
                 List<UnplannedVm> hostVms = unplannedVms.stream()
                         .filter(vm -> hostNames.contains(vm.host()))
+                        .map(vm -> vm.withHostRules(
+                                vm.requiredLabels(), sourceRules.restrictHosts(vm.row(), vm.allowedHosts(), hostNames)))
+                        .toList();
+                List<Vm> restrictedVms = vms.stream()
+                        .map(vm -> vm.withHostRules(
+                                vm.requiredLabels(), sourceRules.restrictHosts(vm.row(), vm.allowedHosts(), hostNames)))
                         .toList();
                 workloads.put(
-                        cluster, new ClusterBuilder(columns, vms, listedHosts, hostVms).buildWorkload(source, roles));
+                        cluster,
+                        new ClusterBuilder(clusterColumns, restrictedVms, listedHosts, hostVms)
+                                .buildWorkload(
+                                        source.withCluster(cluster.orElse(null), 1, List.of(), List.of()), roles));
             } catch (BadInputException e) {
                 skippedClusters.add(new SkippedCluster(
                         cluster.orElse(""), List.copyOf(hostNames), listedHosts, String.valueOf(e.getMessage())));

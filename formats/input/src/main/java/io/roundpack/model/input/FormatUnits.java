@@ -12,8 +12,7 @@ final class FormatUnits {
     private FormatUnits() {}
 
     /** Refuses the numbers of a column that display another unit than {@code columnUnit} or, if that is none, than each other. */
-    static void checkColumn(Table table, String header, Unit columnUnit, InputErrors errors) {
-        int column = table.getColumnIndex(header);
+    static void checkColumn(Table table, int column, Unit columnUnit, InputErrors errors) {
         if (table.getDelimiter() != RowSource.NO_DELIMITER) {
             return;
         }

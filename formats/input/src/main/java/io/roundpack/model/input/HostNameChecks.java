@@ -2,10 +2,8 @@ package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
 import static io.roundpack.model.ShellArguments.quoteArgument;
-import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.net.InetAddresses;
-import io.roundpack.model.Host;
 import io.roundpack.model.ReadOptions;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,6 +19,8 @@ import java.util.stream.Stream;
 /** Refuses the rows that name a planned host in another spelling, or only by their position. */
 final class HostNameChecks {
     private static final Pattern DOMAIN_START = Pattern.compile("\\.\\p{L}");
+    private static final Pattern STATE_SUFFIX = Pattern.compile(
+            "(?i)[(\\[][^(\\[]{0,20}(maint|wartung|responding|disconnected|standby|off|down|drain|disabled|quarantine)[^(\\[]{0,20}[)\\]]$");
 
     private HostNameChecks() {}
 
@@ -60,7 +60,7 @@ final class HostNameChecks {
 
     /** Returns whether {@code name} is as in vSphere's inventory tree, such as "esx2 (Not responding)". */
     static boolean endsInState(String name) {
-        return requireNonNullElse(HostStates.findState(VmNames.getSuffix(name)), Host.State.ON) != Host.State.ON;
+        return STATE_SUFFIX.matcher(name).find();
     }
 
     /** Refuses a host that would receive VMs although its name ends in another state than on. */

@@ -38,20 +38,11 @@ final class HostRecords {
     private HostRecord createRecord(String name, Host.State state, List<String> location) {
         HostRecord listed = listedHosts.get(name);
         if (listed == null) {
-            return new HostRecord(name, state, location, List.of(), "", Map.of(), 0, "", Map.of());
+            return new HostRecord(name, state, location, List.of());
         }
         // With its count, the host is closed again for as long as the VM table lacks its rows.
         boolean lacksRows =
                 state == Host.State.UNAVAILABLE && !listed.vmCount().isEmpty() && !namedHosts.contains(name);
-        return new HostRecord(
-                name,
-                lacksRows ? listed.state() : state,
-                location,
-                listed.capacities(),
-                lacksRows ? listed.vmCount() : "",
-                listed.sites(),
-                listed.systemVmMebibytes(),
-                listed.uncheckedCells(),
-                listed.platformCells());
+        return (lacksRows ? listed : listed.withState(state, "")).withLocation(location);
     }
 }

@@ -15,10 +15,9 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.apache.commons.io.ByteOrderMark;
@@ -33,6 +32,7 @@ final class InputFile {
     private final String extension;
     private final byte[] content;
     private final @Nullable String encoding;
+    private @Nullable Workbook workbook;
 
     InputFile(Path path, byte[] content, @Nullable String encoding) {
         this.extension = getExtension(path);
@@ -84,7 +84,7 @@ final class InputFile {
     /** Finds the header of a CSV file or of a workbook's sheet. */
     HeaderMatch findHeader(@Nullable String sheetName, Pattern preferredSheets, List<List<String>> requiredColumns) {
         if (isWorkbook()) {
-            return XlsxRows.findHeader(content, sheetName, preferredSheets, requiredColumns);
+            return getWorkbook().findHeader(sheetName, preferredSheets, requiredColumns);
         }
         if (sheetName != null) {
             throw new BadInputException("--sheet applies only to a workbook, whose name must end in .xlsx.");
@@ -92,9 +92,21 @@ final class InputFile {
         return CsvRows.findHeader(decodeText(), requiredColumns);
     }
 
-    /** Returns the problems that {@code checker} finds, given the name and the rows of each sheet but {@code sheetName}. */
-    List<String> checkOtherSheets(String sheetName, BiFunction<String, RowSource, Optional<String>> checker) {
-        return XlsxRows.checkOtherSheets(content, sheetName, checker);
+    /** Requires {@link #isWorkbook()}. */
+    Workbook getWorkbook() {
+        if (workbook == null) {
+            workbook = new Workbook(content);
+        }
+        return workbook;
+    }
+
+    /** Returns the names of a workbook's sheets, and none for any other file. */
+    List<String> listSheetNames() {
+        return isWorkbook() ? getWorkbook().listSheetNames() : List.of();
+    }
+
+    boolean hasContentOf(InputFile other) {
+        return extension.equals(other.extension) && Arrays.equals(content, other.content);
     }
 
     /** Decodes the file with the encoding of its byte order mark, else that of --encoding, else UTF-8. */

@@ -11,7 +11,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -123,35 +122,27 @@ final class LabelChecker {
 
     /** Refuses the checked labels that differ only in their separators. */
     void checkSeparators(InputErrors errors) {
-        checkSeparators(firstUses.values(), Set.of(), options, errors);
+        checkSpellings(firstUses.values(), options, errors);
     }
 
-    /** Refuses each of {@code names} that has the {@link #computeWordKey} of an earlier one, or of one of {@code knownNames}. */
-    static void checkSeparators(
-            Collection<Cell> names, Set<String> knownNames, ReadOptions options, InputErrors errors) {
-        Map<String, String> namesByWordKey = new HashMap<>();
-        knownNames.forEach(name -> namesByWordKey.put(computeWordKey(name), name));
-        Map<String, Cell> cellsByText = new HashMap<>();
+    /** Refuses each of the distinct {@code names} that has the {@link #computeWordKey} of an earlier one. */
+    static void checkSpellings(Collection<Cell> names, ReadOptions options, InputErrors errors) {
+        Map<String, Cell> cellsByWordKey = new HashMap<>();
         for (Cell name : names) {
-            cellsByText.putIfAbsent(name.text(), name);
-            String firstName = namesByWordKey.putIfAbsent(computeWordKey(name.text()), name.text());
-            if (firstName != null
-                    && !computeKey(firstName).equals(computeKey(name.text()))
-                    && !options.literalValues().contains(firstName)
+            Cell first = cellsByWordKey.putIfAbsent(computeWordKey(name.text()), name);
+            if (first != null
+                    && !options.literalValues().contains(first.text())
                     && !options.literalValues().contains(name.text())) {
-                errors.addError(createSeparatorError(name, firstName));
+                errors.addError(createSeparatorError(name, first.text()));
                 // The caller may report only the errors of some rows.
-                Cell firstCell = cellsByText.get(firstName);
-                if (firstCell != null) {
-                    errors.addError(createSeparatorError(firstCell, name.text()));
-                }
+                errors.addError(createSeparatorError(first, name.text()));
             }
         }
     }
 
     private static RowException createSeparatorError(Cell name, String otherName) {
         return name.createError(
-                "is ambiguous: another name differs only in its separators",
+                "is ambiguous: another name differs only in its separators or its case",
                 " (" + quoteText(otherName) + "). Use one spelling, or pass --literal-value="
                         + quoteArgument(name.text()) + " if they are two names.");
     }
@@ -190,7 +181,7 @@ final class LabelChecker {
                     + " shows for a failed lookup. Pass --empty-value=" + quoteArgument(label)
                     + " if it means no value, or"
                     + " --literal-value=" + quoteArgument(label) + " if it is a name."
-                    + (cell.column().equals(ColumnHeaders.CURRENT_HOST) && isUnknown(label)
+                    + (cell.column().equals(VmFields.CURRENT_HOST.name()) && isUnknown(label)
                             ? " A VM without a host counts as new, so fill in the host of one that runs."
                             : ""));
         }

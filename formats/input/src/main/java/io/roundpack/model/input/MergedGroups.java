@@ -3,7 +3,9 @@ package io.roundpack.model.input;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
+import io.roundpack.model.Names;
 import io.roundpack.model.ReadOptions;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -23,19 +25,18 @@ final class MergedGroups {
     private MergedGroups() {}
 
     /** {@code table} has all rows, also those that are not placed. */
-    static void checkColumns(Table table, ColumnHeaders headers, ReadOptions options, InputErrors errors) {
+    static void checkColumns(Table table, Binding binding, ReadOptions options, InputErrors errors) {
         if (options.emptyValues().contains("")) {
             return;
         }
-        Set<Integer> copiedRows = headers.readOptionalColumn(table, ColumnHeaders.COUNT).orElse(List.of()).stream()
+        Set<Integer> copiedRows = binding.readCells(table, VmFields.COUNT).orElse(List.of()).stream()
                 .filter(cell -> !SINGLE_COUNT.matcher(cell.text()).matches())
                 .map(Cell::row)
                 .collect(toSet());
-        List<Cell> names = table.readColumn(headers.getHeader(ColumnHeaders.NAME), ColumnHeaders.NAME);
-        for (String column : List.of(ColumnHeaders.AFFINITY_GROUP, ColumnHeaders.ANTI_AFFINITY_GROUP)) {
-            headers.readOptionalColumn(table, column)
-                    .map(cells -> findMergedCells(cells, names, copiedRows, options))
-                    .orElse(List.of())
+        List<Cell> names = binding.readNames(table);
+        for (BoundColumn column : Iterables.concat(
+                binding.listColumns(VmFields.AFFINITY_GROUP), binding.listColumns(VmFields.ANTI_AFFINITY_GROUP))) {
+            findMergedCells(column.readCells(table), names, copiedRows, options)
                     .forEach(cell -> errors.addError(cell.createError(
                             "may stand for the group above it, since no group has two rows. Fill in the groups, or pass"
                                     + " --empty-value= if these VMs have none.")));
@@ -77,9 +78,9 @@ final class MergedGroups {
             // A stem that all VMs have, as in vm1 and vm2, shows no replicas.
             if (end - start > 1 && end - start == stemCounts.count(stem) && end - start < cells.size()) {
                 mergedCells.add(cells.get(start + 1));
-                String word = RuleColumns.normalizeText(stem);
+                String word = Names.simplifyText(stem);
                 isNamedAfterStem |= word.length() > 1
-                        && RuleColumns.normalizeText(cells.get(start).text()).contains(word);
+                        && Names.simplifyText(cells.get(start).text()).contains(word);
             }
         }
         return mergedCells.size() > 1 || isNamedAfterStem ? mergedCells : List.of();

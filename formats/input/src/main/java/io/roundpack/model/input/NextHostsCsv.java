@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Bytes;
 import io.roundpack.formats.output.PlanCsv;
@@ -16,22 +17,23 @@ import io.roundpack.model.Plan;
 import io.roundpack.model.Resource;
 import io.roundpack.model.SkippedCluster;
 import io.roundpack.model.Workload;
+import io.roundpack.model.schema.TableSchema;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The hosts as a plan leaves them, in a table that {@link HostsFile} reads under the options of the plan's own input. */
+/** The hosts as a plan leaves them, in a table that {@link NextHostsFormat} reads under the options of the plan's own input. */
 public final class NextHostsCsv {
     public static final String FILE_NAME = "next-hosts.csv";
 
-    /** Tells the reader that the names are escaped as in all files of a plan. */
-    static final String ACTION_HEADER = "plan_action";
+    /** The headers of the qualifiers in {@link HostRecord#location()}. */
+    private static final List<String> QUALIFIER_HEADERS = List.of("Datacenter", "VI SDK Server");
 
     /** Precedes a file that --encoding would otherwise misread. */
     private static final String BYTE_ORDER_MARK = "\uFEFF";
@@ -61,7 +63,7 @@ public final class NextHostsCsv {
             for (Host host : hosts) {
                 HostRecord record = records.get(host.name());
                 entries.add(new Entry(
-                        record == null ? deriveRecord(host, List.of(), Map.of(), workload) : record,
+                        record == null ? deriveRecord(host, List.of(), workload) : record,
                         HostAction.Kind.UNCHANGED,
                         cluster.name()));
             }
@@ -92,12 +94,6 @@ public final class NextHostsCsv {
         List<HostRecord> ownRecords = workload.getSource().hostRecords().stream()
                 .filter(record -> states.containsKey(record.name()))
                 .toList();
-        List<Optional<BigDecimal>> minCapacities = IntStream.range(
-                        0, workload.getResources().size())
-                .mapToObj(dimension -> findMinCapacity(ownRecords, dimension))
-                .toList();
-        Map<String, String> locationCells = HostLocations.findSharedCells(
-                ownRecords, workload.getSource().options().reading());
         for (HostAction action : plan.listHostActions()) {
             String name = action.hostName();
             HostRecord record = states.containsKey(name) ? records.get(name) : null;
@@ -112,42 +108,50 @@ public final class NextHostsCsv {
             }
             entries.add(new Entry(
                     record == null
-                            ? deriveRecord(
-                                            new Host(name, state, listCapacities(workload, name, minCapacities)),
-                                            ownRecords.isEmpty()
-                                                    ? List.of()
-                                                    : ownRecords.get(0).location(),
-                                            ownRecords.stream()
-                                                    .map(HostRecord::sites)
-                                                    .filter(sites -> !sites.isEmpty())
-                                                    .findFirst()
-                                                    .orElse(Map.of()),
-                                            workload)
-                                    .withPlatformCells(locationCells)
-                            : new HostRecord(
-                                    name,
-                                    state,
-                                    record.location(),
-                                    record.capacities(),
-                                    record.vmCount(),
-                                    record.sites(),
-                                    record.systemVmMebibytes(),
-                                    record.uncheckedCells(),
-                                    record.platformCells()),
+                            ? createAddedRecord(name, state, ownRecords, workload)
+                            : record.withState(state, record.vmCount()),
                     action.kind(),
                     workload.getSource().cluster()));
         }
     }
 
-    /** An added host has the size of its cluster's smallest. The planned size is larger if that lacks a resource that no VM needs. */
-    private static List<BigDecimal> listCapacities(
-            Workload workload, String hostName, List<Optional<BigDecimal>> minCapacities) {
+    /** Returns whether a release up to 0.7.0 has read the hosts. The file of such a run must keep its bytes, which verify compares. */
+    private static boolean hasInferredColumns(Workload workload) {
+        return workload.getSource().hostRecords().stream().allMatch(record -> record.declaredCells() == null);
+    }
+
+    /** An added host has the planned size, and the cells that all hosts of its cluster share. */
+    private static HostRecord createAddedRecord(
+            String name, Host.State state, List<HostRecord> ownRecords, Workload workload) {
         List<BigDecimal> capacities = new ArrayList<>();
-        for (Resource resource : workload.getHostResources(hostName)) {
+        for (Resource resource : workload.getHostResources(name)) {
+            int dimension = capacities.size();
             BigDecimal capacity = resource.hostCapacity();
-            capacities.add(capacity.min(minCapacities.get(capacities.size()).orElse(capacity)));
+            // The planned size is positive even in a resource that no host has and no VM needs.
+            boolean mayBeSmaller = hasInferredColumns(workload)
+                    || Workload.sumDemands(workload.getVms(), dimension).signum() == 0;
+            capacities.add(
+                    mayBeSmaller
+                            ? capacity.min(
+                                    findMinCapacity(ownRecords, dimension).orElse(capacity))
+                            : capacity);
         }
-        return capacities;
+        Map<String, String> platformCells = new HashMap<>();
+        ownRecords.stream()
+                .filter(record -> record.state().acceptsVms())
+                .forEach(record -> Maps.filterValues(record.platformCells(), text -> !text.isEmpty())
+                        .forEach(platformCells::putIfAbsent));
+        return deriveRecord(
+                        new Host(name, state, capacities),
+                        ownRecords.isEmpty() ? List.of() : ownRecords.get(0).location(),
+                        workload)
+                .withSharedCells(
+                        ownRecords.stream()
+                                .map(HostRecord::sites)
+                                .filter(sites -> !sites.isEmpty())
+                                .findFirst()
+                                .orElse(Map.of()),
+                        platformCells);
     }
 
     private static Optional<BigDecimal> findMinCapacity(List<HostRecord> records, int dimension) {
@@ -160,8 +164,7 @@ public final class NextHostsCsv {
     }
 
     /** A capacity that --host gives stays empty, so that the file does not cap a later, larger --host. */
-    private static HostRecord deriveRecord(
-            Host host, List<String> location, Map<String, String> sites, Workload workload) {
+    private static HostRecord deriveRecord(Host host, List<String> location, Workload workload) {
         OptionValues hostOption =
                 new OptionValues("--host", workload.getSource().options().host());
         List<String> cells = new ArrayList<>();
@@ -171,44 +174,44 @@ public final class NextHostsCsv {
                     && capacity.compareTo(CapacityPolicy.parseCapacity(hostOption, name)
                                     .amount())
                             >= 0;
-            cells.add(isLimit ? "" : capacity.toPlainString());
+            boolean isDerived = RvTools.getFormat(workload.getSource().options().reading())
+                    .resources()
+                    .containsKey(name);
+            cells.add(isLimit || isDerived ? "" : capacity.toPlainString());
         }
-        return new HostRecord(host.name(), host.state(), location, cells, "", sites, 0, "", Map.of());
+        return new HostRecord(host.name(), host.state(), location, cells);
     }
 
     private static List<Column> listColumns(Workload workload, List<Entry> entries) {
         InputSource source = workload.getSource();
-        OptionValues headers = new OptionValues(
-                HostsFile.COLUMN_OPTION, source.options().reading().hostsColumns());
-        Function<String, String> findHeader = name -> requireNonNullElse(headers.findValue(name), name);
+        TableSchema declared = Declarations.resolveSchema(source.options()).hosts();
+        Function<String, String> findHeader = name -> Iterables.getFirst(declared.listHeaders(name), name);
         List<Column> columns = new ArrayList<>();
-        columns.add(new Column(findHeader.apply(ColumnHeaders.NAME), entry -> entry.host.name()));
+        columns.add(new Column(findHeader.apply(HostFields.NAME.name()), entry -> entry.host.name()));
         columns.add(new Column(
-                findHeader.apply(HostStates.STATE),
+                findHeader.apply(HostFields.STATE.name()),
                 entry -> entry.host.state() == Host.State.UNAVAILABLE
                         ? "disconnected"
                         : Ascii.toLowerCase(entry.host.state().name())));
-        for (String flag : List.of(HostStates.MAINTENANCE, HostStates.SCHEDULABLE)) {
-            if (headers.findValue(flag) != null) {
+        for (String flag : List.of(HostFields.MAINTENANCE.name(), HostFields.SCHEDULABLE.name())) {
+            if (!declared.listHeaders(flag).isEmpty()) {
                 columns.add(new Column(
                         findHeader.apply(flag),
                         entry -> Boolean.toString((entry.host.state() == Host.State.MAINTENANCE)
-                                == flag.equals(HostStates.MAINTENANCE))));
+                                == flag.equals(HostFields.MAINTENANCE.name()))));
             }
         }
         if (source.cluster() != null) {
             columns.add(new Column(
-                    findHeader.apply(ColumnHeaders.CLUSTER),
+                    findHeader.apply(HostFields.CLUSTER.name()),
                     entry -> entry.host.location().isEmpty()
                             ? requireNonNullElse(entry.cluster, "")
                             : entry.host.location().get(0)));
-            for (int level = 0; level < Clusters.QUALIFIER_HEADERS.size(); level++) {
+            for (int level = 0; level < QUALIFIER_HEADERS.size(); level++) {
                 int index = level + 1;
                 addFilledColumn(
                         columns,
-                        new Column(
-                                Clusters.QUALIFIER_HEADERS.get(level).get(0),
-                                entry -> getCell(entry.host.location(), index)),
+                        new Column(QUALIFIER_HEADERS.get(level), entry -> getCell(entry.host.location(), index)),
                         entries);
             }
         }
@@ -218,40 +221,48 @@ public final class NextHostsCsv {
             Column column = new Column(
                     findHeader.apply(name),
                     createCapacityFormatter(resources.get(dimension), dimension, source.options()));
-            if (headers.findValue(name) != null) {
-                columns.add(column);
+            if (!declared.listHeaders(name).isEmpty()) {
+                if (hasInferredColumns(workload) || !hasColumn(columns, column.header)) {
+                    columns.add(column);
+                }
             } else {
                 addFilledColumn(columns, column, entries);
             }
         }
         addRepeatedColumns(columns, entries, HostRecord::sites);
         addRepeatedColumns(columns, entries, HostRecord::platformCells);
-        addFilledColumn(columns, new Column(HostVmCounts.HEADER, entry -> entry.host.vmCount()), entries);
+        addRepeatedColumns(columns, entries, record -> requireNonNullElse(record.declaredCells(), Map.of()));
+        addFilledColumn(columns, new Column("VM Count", entry -> entry.host.vmCount()), entries);
         addFilledColumn(
                 columns,
                 new Column(
-                        ReportedLoads.SYSTEM_VM_HEADER,
+                        HostFields.SYSTEM_VM_MEMORY.name(),
                         entry -> entry.host.systemVmMebibytes() == 0
                                 ? ""
                                 : Integer.toString(entry.host.systemVmMebibytes())),
                 entries);
-        addFilledColumn(columns, new Column(ClosedHostCells.HEADER, entry -> entry.host.uncheckedCells()), entries);
-        columns.add(new Column(ACTION_HEADER, entry -> Ascii.toLowerCase(entry.action.name())));
+        addFilledColumn(
+                columns, new Column(HostFields.UNCHECKED_CELLS.name(), entry -> entry.host.uncheckedCells()), entries);
+        columns.add(new Column(HostFields.PLAN_ACTION.name(), entry -> Ascii.toLowerCase(entry.action.name())));
         return columns;
     }
 
-    /** Adds the hosts' sites, unless {@code columns} has their header for a cluster or a qualifier. */
+    /** Adds a column for each header of the cells, unless {@code columns} has it. */
     private static void addRepeatedColumns(
             List<Column> columns, List<Entry> entries, Function<HostRecord, Map<String, String>> cellGetter) {
         for (String header : entries.stream()
                 .flatMap(entry -> cellGetter.apply(entry.host).keySet().stream())
                 .distinct()
                 .toList()) {
-            if (!OptionValues.containsName(columns.stream().map(Column::header).toList(), header)) {
+            if (!hasColumn(columns, header)) {
                 columns.add(
                         new Column(header, entry -> cellGetter.apply(entry.host).getOrDefault(header, "")));
             }
         }
+    }
+
+    private static boolean hasColumn(List<Column> columns, String header) {
+        return OptionValues.containsName(columns.stream().map(Column::header).toList(), header);
     }
 
     /** Adds {@code column} unless all its cells are empty. */

@@ -4,6 +4,7 @@ import static io.roundpack.model.ShellArguments.quoteArgument;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import io.roundpack.model.Names;
 import io.roundpack.model.ReadOptions;
 import java.util.HashSet;
 import java.util.List;
@@ -18,7 +19,7 @@ record PartnerGroups(List<Cell> names, ReadOptions options, InputErrors errors) 
     /** {@code groups} are those of each of {@code cells}. */
     void checkColumn(String header, List<Cell> cells, List<List<String>> groups) {
         boolean namesPartners =
-                PARTNER_HEADER.matcher(RuleColumns.normalizeText(header)).matches();
+                PARTNER_HEADER.matcher(Names.simplifyText(header)).matches();
         Set<String> vmKeys = new HashSet<>();
         SetMultimap<String, String> membersByGroup = HashMultimap.create();
         names.forEach(name -> vmKeys.add(getKey(name.text())));

@@ -1,9 +1,10 @@
 package io.roundpack.model.input;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.partitioningBy;
 
-import com.google.common.collect.Iterables;
-import io.roundpack.model.ReadOptions;
+import io.roundpack.model.InputOptions;
+import io.roundpack.model.Names;
 import io.roundpack.model.input.RowRoles.Role;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,17 +35,17 @@ final class RepeatedRows {
     /** Returns the numbers of such rows. {@code hostKeys} has the host of each row of {@code table}. */
     static Set<Integer> findRows(
             Table table,
-            ColumnHeaders headers,
+            Binding binding,
             List<String> hostKeys,
             RowRoles roles,
-            ReadOptions options,
+            InputOptions options,
             InputErrors errors) {
         Set<Integer> candidateRows = new HashSet<>();
         Set<Integer> deviceRows = new HashSet<>();
         Set<Integer> diskRows = new HashSet<>();
-        for (RowFilter filter : RowFilter.parseFilters(options)) {
-            List<Cell> cells = table.readFilterColumn(filter.header());
-            String key = RuleColumns.normalizeText(filter.header());
+        for (RowFilter filter : RowFilter.parseFilters(options.reading())) {
+            List<Cell> cells = table.getCells(table.getColumnIndex(filter.header()), filter.header());
+            String key = Names.simplifyText(filter.header());
             boolean namesDevice = DEVICE_HEADER.matcher(key).matches();
             if (filter.getRole() == Role.EXCLUDED
                     && !cells.isEmpty()
@@ -61,9 +62,12 @@ final class RepeatedRows {
         if (candidateRows.isEmpty()) {
             return Set.of();
         }
-        List<Cell> names = table.readColumn(headers.getHeader(ColumnHeaders.NAME), ColumnHeaders.NAME);
-        List<Cell> namespaces =
-                headers.readOptionalColumn(table, ColumnHeaders.NAMESPACE).orElse(names);
+        List<Cell> names = binding.readNames(table);
+        List<Cell> namespaces = VmNames.readQualifiers(table, binding).orElse(names);
+        Map<Boolean, List<BoundColumn>> resourcesByStorage = options.host().keySet().stream()
+                .map(binding::getResourceColumn)
+                .collect(partitioningBy(
+                        column -> Declarations.isStorage(column.field().name(), options.reading())));
         Map<Identity, Integer> selectedIndexes = new HashMap<>();
         Map<Integer, Identity> candidates = new HashMap<>();
         for (int index = 0; index < names.size(); index++) {
@@ -83,10 +87,11 @@ final class RepeatedRows {
             Row row = table.getRows().get(index);
             Row selectedRow = table.getRows().get(requireNonNull(selectedIndexes.get(identity)));
             if (repeatsMostVms
-                    || (deviceRows.contains(row.number()) && repeatsSize(row, selectedRow, table, headers))) {
+                    || (deviceRows.contains(row.number())
+                            && repeatsSize(row, selectedRow, resourcesByStorage.getOrDefault(false, List.of())))) {
                 repeatedRows.add(row.number());
                 if (diskRows.contains(row.number()) && !roles.isExcluded(selectedRow.number())) {
-                    checkDiskSizes(row, selectedRow, table, headers, errors);
+                    checkDiskSizes(row, selectedRow, resourcesByStorage.getOrDefault(true, List.of()), errors);
                 }
             }
         });
@@ -94,12 +99,11 @@ final class RepeatedRows {
     }
 
     /** A size that the VM's rows do not share is that of one disk, and would be lost with {@code row}. */
-    private static void checkDiskSizes(
-            Row row, Row selectedRow, Table table, ColumnHeaders headers, InputErrors errors) {
-        for (String resource : Iterables.filter(headers.listResources(), headers::isStorage)) {
-            int column = table.getColumnIndex(headers.getHeader(resource));
-            Cell size = row.getCell(column, resource);
-            if (!size.text().equals(selectedRow.getField(column)) && size.text().matches(".*[1-9].*")) {
+    private static void checkDiskSizes(Row row, Row selectedRow, List<BoundColumn> storageColumns, InputErrors errors) {
+        for (BoundColumn column : storageColumns) {
+            Cell size = row.getCell(column.index(), column.field().name());
+            if (!size.text().equals(selectedRow.getField(column.index()))
+                    && size.text().matches(".*[1-9].*")) {
                 errors.addError(size.createError(
                         "would be dropped by the filter",
                         ", as another disk of row " + selectedRow.number()
@@ -109,11 +113,11 @@ final class RepeatedRows {
     }
 
     /** Storage and traffic belong to the device. */
-    private static boolean repeatsSize(Row row, Row other, Table table, ColumnHeaders headers) {
-        return headers.listResources().stream()
-                .filter(resource -> !headers.isStorage(resource)
-                        && !DEVICE_RESOURCE.matcher(resource).find())
-                .map(resource -> table.getColumnIndex(headers.getHeader(resource)))
+    private static boolean repeatsSize(Row row, Row other, List<BoundColumn> columns) {
+        return columns.stream()
+                .filter(column ->
+                        !DEVICE_RESOURCE.matcher(column.field().name()).find())
+                .map(BoundColumn::index)
                 .allMatch(column -> row.getField(column).equals(other.getField(column)));
     }
 }

@@ -59,6 +59,10 @@ record ResourceColumn(Resource resource, List<Long> demands, boolean isRounded, 
         return new ResourceColumn(resource, demands, isRounded, cells, parser);
     }
 
+    ResourceColumn withResource(Resource newResource) {
+        return new ResourceColumn(newResource, demands, isRounded, cells, parser);
+    }
+
     /** Reports the demands that fit no host of any cluster. */
     void reportOversizeDemands(InputErrors errors) {
         long capacity = resource.computeUsableCapacity();

@@ -6,14 +6,13 @@ import static io.roundpack.model.ShellArguments.formatArgument;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.base.Strings;
+import io.roundpack.model.BadInputException;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.InputOptions.DecimalMark;
 import io.roundpack.model.Resource;
 import io.roundpack.model.Unit;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -23,21 +22,20 @@ import org.jspecify.annotations.Nullable;
 /** Reads the column of each resource that --host names. */
 final class ResourceReader {
     private static final Pattern CORE_FRACTION = Pattern.compile("\\d ?[mun](,|$)");
-    private static final Pattern USAGE_FRACTION = Pattern.compile("|[01]([.,]\\d+)?|\\d([.,]\\d+)?[eE]-\\d+");
     private static final Pattern LOWER_CASE_RATE = Pattern.compile("[\\W_][kmgt]bps\\W?$");
     private static final Pattern POWER_CLI_SIZE = Pattern.compile("(?:Memory|ProvisionedSpace|UsedSpace)([MG])B");
 
     private final InputOptions options;
-    private final ColumnHeaders headers;
+    private final Binding binding;
     private final InputErrors errors;
     private final List<String> resourceNames;
     private final OptionValues host;
     private final OptionValues units;
     private final CapacityPolicy policy;
 
-    ResourceReader(InputOptions options, ColumnHeaders headers, InputErrors errors) {
+    ResourceReader(InputOptions options, Binding binding, InputErrors errors) {
         this.options = options;
-        this.headers = headers;
+        this.binding = binding;
         this.errors = errors;
         resourceNames = List.copyOf(options.host().keySet());
         host = new OptionValues("--host", options.host());
@@ -46,47 +44,36 @@ final class ResourceReader {
         policy = new CapacityPolicy(options);
     }
 
-    /**
-     * Reads the rows to place, which {@code table} has. All rows may show the notation of the file.
-     *
-     * @param hostsRequireMark whether the hosts file is refused without --decimal-mark
-     */
-    List<ResourceColumn> readColumns(
-            Table table, Table allRows, UnplannedRows unplannedRows, BooleanSupplier hostsRequireMark) {
-        List<List<Cell>> cells = resourceNames.stream()
-                .map(name -> table.readColumn(headers.getHeader(name), name))
-                .toList();
+    /** Reads the rows to place, which {@code table} has. All rows may show the notation of the file. */
+    List<ResourceColumn> readColumns(Table table, Table allRows, UnplannedRows unplannedRows) {
+        List<BoundColumn> boundColumns =
+                resourceNames.stream().map(binding::getResourceColumn).toList();
+        List<List<Cell>> cells =
+                boundColumns.stream().map(column -> column.readCells(table)).toList();
         List<Cell> textCells = selectTextCells(cells.stream());
         ContainerLists lists = ContainerLists.classifyFile(textCells, table.getDelimiter(), options);
         DecimalMark mark = selectDecimalMark(textCells, table.getDelimiter(), lists);
-        List<List<Cell>> allCells = resourceNames.stream()
-                .map(name -> allRows.readColumn(headers.getHeader(name), name))
-                .toList();
+        List<List<Cell>> allCells =
+                boundColumns.stream().map(column -> column.readCells(allRows)).toList();
         DecimalMark shownMark = NumberParser.inferDecimalMark(textCells, RowSource.NO_DELIMITER);
         if (shownMark == null) {
             shownMark = NumberParser.inferDecimalMark(selectTextCells(allCells.stream()), RowSource.NO_DELIMITER);
         }
-        // Only the delimiter suggests the mark, or an option that may be meant for the hosts file.
-        boolean assumesMark = mark != null
-                && mark != shownMark
-                && lists != ContainerLists.PRESENT
-                && (options.decimalMark() == null || hostsRequireMark.getAsBoolean());
+        // Only the delimiter suggests the mark.
+        boolean assumesMark =
+                mark != null && mark != shownMark && lists != ContainerLists.PRESENT && options.decimalMark() == null;
         NumberParser numbers = new NumberParser(mark);
         List<ResourceColumn> columns = new ArrayList<>();
         for (String name : resourceNames) {
-            String header = headers.getHeader(name);
-            checkCpuUsage(table, header, cells.get(columns.size()));
+            BoundColumn column = boundColumns.get(columns.size());
             FormatUnits.checkColumn(
                     table,
-                    header,
-                    requireNonNullElse(Unit.findUnit(Strings.nullToEmpty(units.findValue(name))), Unit.NONE)
-                            .orElse(headers.usesRvToolsHeader(name) ? RvTools.getUnit(name) : Unit.NONE)
-                            .orElse(Header.parseHeader(table.getHeaderText(header))
-                                    .unit()),
+                    column.index(),
+                    findDeclaredUnit(name, column)
+                            .orElse(Header.parseHeader(column.header()).unit()),
                     errors);
-            columns.add(readColumn(name, table.getHeaderText(header), cells.get(columns.size()), numbers, lists));
+            columns.add(readColumn(name, column, cells.get(columns.size()), numbers, lists));
         }
-        CpuFactors.checkColumns(table, headers, options.reading(), errors);
         if (assumesMark) {
             boolean hasFractions = columns.stream()
                     .anyMatch(column -> createSeparatorTest(column).requiresFractions(column.cells()));
@@ -101,19 +88,6 @@ final class ResourceReader {
         }
         policy.checkResources(columns.stream().map(ResourceColumn::resource).toList());
         return columns;
-    }
-
-    /** Proxmox has a VM's cores in maxcpu, and in cpu the fraction of them that is in use, which may be slightly above 1. */
-    private void checkCpuUsage(Table table, String header, List<Cell> cells) {
-        if (normalizeName(header).equals("cpu")
-                && table.hasUnusedColumn("maxcpu")
-                && !RuleColumns.isIgnored("maxcpu", options.reading())
-                && cells.stream().map(Cell::text).allMatch(USAGE_FRACTION.asMatchPredicate())
-                && cells.stream().anyMatch(cell -> !cell.text().equals("1"))) {
-            errors.addColumnError(
-                    "the column \"cpu\" may be the fraction of \"maxcpu\" that a VM uses, as in Proxmox. Pass --column \"cpu=maxcpu\""
-                            + " to plan its cores or, if \"cpu\" is in cores, --ignore-column \"maxcpu\".");
-        }
     }
 
     /** Only these cells can be ambiguous, or show how the others are meant. */
@@ -147,11 +121,10 @@ final class ResourceReader {
                 .filter(cell -> showsOtherMark
                         || Stream.of(column.cells(), readCells, allCells)
                                 .anyMatch(cells -> separators.suggestsThousands(cells, hasFractions)))
-                .ifPresent(cell -> errors.addError(cell.createError(
-                        options.decimalMark() == null
-                                ? "is ambiguous. Pass --decimal-mark comma if its point separates thousands, or else --decimal-mark point."
-                                : "is ambiguous: --decimal-mark may describe --hosts alone. Remove the separators of thousands from this file, or"
-                                        + " append a 0 to this number if it is a fraction.")));
+                .ifPresent(
+                        cell -> errors.addError(
+                                cell.createError(
+                                        "is ambiguous. Pass --decimal-mark comma if its point separates thousands, or else --decimal-mark point.")));
     }
 
     private ThousandsPoints createSeparatorTest(ResourceColumn column) {
@@ -172,20 +145,33 @@ final class ResourceReader {
                 : NumberParser.inferDecimalMark(cells, delimiter);
     }
 
+    /** Returns the unit of --unit, or else that of the schema or the source format. */
+    private Unit findDeclaredUnit(String name, BoundColumn column) {
+        String text = requireNonNullElse(units.findValue(name), column.unit());
+        Unit unit = Unit.findUnit(text);
+        if (unit == null) {
+            throw new BadInputException(
+                    "the unit " + quoteText(text) + " of " + quoteText(name) + " is unknown. " + Unit.EXAMPLES);
+        }
+        return unit;
+    }
+
     private ResourceColumn readColumn(
-            String name, String headerText, List<Cell> cells, NumberParser numbers, ContainerLists lists) {
+            String name, BoundColumn column, List<Cell> cells, NumberParser numbers, ContainerLists lists) {
         CapacityPolicy.Capacity capacity = CapacityPolicy.parseCapacity(host, name);
+        String headerText = column.header();
         Unit hostUnit = capacity.unit();
-        Unit declaredUnit = Unit.findUnit(Strings.nullToEmpty(units.findValue(name)));
-        if (declaredUnit == null) {
-            throw units.createError(name, "is an unknown unit. " + Unit.EXAMPLES);
-        }
-        if (headers.usesRvToolsHeader(name) && !hostUnit.isNone()) {
-            declaredUnit = declaredUnit.orElse(RvTools.getUnit(name));
-        }
+        // A plain capacity is in the unit of a source format.
+        Unit declaredUnit = column.origin() == BoundColumn.Origin.SOURCE_FORMAT
+                        && hostUnit.isNone()
+                        && units.findValue(name) == null
+                ? Unit.NONE
+                : findDeclaredUnit(name, column);
         Unit headerUnit = Header.parseHeader(headerText).unit();
         // Options that spell out a header with its unit, as in --host disk_gb=900, state that unit on their side too.
-        if (declaredUnit.isNone() && normalizeName(headerText).equals(normalizeName(headers.getHeader(name)))) {
+        if (declaredUnit.isNone()
+                && Stream.concat(Stream.of(name), Declarations.resolveSchema(options).vms().listHeaders(name).stream())
+                        .anyMatch(header -> normalizeName(header).equals(normalizeName(headerText)))) {
             hostUnit = hostUnit.orElse(headerUnit);
         }
         Unit columnUnit = declaredUnit.orElse(headerUnit);

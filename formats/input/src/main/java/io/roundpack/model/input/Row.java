@@ -27,7 +27,7 @@ record Row(
     }
 
     String getField(int index) {
-        return index < fields.size() ? fields.get(index) : "";
+        return index >= 0 && index < fields.size() ? fields.get(index) : "";
     }
 
     Row withField(int index, String text) {

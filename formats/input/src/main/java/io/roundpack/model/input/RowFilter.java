@@ -44,10 +44,6 @@ record RowFilter(String option, String header, Map<String, Pattern> values) {
     /** An accent, or a period or comma after a letter. */
     private static final Pattern OPTIONAL_MARKS = Pattern.compile("[\\u0300-\\u036F]|(?<=\\p{L})[.,]");
 
-    private static final Splitter TAG_SPLITTER = Splitter.on(
-                    LabelReader.LIST_SEPARATORS.or(CharMatcher.whitespace()).or(CharMatcher.anyOf("{}[]\"'")))
-            .omitEmptyStrings();
-
     static List<RowFilter> parseFilters(ReadOptions options) {
         List<RowFilter> filters = new ArrayList<>(parseFilters(INCLUDE, options.include()));
         filters.addAll(parseFilters(EXCLUDE, options.exclude()));
@@ -148,12 +144,7 @@ record RowFilter(String option, String header, Map<String, Pattern> values) {
      *
      * @throws BadInputException if such a cell lists a value, or is another spelling of it
      */
-    void checkPartialMatches(List<Cell> cells, List<RowFilter> filters, ReadOptions options) {
-        Splitter splitter = ImplicitRules.TAGS_HEADER
-                        .matcher(RuleColumns.normalizeText(header))
-                        .matches()
-                ? TAG_SPLITTER
-                : LabelReader.LIST_SPLITTER;
+    void checkPartialMatches(List<Cell> cells, Splitter splitter, List<RowFilter> filters, ReadOptions options) {
         List<RowFilter> columnFilters = filters.stream()
                 .filter(filter -> normalizeName(filter.header).equals(normalizeName(header)))
                 .toList();

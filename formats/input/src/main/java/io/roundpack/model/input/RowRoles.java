@@ -1,14 +1,19 @@
 package io.roundpack.model.input;
 
+import static io.roundpack.model.BadInputException.quoteText;
 import static io.roundpack.model.ShellArguments.quoteArgument;
 
 import io.roundpack.model.ReadOptions;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
+import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -23,7 +28,7 @@ final class RowRoles {
             Pattern.compile("NTNX-.+-CVM|stCtlVM-.+|OmniStackVC-.+|ScaleIO-\\d.+", Pattern.CASE_INSENSITIVE);
 
     /** The vSphere client appends these to a VM's name. */
-    static final Map<String, Role> ROLES_BY_CONNECTION_STATE = Map.of(
+    private static final Map<String, Role> ROLES_BY_CONNECTION_STATE = Map.of(
             "orphaned",
             Role.STOPPED,
             "inaccessible",
@@ -46,23 +51,96 @@ final class RowRoles {
         PINNED,
         /** Its host cannot be reached, so no VM moves to or from that host. */
         DISCONNECTED,
+        /** Its host is in maintenance, which --hosts must confirm. */
+        MAINTENANCE,
         /** Fails --include or --exclude. */
         EXCLUDED
     }
 
-    private final Table table;
     private final Map<Role, BitSet> rowsByRole = new EnumMap<>(Role.class);
     private final List<RowException> errors = new ArrayList<>();
     private final List<String> unmatchedFilters = new ArrayList<>();
 
-    /** Marks the rows of {@code table} that the options or their names give a role. */
-    RowRoles(Table table, ColumnHeaders headers, ReadOptions options) {
-        this.table = table;
-        applyFilters(headers.getHeader(ColumnHeaders.NAME), options);
-        if (table.hasColumn(headers.getHeader(ColumnHeaders.CURRENT_HOST))) {
+    /** Marks the rows of {@code table} that the options, their names, their states or the source format give a role. */
+    RowRoles(Table table, Binding binding, HostsFile hosts) {
+        ReadOptions options = hosts.options().reading();
+        applyFilters(table, binding, options);
+        table.getRows().stream()
+                .filter(row -> hosts.rules().isAgent(row.number()))
+                .forEach(row -> markRow(row.number(), Role.AGENT));
+        markNames(table, binding, options);
+        markStates(table, binding, options);
+    }
+
+    private void markStates(Table table, Binding binding, ReadOptions options) {
+        List<BoundColumn> columns = binding.listColumns(VmFields.STATE);
+        if (columns.isEmpty()) {
+            return;
+        }
+        List<Optional<String>> hosts = binding.listHostTexts(table, options);
+        boolean requiresHosts =
+                !options.emptyValues().contains("") && hosts.stream().anyMatch(Optional::isPresent);
+        Set<Optional<String>> reachableHosts = new HashSet<>();
+        Map<Integer, Optional<String>> hostByUnknownRow = new HashMap<>();
+        Map<Integer, Cell> runningCells = new LinkedHashMap<>();
+        Map<Integer, Cell> stoppedCells = new HashMap<>();
+        BitSet hostlessRows = new BitSet();
+        // A row that an option stops contradicts no column.
+        BitSet settledRows = (BitSet) getRows(Role.STOPPED).clone();
+        for (BoundColumn column : columns) {
+            List<Cell> cells = column.readCells(table);
+            for (int index = 0; index < cells.size(); index++) {
+                Cell state = cells.get(index);
+                Cell cell = table.getRows().get(index).getCell(column.index(), column.header());
+                if (cell.isUnreadable()) {
+                    errors.add(cell.createError("has no value."));
+                }
+                switch (state.text()) {
+                    case "running" -> {
+                        reachableHosts.add(hosts.get(index));
+                        if (column.origin() != BoundColumn.Origin.SOURCE_FORMAT) {
+                            runningCells.put(cell.row(), cell);
+                            hostlessRows.set(cell.row(), hosts.get(index).isEmpty());
+                        }
+                    }
+                    case "stopped", "finished" -> {
+                        markRow(cell.row(), state.text().equals("stopped") ? Role.STOPPED : Role.FINISHED);
+                        stoppedCells.put(cell.row(), cell);
+                    }
+                    case "agent" -> markRow(cell.row(), Role.AGENT);
+                    case "pinned" -> markRow(cell.row(), Role.PINNED);
+                    case "disconnected" -> markRow(cell.row(), Role.DISCONNECTED);
+                    case "maintenance" -> markRow(cell.row(), Role.MAINTENANCE);
+                    case "unknown" -> hostByUnknownRow.put(cell.row(), hosts.get(index));
+                    default -> {}
+                }
+            }
+        }
+        // A manager that has lost a host knows the state of none of its VMs.
+        hostByUnknownRow.values().removeAll(reachableHosts);
+        hostByUnknownRow.keySet().forEach(row -> markRow(row, Role.DISCONNECTED));
+        runningCells.keySet().removeIf(settledRows::get);
+        runningCells.forEach((row, cell) -> {
+            Cell stoppedCell = stoppedCells.get(row);
+            if (stoppedCell != null) {
+                errors.add(stoppedCell.createError(
+                        "contradicts the column " + quoteText(cell.column()),
+                        ", whose " + quoteText(cell.text())
+                                + " says that the VM runs. Ignore the column that does not hold the"
+                                + " state of the VM."));
+            } else if (requiresHosts && hostlessRows.get(row) && isRunning(row)) {
+                errors.add(cell.createError(
+                        "says that the VM runs, but it has no current_host, so its host could be powered off."
+                                + " Fill in the host, or pass --empty-value= if the VM is new."));
+            }
+        });
+    }
+
+    private void markNames(Table table, Binding binding, ReadOptions options) {
+        if (binding.findColumn(VmFields.CURRENT_HOST).isPresent()) {
             Matcher agent = AGENT_NAME.matcher("");
             Matcher controller = CONTROLLER_NAME.matcher("");
-            for (Cell name : table.readFilterColumn(headers.getHeader(ColumnHeaders.NAME))) {
+            for (Cell name : binding.readNames(table)) {
                 boolean isAgent = agent.reset(name.text()).matches();
                 if ((isAgent || controller.reset(name.text()).matches())
                         && !options.literalValues().contains(name.text())) {
@@ -77,15 +155,19 @@ final class RowRoles {
     }
 
     /** A failed formula neither matches a filter nor fails it, so it is refused unless another cell excludes its row. */
-    private void applyFilters(String nameHeader, ReadOptions options) {
+    private void applyFilters(Table table, Binding binding, ReadOptions options) {
         List<Cell> errorCells = new ArrayList<>();
         List<RowFilter> filters = RowFilter.parseFilters(options);
         for (RowFilter filter : filters) {
-            List<Cell> cells = table.readFilterColumn(filter.header());
+            int index = table.getColumnIndex(filter.header());
+            List<Cell> cells = table.getCells(index, filter.header());
             unmatchedFilters.addAll(filter.listUnmatchedValues(cells));
             // Two rows with similar names are two VMs.
-            if (!OptionValues.containsName(List.of(nameHeader), filter.header())) {
-                filter.checkPartialMatches(cells, filters, options);
+            if (index != binding.findIndex(VmFields.NAME)) {
+                boolean holdsTags =
+                        binding.listColumns(VmFields.TAGS).stream().anyMatch(column -> column.index() == index);
+                filter.checkPartialMatches(
+                        cells, holdsTags ? Tags.SPLITTER : LabelReader.LIST_SPLITTER, filters, options);
             }
             for (Cell cell : cells) {
                 if (filter.isUndecided(cell.text(), options)) {
@@ -97,7 +179,7 @@ final class RowRoles {
         }
         errorCells.stream()
                 .filter(cell -> !isExcluded(cell.row()))
-                .forEach(cell -> addError(cell.createError(
+                .forEach(cell -> errors.add(cell.createError(
                         "is the error of a formula, so the filter on this column cannot be applied",
                         ". Correct the cell, or pass --literal-value=" + quoteArgument(cell.text())
                                 + " to compare its text.")));
@@ -108,22 +190,9 @@ final class RowRoles {
         return unmatchedFilters;
     }
 
-    /** Records that a row's role is in doubt, which matters unless the row is excluded and on no planned host. */
-    void addError(RowException error) {
-        errors.add(error);
-    }
-
+    /** Returns the errors of the roles, which matter unless the row is excluded and on no planned host. */
     List<RowException> listErrors() {
         return errors;
-    }
-
-    /** Gives {@code role} to the rows whose text under {@code header} passes {@code condition}. */
-    void markRows(String header, Predicate<String> condition, Role role) {
-        for (Cell cell : table.readFilterColumn(header)) {
-            if (condition.test(cell.text())) {
-                markRow(cell.row(), role);
-            }
-        }
     }
 
     void markRow(int row, Role role) {

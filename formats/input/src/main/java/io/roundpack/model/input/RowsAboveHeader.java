@@ -20,21 +20,15 @@ final class RowsAboveHeader {
     private final int hostColumn;
     private final Table table;
 
-    RowsAboveHeader(Table table, ColumnHeaders headers) {
+    RowsAboveHeader(Table table, Binding binding) {
         this.table = table;
-        resourceColumns = headers.listResources().stream()
-                .map(headers::getHeader)
-                .filter(table::hasColumn)
-                .map(table::getColumnIndex)
+        int width = table.getOriginalHeader().fields().size();
+        resourceColumns = binding.resourceColumns().stream()
+                .map(BoundColumn::index)
+                .filter(index -> index < width)
                 .toList();
-        nameColumn = findColumn(headers.getHeader(ColumnHeaders.NAME));
-        hostColumn = findColumn(headers.getHeader(ColumnHeaders.CURRENT_HOST));
-    }
-
-    private int findColumn(String header) {
-        return table.getOriginalHeader().findColumns(header).stream()
-                .findFirst()
-                .orElse(-1);
+        nameColumn = binding.findIndex(VmFields.NAME);
+        hostColumn = binding.findIndex(VmFields.CURRENT_HOST);
     }
 
     void checkRows(RowSource source) {
@@ -71,7 +65,7 @@ final class RowsAboveHeader {
     private boolean isSetting(Row row) {
         String name = row.getField(Math.max(nameColumn, 0));
         boolean hasLabel = name.endsWith(":")
-                || EmbeddedHostSizes.isSizeLabel(name)
+                || SummarySign.labelsHostSize(name)
                 || (IS_CAPTION.test(name)
                         && resourceColumns.stream()
                                 .map(row::getField)

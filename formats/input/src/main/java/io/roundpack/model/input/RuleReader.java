@@ -2,216 +2,261 @@ package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
 
-import com.google.common.collect.HashMultimap;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
 import io.roundpack.model.ReadOptions;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.function.IntFunction;
+import java.util.function.ObjIntConsumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Reads what restricts the host of each row: its groups and its pin. */
+/** Reads what restricts the host of each row. The rules of all columns, tags and the source format add up. */
 final class RuleReader {
+    /** The vSphere client shows a fault-tolerant pair as "db (primary)" and "db (secondary)", in any list of VMs. */
+    private static final Pattern ROLE_SUFFIX = Pattern.compile("(?i)\\s*\\((primary|secondary)\\)$");
+
+    private static final String PAIR_PREFIX = "fault-tolerance:";
+
+    /** {@code allowedHosts} is empty if all are allowed. */
     record RowRules(
             @Nullable String affinityGroup,
             List<String> antiAffinityGroups,
-            @Nullable String currentHost,
-            boolean pinned) {}
+            boolean pinned,
+            Set<String> requiredLabels,
+            Set<String> allowedHosts) {}
 
     private final Table table;
-    private final ColumnHeaders headers;
+    private final Binding binding;
     private final ReadOptions options;
     private final InputErrors errors;
     private final List<Cell> names;
-    private final List<List<String>> affinityGroups;
-    private final List<List<String>> antiAffinityGroups;
     private final List<Optional<String>> hosts;
 
-    /** {@code hosts} has the current host of each row. */
-    RuleReader(
-            Table table,
-            ColumnHeaders headers,
-            List<Cell> names,
-            List<Optional<String>> hosts,
-            ReadOptions options,
-            InputErrors errors) {
+    // All by index among the rows.
+    private final SetMultimap<Integer, String> affinityGroups = LinkedHashMultimap.create();
+    private final SetMultimap<Integer, String> antiAffinityGroups = LinkedHashMultimap.create();
+    private final SetMultimap<Integer, String> requiredLabels = LinkedHashMultimap.create();
+    private final Map<Integer, List<String>> allowedHosts = new HashMap<>();
+    private final BitSet pinnedIndexes = new BitSet();
+
+    /** {@code hosts} has the current host of each row of {@code table}. */
+    RuleReader(Table table, Binding binding, List<Optional<String>> hosts, ReadOptions options, InputErrors errors) {
         this.table = table;
-        this.headers = headers;
+        this.binding = binding;
         this.options = options;
         this.errors = errors;
-        this.names = names;
         this.hosts = hosts;
-        affinityGroups = readGroups(ColumnHeaders.AFFINITY_GROUP);
-        antiAffinityGroups = readGroups(ColumnHeaders.ANTI_AFFINITY_GROUP);
-    }
-
-    /** Returns the rules of each row, given its cluster. */
-    List<RowRules> readRules(List<Optional<String>> clusters) {
-        List<RvTools.Rules> clusterRules = (options.rvtools()
-                        ? RvTools.readRules(table, clusters, options, errors)
-                        : Optional.<List<RvTools.Rules>>empty())
-                .orElse(Collections.nCopies(names.size(), RvTools.Rules.NONE));
-        List<Boolean> flagPins = readPins(ColumnHeaders.PINNED);
-        List<Boolean> hostPins = readPins(ColumnHeaders.PINNED_HOST);
-        ImplicitRules implicitRules = new ImplicitRules(
-                table,
-                names,
-                hosts,
-                createTagGroups(affinityGroups, Lists.transform(clusterRules, RvTools.Rules::affinity)),
-                createTagGroups(antiAffinityGroups, Lists.transform(clusterRules, RvTools.Rules::antiAffinity)),
-                options,
-                errors);
-        List<RowRules> rules = new ArrayList<>();
-        for (int index = 0; index < names.size(); index++) {
-            List<String> affinity = joinGroups(
-                    joinGroups(
-                            affinityGroups.get(index), clusterRules.get(index).affinity()),
-                    implicitRules.getAffinityGroups(index));
-            if (affinity.size() > 1) {
-                errors.addError(names.get(index)
-                        .createError("has several affinity groups, in its affinity_group, rules or tags. Keep one."));
-            }
-            rules.add(new RowRules(
-                    Iterables.getFirst(affinity, null),
-                    joinGroups(
-                            joinGroups(
-                                    antiAffinityGroups.get(index),
-                                    clusterRules.get(index).antiAffinity()),
-                            implicitRules.getAntiAffinityGroups(index)),
-                    hosts.get(index).orElse(null),
-                    flagPins.get(index) || hostPins.get(index) || implicitRules.isPinned(index)));
-        }
-        checkSeparators(
-                ColumnHeaders.AFFINITY_GROUP,
-                Lists.transform(
-                        rules, rule -> Stream.ofNullable(rule.affinityGroup()).toList()),
-                Lists.transform(clusterRules, RvTools.Rules::affinity),
-                clusters);
-        checkSeparators(
-                ColumnHeaders.ANTI_AFFINITY_GROUP,
-                Lists.transform(rules, RowRules::antiAffinityGroups),
-                Lists.transform(clusterRules, RvTools.Rules::antiAffinity),
-                clusters);
-        return rules;
+        names = binding.readNames(table);
     }
 
     /**
-     * Refuses the groups of one cluster that differ only in separators. A row without a cluster may be in any. The names of {@code
-     * clusterRules} are exported, so two of them are two groups.
+     * Returns the rules by row number.
+     *
+     * @param hostNamesByKey the names of the planned hosts, by their lower case
      */
-    private void checkSeparators(
-            String column,
-            List<List<String>> groups,
-            List<List<String>> clusterRules,
-            List<Optional<String>> clusters) {
-        ListMultimap<Optional<String>, Cell> cellsByCluster = LinkedListMultimap.create();
-        SetMultimap<Optional<String>, String> rulesByCluster = HashMultimap.create();
-        SetMultimap<Optional<String>, String> groupsByCluster = LinkedHashMultimap.create();
-        for (int index = 0; index < names.size(); index++) {
-            Optional<String> cluster = clusters.get(index);
-            rulesByCluster.putAll(cluster, clusterRules.get(index));
-            for (String group : groups.get(index)) {
-                if (groupsByCluster.put(cluster, group) && !rulesByCluster.containsEntry(cluster, group)) {
-                    cellsByCluster.put(
-                            cluster,
-                            new Cell(
-                                    names.get(index).row(),
-                                    column,
-                                    TagGroups.removeTagKey(group),
-                                    /* isNumeric= */ false));
-                }
+    Map<Integer, RowRules> readRules(IntFunction<SourceRules.Rules> sourceRules, Map<String, String> hostNamesByKey) {
+        readGroups(VmFields.AFFINITY_GROUP, affinityGroups);
+        readGroups(VmFields.ANTI_AFFINITY_GROUP, antiAffinityGroups);
+        binding.listColumns(VmFields.TAGS).forEach(this::readTags);
+        checkSpellings(VmFields.AFFINITY_GROUP, affinityGroups);
+        checkSpellings(VmFields.ANTI_AFFINITY_GROUP, antiAffinityGroups);
+        visitCells(VmFields.PINNED, (cell, index) -> {
+            if (cell.text().equals("true")) {
+                pinRow(cell, index, /* requiredHost= */ null);
             }
-        }
-        for (Optional<String> cluster : groupsByCluster.keySet()) {
-            List<Cell> cells = Stream.of(cluster, Optional.<String>empty())
-                    .distinct()
-                    .flatMap(key -> cellsByCluster.get(key).stream())
-                    .toList();
-            LabelChecker.checkSeparators(cells, rulesByCluster.get(cluster), options, errors);
-        }
-    }
-
-    private TagGroups createTagGroups(List<List<String>> columnGroups, List<List<String>> clusterRules) {
-        return new TagGroups(Iterables.concat(Iterables.concat(columnGroups, clusterRules)), errors);
-    }
-
-    private static List<String> joinGroups(List<String> groups, List<String> moreGroups) {
-        if (moreGroups.isEmpty()) {
-            return groups;
-        }
-        Set<String> joined = new LinkedHashSet<>(groups);
-        joined.addAll(moreGroups);
-        return List.copyOf(joined);
-    }
-
-    private List<List<String>> readGroups(String column) {
-        Optional<List<Cell>> cells = headers.readOptionalColumn(table, column);
-        if (cells.isEmpty()) {
-            return Collections.nCopies(names.size(), List.of());
-        }
-        List<List<String>> groups = new LabelReader(options, errors)
-                .parseGroups(cells.get(), column.equals(ColumnHeaders.ANTI_AFFINITY_GROUP));
-        new PartnerGroups(names, options, errors).checkColumn(headers.getHeader(column), cells.get(), groups);
-        return groups;
-    }
-
-    void checkAffinityWithinClusters(List<Optional<String>> rowClusters) {
-        Map<String, Integer> firstIndexes = new HashMap<>();
+        });
+        visitCells(VmFields.PINNED_HOST, (cell, index) -> pinRow(cell, index, cell.text()));
+        visitCells(
+                VmFields.REQUIRED_LABELS,
+                (cell, index) -> requireLabels(cell, index, HostLabelKeys.parseLabels(cell.text())));
+        visitCells(
+                VmFields.LABEL, (cell, index) -> requireLabels(cell, index, List.of(HostLabelKeys.formatLabel(cell))));
+        visitCells(
+                VmFields.ALLOWED_HOSTS,
+                (cell, index) -> restrictHosts(
+                        cell,
+                        index,
+                        LabelReader.splitNames(cell).stream()
+                                .map(name -> hostNamesByKey.getOrDefault(name.toLowerCase(Locale.ROOT), name))
+                                .toList()));
+        separatePartners();
+        Map<Integer, RowRules> rules = new HashMap<>();
         for (int index = 0; index < names.size(); index++) {
-            for (String group : affinityGroups.get(index)) {
-                firstIndexes.putIfAbsent(group, index);
-                int firstIndex = firstIndexes.getOrDefault(group, index);
-                if (!rowClusters.get(firstIndex).equals(rowClusters.get(index))) {
-                    errors.addError(names.get(index)
-                            .createError(
-                                    "is in another cluster than its affinity_group",
-                                    " (" + quoteText(group) + ", first used in row "
-                                            + names.get(firstIndex).row() + ")."));
+            Cell name = names.get(index);
+            addSourceRules(index, sourceRules.apply(name.row()));
+            if (affinityGroups.get(index).size() > 1) {
+                errors.addError(name.createError(
+                        "has several affinity groups, in its affinity_group, rules or tags. Keep one."));
+            }
+            rules.put(
+                    name.row(),
+                    new RowRules(
+                            Iterables.getFirst(affinityGroups.get(index), null),
+                            List.copyOf(antiAffinityGroups.get(index)),
+                            pinnedIndexes.get(index) && hosts.get(index).isPresent(),
+                            ImmutableSet.copyOf(requiredLabels.get(index)),
+                            ImmutableSet.copyOf(allowedHosts.getOrDefault(index, List.of()))));
+        }
+        return rules;
+    }
+
+    private void addSourceRules(int index, SourceRules.Rules rules) {
+        affinityGroups.putAll(index, rules.affinityGroups());
+        antiAffinityGroups.putAll(index, rules.antiAffinityGroups());
+        pinnedIndexes.set(index, pinnedIndexes.get(index) || rules.pinned());
+    }
+
+    /** Passes each cell of {@code field} that has a value to {@code visitor}, with its index, and records its errors. */
+    private void visitCells(Field field, ObjIntConsumer<Cell> visitor) {
+        for (BoundColumn column : binding.listColumns(field)) {
+            List<Cell> cells = column.readCells(table);
+            for (int index = 0; index < cells.size(); index++) {
+                Cell cell = cells.get(index);
+                try {
+                    if (!LabelChecker.isEmpty(cell.text(), options)) {
+                        visitor.accept(checkValue(cell), index);
+                    }
+                } catch (RowException e) {
+                    errors.addError(e);
                 }
             }
         }
     }
 
-    private List<Boolean> readPins(String column) {
-        List<Boolean> pins = new ArrayList<>(Collections.nCopies(names.size(), false));
-        List<Cell> cells = headers.readOptionalColumn(table, column).orElse(List.of());
-        for (int index = 0; index < cells.size(); index++) {
+    private Cell checkValue(Cell cell) {
+        if (LabelChecker.isFailure(cell.text()) && !options.literalValues().contains(cell.text())) {
+            throw LabelChecker.createUnknownError(cell);
+        }
+        return cell;
+    }
+
+    private void readGroups(Field field, SetMultimap<Integer, String> groupsByIndex) {
+        for (BoundColumn column : binding.listColumns(field)) {
+            List<Cell> cells = column.readCells(table);
+            List<List<String>> groups =
+                    new LabelReader(options, errors).parseGroups(cells, field.equals(VmFields.ANTI_AFFINITY_GROUP));
+            new PartnerGroups(names, options, errors).checkColumn(column.header(), cells, groups);
+            for (int index = 0; index < groups.size(); index++) {
+                groupsByIndex.putAll(index, groups.get(index));
+            }
+        }
+    }
+
+    private void readTags(BoundColumn column) {
+        Map<String, List<Tags.Effect>> effectsByText = new HashMap<>();
+        for (int index = 0; index < names.size(); index++) {
+            Cell cell = table.getRows().get(index).getCell(column.index(), column.header());
             try {
-                pins.set(index, parsePin(cells.get(index), hosts.get(index)));
+                for (Tags.Effect effect :
+                        effectsByText.computeIfAbsent(cell.text(), text -> parseEffects(column, cell))) {
+                    switch (effect.field()) {
+                        case "pinned" -> pinnedIndexes.set(index);
+                        case "pinned_host" -> pinRow(cell, index, effect.argument());
+                        case "affinity_group" -> affinityGroups.put(index, effect.argument());
+                        case "anti_affinity_group" -> antiAffinityGroups.put(index, effect.argument());
+                        default -> {}
+                    }
+                }
             } catch (RowException e) {
                 errors.addError(e);
             }
         }
-        return pins;
     }
 
-    /** A pin is the current host's name or, in the column pinned, a flag. */
-    private boolean parsePin(Cell cell, Optional<String> host) {
-        boolean acceptsFlags = cell.column().equals(ColumnHeaders.PINNED);
-        if (LabelChecker.isEmpty(cell.text(), options) || (acceptsFlags && Flags.isFalse(cell.text()))) {
-            return false;
+    private List<Tags.Effect> parseEffects(BoundColumn column, Cell cell) {
+        List<String> tags = Tags.splitTags(cell.text(), options);
+        if (!tags.isEmpty()) {
+            checkValue(cell);
         }
-        if (host.isEmpty()) {
-            throw cell.createError("pins a VM that has no current_host.");
-        }
-        if (!cell.text().equals(host.get()) && !(acceptsFlags && Flags.isTrue(cell.text()))) {
+        return tags.stream()
+                .flatMap(tag -> Tags.findEffect(column, tag).stream())
+                .toList();
+    }
+
+    /** Refuses two spellings of a group in one cluster, which would be two groups. */
+    private void checkSpellings(Field field, SetMultimap<Integer, String> groups) {
+        int clusterIndex = binding.findIndex(VmFields.CLUSTER);
+        Map<String, Map<String, Cell>> cellsByCluster = new LinkedHashMap<>();
+        groups.forEach((index, group) -> cellsByCluster
+                .computeIfAbsent(
+                        clusterIndex < 0 ? "" : table.getRows().get(index).getField(clusterIndex),
+                        cluster -> new LinkedHashMap<>())
+                .computeIfAbsent(group, key -> new Cell(names.get(index).row(), field.name(), group, false)));
+        cellsByCluster.forEach((cluster, cells) -> {
+            // A row without a cluster may be in any.
+            Map<String, Cell> allCells = new LinkedHashMap<>(cellsByCluster.getOrDefault("", Map.of()));
+            allCells.putAll(cells);
+            LabelChecker.checkSpellings(allCells.values(), options, errors);
+        });
+    }
+
+    private void pinRow(Cell cell, int index, @Nullable String requiredHost) {
+        String host = hosts.get(index).orElseThrow(() -> cell.createError("pins a VM that has no current_host."));
+        if (requiredHost != null && !requiredHost.equalsIgnoreCase(host)) {
             throw cell.createError(
-                    acceptsFlags
-                            ? "must be true, yes or 1, or else false, no, 0 or empty"
-                            : "must be empty or the VM's current_host",
-                    acceptsFlags ? "." : " (" + quoteText(host.get()) + "), since a pinned VM never moves.");
+                    "must be empty or name the VM's current_host",
+                    " (" + quoteText(host)
+                            + "), since a pinned VM never moves. allowed_hosts can require another host.");
         }
-        return true;
+        pinnedIndexes.set(index);
+    }
+
+    private void requireLabels(Cell cell, int index, Collection<String> labels) {
+        if (options.hostsFile() == null) {
+            throw cell.createError("requires a label, but only --hosts can give a host one.");
+        }
+        requiredLabels.putAll(index, labels);
+    }
+
+    private void restrictHosts(Cell cell, int index, List<String> hostNames) {
+        List<String> remaining = new ArrayList<>(hostNames.stream().distinct().toList());
+        if (allowedHosts.containsKey(index)) {
+            remaining.retainAll(Set.copyOf(allowedHosts.get(index)));
+        }
+        if (remaining.isEmpty()) {
+            errors.addError(cell.createError("leaves the VM no allowed host."));
+        }
+        allowedHosts.put(index, remaining);
+    }
+
+    /** Fault-tolerant partners have one name. A VM without its partner is pinned, because any other host may run that. */
+    private void separatePartners() {
+        BitSet flaggedIndexes = new BitSet();
+        visitCells(
+                VmFields.FAULT_TOLERANT,
+                (cell, index) -> flaggedIndexes.set(
+                        index, flaggedIndexes.get(index) || cell.text().equals("true")));
+        ListMultimap<String, Integer> indexesByName = LinkedListMultimap.create();
+        for (int index = 0; index < names.size(); index++) {
+            String name = names.get(index).text();
+            boolean hasRole = name.endsWith(")")
+                    && ROLE_SUFFIX.matcher(name).find()
+                    && !options.literalValues().contains(name);
+            if (hasRole || flaggedIndexes.get(index)) {
+                indexesByName.put(ROLE_SUFFIX.matcher(name).replaceFirst(""), index);
+            }
+        }
+        Multimaps.asMap(indexesByName).forEach((name, indexes) -> {
+            if (indexes.size() > 1) {
+                indexes.forEach(index -> antiAffinityGroups.put(index, PAIR_PREFIX + name));
+            } else if (flaggedIndexes.get(indexes.get(0))) {
+                pinnedIndexes.set(indexes.get(0));
+            }
+        });
     }
 }

@@ -1,13 +1,23 @@
 package io.roundpack.model.input;
 
 import java.util.List;
-import java.util.Set;
 import java.util.function.Predicate;
 
-/** The non-empty rows of a sheet, in memory, the addresses of its cells that are struck through, and its comments. */
-record SheetRows(String name, List<Row> rows, Set<String> struckCells, CellComments comments) implements RowSource {
-    SheetRows(String name, List<Row> rows) {
-        this(name, rows, Set.of(), CellComments.NONE);
+/** The non-empty rows of a sheet, in memory, and its annotations. */
+record SheetRows(String name, List<Row> rows, List<Annotation> annotations) implements RowSource {
+    /**
+     * Something that a sheet shows at a cell beside its value.
+     *
+     * @param row from 1
+     * @param columnIndex from 0
+     * @param text empty for {@link Kind#STRIKETHROUGH}
+     */
+    record Annotation(Kind kind, int row, int columnIndex, String text) {
+        enum Kind {
+            /** A note, a threaded comment or a text box. */
+            COMMENT,
+            STRIKETHROUGH
+        }
     }
 
     @Override

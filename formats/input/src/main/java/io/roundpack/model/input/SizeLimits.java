@@ -1,7 +1,11 @@
 package io.roundpack.model.input;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.roundpack.model.BadInputException;
+import io.roundpack.model.InputOptions;
 import io.roundpack.model.Vm;
+import io.roundpack.model.schema.ClusterPolicy;
 import java.util.Iterator;
 import java.util.List;
 
@@ -83,6 +87,22 @@ public final class SizeLimits {
                     row,
                     "the VM count (" + vmCount + ") times the resource count (" + resourceCount
                             + ") exceeds the limit of " + MAX_DEMAND_COUNT + ".");
+        }
+    }
+
+    static void checkPolicies(InputOptions options) {
+        checkHostCount("--spare-hosts", options.spareHosts());
+        checkHostCount("--min-hosts", options.minHosts());
+        for (ClusterPolicy policy : options.reading().schema().clusters().values()) {
+            checkHostCount("spare_hosts", requireNonNullElse(policy.spareHosts(), 0));
+            checkHostCount("min_hosts", requireNonNullElse(policy.minHosts(), 0));
+        }
+    }
+
+    private static void checkHostCount(String name, int count) {
+        if (count < 0 || count > MAX_VM_COUNT) {
+            throw new BadInputException(
+                    name + " (" + count + ") must be between 0 and the limit of " + MAX_VM_COUNT + ".");
         }
     }
 }

@@ -43,7 +43,7 @@ final class StackedHeader {
                     continue;
                 }
                 // A title may mention a rule.
-                hasTitle |= (column == 0 || !text.isEmpty()) && RuleColumns.isRuleHeader(part);
+                hasTitle |= (column == 0 || !text.isEmpty()) && Aliases.isRuleHeader(part);
                 text = (part + " " + text).strip();
                 if (index >= 2 && rankHeader(text) > Math.max(rankHeader(name), hasTitle ? 1 : 0)) {
                     name = text;
@@ -54,13 +54,11 @@ final class StackedHeader {
         return completed;
     }
 
-    /** Returns 2 for a header whose column takes effect, 1 for one that may state a rule, and else 0. */
+    /** Returns 2 for a header that is canonical, 1 for one that may state a rule, and else 0. */
     private static int rankHeader(String header) {
-        if (ColumnHeaders.isSpecialColumn(header)
-                || ImplicitRules.isRuleHeader(header)
-                || HostStates.isStateHeader(header)) {
+        if (VmFields.isCanonical(header)) {
             return 2;
         }
-        return RuleColumns.isRuleHeader(header) ? 1 : 0;
+        return Aliases.isRuleHeader(header) ? 1 : 0;
     }
 }

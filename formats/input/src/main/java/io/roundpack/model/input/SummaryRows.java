@@ -72,13 +72,10 @@ final class SummaryRows {
      * Removes the summaries, and returns an error for each row that may be one. Call it before any filter, because a
      * total includes the excluded rows.
      *
-     * @param nameHeader null if the table has no names
+     * @param nameColumn negative if the table has no names
      */
     static List<RowException> removeSummaries(
-            Table table, @Nullable String nameHeader, List<String> numberHeaders, InputOptions options) {
-        List<Integer> columns =
-                numberHeaders.stream().map(table::getColumnIndex).toList();
-        int nameColumn = nameHeader == null ? -1 : table.getColumnIndex(nameHeader);
+            Table table, int nameColumn, List<Integer> columns, InputOptions options) {
         List<Row> ordinaryRows = new ArrayList<>();
         List<Candidate> candidates = new ArrayList<>();
         for (Row row : table.getRows()) {

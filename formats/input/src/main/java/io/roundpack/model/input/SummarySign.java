@@ -57,6 +57,9 @@ record SummarySign(Kind kind, String label, int labelColumn) {
     /** A whole column of an Excel table, as in a totals row. */
     private static final Pattern TABLE_SUBTOTAL = Pattern.compile("(?i)SUBTOTAL\\(\\d+,[\\w.]*\\[[^\\[\\]@]*]\\)");
 
+    private static final Pattern SIZE_LABEL = Pattern.compile(
+            "(?i)(?=.*(capacity|size|limit|max))(\\W*+(hosts?|nodes?|servers?|per|of|each|usable|available|capacity|size|limits?|max(imum)?)){2,5}\\W*");
+
     private static Map<String, Kind> indexWords(Map<Kind, String> wordsByKind) {
         ImmutableMap.Builder<String, Kind> kinds = ImmutableMap.builder();
         wordsByKind.forEach((kind, words) -> Splitter.on(' ').split(words).forEach(word -> kinds.put(word, kind)));
@@ -83,6 +86,11 @@ record SummarySign(Kind kind, String label, int labelColumn) {
             }
         }
         return sign;
+    }
+
+    /** Returns whether {@code name} is a caption such as "Host capacity". */
+    static boolean labelsHostSize(String name) {
+        return name.contains(" ") && SIZE_LABEL.matcher(name).matches();
     }
 
     static boolean labelsTotalOrAverage(Row row, int nameColumn) {

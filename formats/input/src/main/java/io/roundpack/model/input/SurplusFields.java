@@ -2,6 +2,7 @@ package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
 
+import io.roundpack.model.Names;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
@@ -40,11 +41,11 @@ final class SurplusFields {
                 usualWidth > Math.max(minWidth, namedCount) ? createShiftPredicate(table) : row -> false;
         boolean areAllShifted = minWidth > headerWidth
                 && namedCount > Math.max(1, requiredCount)
-                && table.listUnusedHeaders().contains(header.getField(namedCount - 1))
+                && !VmFields.isCanonical(header.getField(namedCount - 1))
                 && rows.stream().allMatch(row -> continuesValue(header, row, namedCount - 1, table.getDelimiter()));
         for (Row row : rows) {
             int filledCount = countFields(row);
-            // A shift moves a value past the last required column. UnnamedColumns checks one that has no header there.
+            // A shift moves a value past the last required column. One that has no header there is undeclared.
             if (areAllShifted
                     || ((row.fields().size() > usualWidth
                                     || (row.fields().size() == usualWidth && differsByShift.test(row)))
@@ -98,7 +99,7 @@ final class SurplusFields {
 
     /** Returns whether a field may be the rest of the number or the list of groups before it. */
     private static boolean continuesValue(Row header, Row row, int index, char delimiter) {
-        return RuleColumns.normalizeText(header.getField(index - 1)).matches(".*(affinity|group|tag|label).*")
+        return Names.simplifyText(header.getField(index - 1)).matches(".*(affinity|group|tag|label).*")
                 ? !row.getField(index).isEmpty()
                 : delimiter == ','
                         && NumberParser.isInteger(row.getField(index - 1))

@@ -43,8 +43,24 @@ final class Table {
             }
             return true;
         });
-        header = UnnamedColumns.nameColumns(header, rows);
+        header = nameColumns(header, rows);
         originalRows = List.copyOf(rows);
+    }
+
+    /** Calls each column that has values but no header "column N". A first one of integers is an index, as pandas writes it. */
+    private static Row nameColumns(Row header, List<Row> rows) {
+        Row named = header;
+        for (Row row : rows) {
+            for (int index = 0; index < row.fields().size(); index++) {
+                String text = row.getField(index);
+                if (!text.isEmpty()
+                        && named.getField(index).isEmpty()
+                        && (index > 0 || !NumberParser.isInteger(text))) {
+                    named = named.withField(index, "column " + (index + 1));
+                }
+            }
+        }
+        return named;
     }
 
     private Table(Table table) {
@@ -68,9 +84,8 @@ final class Table {
     }
 
     /** Replaces the text of one column in the rows whose cell passes {@code condition}. */
-    void replaceCells(String name, Predicate<Cell> condition, String text) {
-        int index = getColumnIndex(name);
-        rows.replaceAll(row -> condition.test(row.getCell(index, name)) ? row.withField(index, text) : row);
+    void replaceCells(int index, Predicate<Cell> condition, String text) {
+        rows.replaceAll(row -> condition.test(row.getCell(index, "")) ? row.withField(index, text) : row);
     }
 
     /** A CSV row of another width is truncated or has shifted values, so no field of it can be trusted. */
@@ -174,12 +189,8 @@ final class Table {
         excludedRowCount += rowNumbers.size();
     }
 
-    /** Applies {@link MergedCells#unmergeCaption} to every row. The table need not have all {@code resourceHeaders}. */
-    void unmergeCaptions(List<String> resourceHeaders) {
-        List<Integer> resourceColumns = resourceHeaders.stream()
-                .filter(this::hasColumn)
-                .map(this::getColumnIndex)
-                .toList();
+    /** Applies {@link MergedCells#unmergeCaption} to every row. */
+    void unmergeCaptions(List<Integer> resourceColumns) {
         rows.replaceAll(row -> MergedCells.unmergeCaption(row, resourceColumns));
     }
 
@@ -236,7 +247,7 @@ final class Table {
         return getCells(index, label);
     }
 
-    private List<Cell> getCells(int index, String label) {
+    List<Cell> getCells(int index, String label) {
         List<Cell> cells = new ArrayList<>(rows.size());
         for (Row row : rows) {
             cells.add(row.getCell(index, label));

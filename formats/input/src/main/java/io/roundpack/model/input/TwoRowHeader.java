@@ -98,29 +98,24 @@ record TwoRowHeader(HeaderMatch upper, HeaderMatch lower, List<List<String>> req
         if (heading.isEmpty() || isRequired(lowerText) || isUnit(lowerText) || isSymbol(lowerText)) {
             return false;
         }
-        if (ColumnHeaders.isSpecialColumn(joined)) {
+        if (VmFields.isCanonical(joined)) {
             return true;
         }
         // A title spans several columns, or starts in the first. Below a known header, the lower text is a remark.
         return !getUpperText(index).isEmpty()
-                && (index > 0 || !RuleColumns.isRuleHeader(heading))
-                && !HeaderKeys.computeBaseKey(joined).equals(RuleColumns.normalizeText(heading))
+                && (index > 0 || !Aliases.isRuleHeader(heading))
                 && (lower.isComplete() || !isKnown(heading))
-                && !ColumnHeaders.isSpecialColumn(lowerText)
-                && !ImplicitRules.isRuleHeader(lowerText)
-                && (ImplicitRules.isRuleHeader(joined)
-                        || (RuleColumns.isRuleHeader(joined) && !RuleColumns.isRuleHeader(lowerText))
-                        || (HostStates.isStateHeader(joined) && !HostStates.isStateHeader(lowerText)));
+                && !VmFields.isCanonical(lowerText)
+                && Aliases.isRuleHeader(joined)
+                && !Aliases.isRuleHeader(lowerText);
     }
 
     private static boolean statesRule(String header) {
-        return ColumnHeaders.isSpecialColumn(header)
-                || RuleColumns.isRuleHeader(header)
-                || HostStates.isStateHeader(header);
+        return VmFields.isCanonical(header) || Aliases.isRuleHeader(header);
     }
 
     private boolean isKnown(String header) {
-        return ColumnHeaders.isSpecialColumn(header) || isRequired(header);
+        return VmFields.isCanonical(header) || isRequired(header);
     }
 
     private boolean isRequired(String header) {

@@ -1,9 +1,10 @@
 package io.roundpack.model.input;
 
-import java.util.ArrayList;
-import java.util.Collections;
+import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** Collects everything in an input that has no declared meaning, so that one refusal or one draft schema covers it all. */
@@ -22,7 +23,24 @@ final class Undeclared {
 
     record Label(String key, List<String> samples) implements Entry {}
 
+    /** A table as it was bound, which suggestions consult. */
+    record BoundTable(Table table, Binding binding) {}
+
     private final Set<Entry> entries = new LinkedHashSet<>();
+    private final Map<TableKind, BoundTable> tables = new EnumMap<>(TableKind.class);
+
+    void addTable(Table table, Binding binding) {
+        tables.putIfAbsent(binding.kind(), new BoundTable(table, binding));
+    }
+
+    Optional<BoundTable> findTable(TableKind kind) {
+        return Optional.ofNullable(tables.get(kind));
+    }
+
+    void removeColumn(TableKind table, String header) {
+        entries.removeIf(
+                entry -> entry instanceof Column column && column.table == table && column.header.equals(header));
+    }
 
     void addColumn(TableKind table, String header, List<String> texts, boolean isFiltered) {
         entries.add(new Column(table, header, texts, isFiltered));
@@ -45,6 +63,6 @@ final class Undeclared {
     }
 
     List<Entry> listEntries() {
-        return Collections.unmodifiableList(new ArrayList<>(entries));
+        return List.copyOf(entries);
     }
 }

@@ -89,9 +89,9 @@ final class UnlabelledTotals {
      * @param allRows the table before its stopped and excluded rows were removed, which a total usually includes
      * @param resources the columns of {@code table}
      */
-    static Set<Integer> findRows(Table table, Table allRows, ColumnHeaders headers, List<ResourceColumn> resources) {
+    static Set<Integer> findRows(Table table, Table allRows, Binding binding, List<ResourceColumn> resources) {
         Set<Integer> rowNumbers = new HashSet<>();
-        int nameColumn = table.getColumnIndex(headers.getHeader(ColumnHeaders.NAME));
+        int nameColumn = binding.findIndex(VmFields.NAME);
         addRows(
                 table.getRows(),
                 nameColumn,
@@ -100,8 +100,9 @@ final class UnlabelledTotals {
                 rowNumbers);
         if (allRows.getRows().size() > table.getRows().size()) {
             List<List<Long>> demands = resources.stream()
-                    .map(resource -> resource.extendDemands(allRows.readColumn(
-                            headers.getHeader(resource.resource().name()), "")))
+                    .map(resource -> resource.extendDemands(
+                            binding.getResourceColumn(resource.resource().name())
+                                    .readCells(allRows)))
                     .toList();
             addRows(allRows.getRows(), nameColumn, resources, demands, rowNumbers);
         }

@@ -11,8 +11,8 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
 import com.google.common.collect.Streams;
 import com.google.common.primitives.Doubles;
+import com.google.common.primitives.Ints;
 import io.roundpack.model.Host;
-import io.roundpack.model.ReadOptions;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,8 +20,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.regex.Pattern;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Refuses the hosts that report more VMs than the VM table has for them, because their load is unknown. A host that no row names is
@@ -32,9 +31,6 @@ import java.util.stream.IntStream;
 final class UnlistedVms {
     /** Fewer hosts may each lack one VM by coincidence. */
     private static final int MIN_SYSTEM_VM_HOST_COUNT = 3;
-
-    private static final Pattern STATE_HEADER =
-            Pattern.compile(StateColumns.STATE_HEADER + "|.*template|srmplaceholder");
 
     /** What the two files say about one host. */
     private static final class HostRows {
@@ -53,7 +49,7 @@ final class UnlistedVms {
 
         HostRows(HostsFile.Entry entry) {
             this.entry = entry;
-            reportedCount = HostVmCounts.parseCount(entry.vmCount().text());
+            reportedCount = entry.vmCount().count();
             cluster = entry.location().formatKey();
         }
 
@@ -97,19 +93,15 @@ final class UnlistedVms {
     private UnlistedVms() {}
 
     /**
-     * Compares the count of each host of {@code inventory} with its rows.
+     * Compares the count of each host of {@code hosts} with its rows.
      *
      * @param table all rows of the VM table
      * @param hostNames the current host of each of those rows
      */
     static void checkCounts(
-            List<HostsFile.Entry> inventory,
-            Table table,
-            List<Optional<String>> hostNames,
-            RowRoles roles,
-            ColumnHeaders headers,
-            ReadOptions options,
-            InputErrors errors) {
+            HostsFile hosts, Table table, List<Optional<String>> hostNames, RowRoles roles, InputErrors errors) {
+        List<HostsFile.Entry> inventory = hosts.entries();
+        Binding binding = hosts.vmBinding();
         if (inventory.stream()
                 .noneMatch(entry -> entry.runsVms() || entry.vmCount().vcpuCount() > 0)) {
             return;
@@ -120,19 +112,15 @@ final class UnlistedVms {
                 .map(name -> name.orElse("").toLowerCase(Locale.ROOT))
                 .toList();
         Set<Integer> repeatedRows = RepeatedRows.findRows(
-                table.selectRows(row -> true), headers, hostKeys, roles, options, new InputErrors());
-        Optional<Integer> countColumn = findColumn(table, headers.getHeader(ColumnHeaders.COUNT), options);
-        Optional<Integer> clusterColumn = findColumn(table, headers.getHeader(ColumnHeaders.CLUSTER), options);
-        Optional<Integer> cpuColumn = headers.listResources().stream()
-                .filter(name -> ResourceFamily.findByName(name).equals(Optional.of(ResourceFamily.CPU)))
-                .findFirst()
-                .flatMap(name -> findColumn(table, headers.getHeader(name), options));
-        List<Integer> stateColumns = IntStream.range(
-                        0, table.getOriginalHeader().fields().size())
-                .filter(index -> STATE_HEADER
-                        .matcher(RuleColumns.normalizeText(table.getHeaderText(index)))
-                        .matches())
-                .boxed()
+                table.selectRows(row -> true), binding, hostKeys, roles, hosts.options(), new InputErrors());
+        Optional<Integer> countColumn = binding.findColumn(VmFields.COUNT).map(BoundColumn::index);
+        Optional<Integer> clusterColumn = binding.findColumn(VmFields.CLUSTER).map(BoundColumn::index);
+        Optional<Integer> cpuColumn = binding.findResourceColumn("cpu").map(BoundColumn::index);
+        List<Integer> stateColumns = Stream.concat(
+                        binding.listColumns(VmFields.STATE).stream().map(BoundColumn::index),
+                        RowFilter.parseFilters(hosts.options().reading()).stream()
+                                .filter(filter -> filter.getRole() == RowRoles.Role.STOPPED)
+                                .map(filter -> table.getColumnIndex(filter.header())))
                 .toList();
         Streams.forEachPair(table.getRows().stream(), hostKeys.stream(), (row, key) -> {
             HostRows host = hostsByKey.get(key);
@@ -141,9 +129,14 @@ final class UnlistedVms {
             }
             host.cluster =
                     host.cluster.or(() -> clusterColumn.map(row::getField).filter(name -> !name.isEmpty()));
-            int copyCount = Math.max(
+            int copyCount = Ints.constrainToRange(
+                    countColumn
+                            .map(row::getField)
+                            .map(Doubles::tryParse)
+                            .orElse(1.0)
+                            .intValue(),
                     1,
-                    countColumn.map(row::getField).map(HostVmCounts::parseCount).orElse(1));
+                    HostVmCount.MAX_COUNT);
             double vcpuCount = copyCount
                     * cpuColumn.map(row::getField).map(Doubles::tryParse).orElse(Double.NaN);
             if (roles.isRunning(row.number())) {
@@ -169,21 +162,16 @@ final class UnlistedVms {
         if (2 * hosts.stream().filter(HostRows::hasExactVcpuCount).count() >= hosts.size()) {
             hosts.stream()
                     .filter(HostRows::hasUnlistedVcpus)
-                    .forEach(host -> errors.addColumnError(host.entry.origin() + ": host "
-                            + quoteText(host.entry.host().name())
-                            + " reports more vCPUs in use ("
-                            + host.entry.vmCount().vcpuCount() + ") than its running rows have ("
-                            + Math.round(host.runningVcpuCount)
-                            + "), so the VM table may lack a VM. Export all VMs, and select among them with --exclude."
-                            + " Only if the others are per-host agents or no longer run, pass "
-                            + IgnoredHostColumns.OPTION + " with the header of that number."));
+                    .forEach(
+                            host -> errors.addColumnError(
+                                    host.entry.origin() + ": host "
+                                            + quoteText(host.entry.host().name())
+                                            + " reports more vCPUs in use ("
+                                            + host.entry.vmCount().vcpuCount() + ") than its running rows have ("
+                                            + Math.round(host.runningVcpuCount)
+                                            + "), so the VM table may lack a VM. Export all VMs, and select among them with --exclude."
+                                            + " Only if the others are per-host agents or no longer run, ignore that column of the hosts."));
         }
-    }
-
-    private static Optional<Integer> findColumn(Table table, String header, ReadOptions options) {
-        return table.hasColumn(header) && !RuleColumns.isIgnored(header, options)
-                ? Optional.of(table.getColumnIndex(header))
-                : Optional.empty();
     }
 
     private static void checkHosts(List<HostRows> hosts, InputErrors errors) {
@@ -226,14 +214,14 @@ final class UnlistedVms {
         int uncountedRowCount = host.runningCount + host.stoppedStates.size() - rowCount;
         return host.entry.origin() + ": host " + quoteText(host.entry.host().name())
                 + " reports more VMs than the VM table has for it ("
-                + host.entry.vmCount().text() + ", but the table has " + rowCount
+                + host.reportedCount + ", but the table has " + rowCount
                 + (uncountedRowCount == 0
                         ? ""
                         : ", beside " + uncountedRowCount + " in a state that the hosts do not count")
                 + "), so its load is unknown. Export all VMs, and select among them with --exclude. Only if the others are"
                 + " per-host agents or no longer run, or if the column is no count, pass "
                 + host.entry.vmCount().headers().stream()
-                        .map(header -> IgnoredHostColumns.OPTION + " " + quoteArgument(header))
+                        .map(header -> "--hosts-ignore-column " + quoteArgument(header))
                         .collect(joining(" or "))
                 + ".";
     }

@@ -4,8 +4,8 @@ import static io.roundpack.model.BadInputException.quoteText;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
-import com.google.common.base.Suppliers;
-import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import com.google.common.primitives.Ints;
 import io.roundpack.model.Host;
 import io.roundpack.model.ReadOptions;
@@ -15,6 +15,7 @@ import io.roundpack.model.input.RowRoles.Role;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -24,7 +25,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  * planned host stays in the table, and so does a pinned one that is stopped on a host that is on.
  */
 final class UnplannedRows {
-    private final ColumnHeaders headers;
+    private final Binding binding;
+    private final List<String> resourceNames;
     private final ReadOptions options;
     private final InputErrors errors;
     private final RowRoles roles;
@@ -47,11 +48,8 @@ final class UnplannedRows {
     /** Without demands and rules, by row. */
     private final Map<Integer, UnplannedVm> vms = new LinkedHashMap<>();
 
-    /** The rows that are selected or name a planned host. */
-    private final Table relevantRows;
-
-    /** It reads the rules of all rows, so it is created only if a row is removed. */
-    private final Supplier<UnplannedRules> rules;
+    /** By row number, for the rows that are selected or name a planned host. */
+    private final Map<Integer, RuleReader.RowRules> rules;
 
     private final List<Clusters.UnplannedRow> clusterRows = new ArrayList<>();
     private final Map<Integer, Optional<String>> hostByRow = new LinkedHashMap<>();
@@ -59,22 +57,18 @@ final class UnplannedRows {
     private final List<HostsFile.Entry> entries = new ArrayList<>();
 
     /** Removes the rows from {@code table}. */
-    UnplannedRows(
-            Table table,
-            RowRoles roles,
-            ColumnHeaders headers,
-            List<HostsFile.Entry> inventory,
-            ReadOptions options,
-            InputErrors errors) {
-        this.headers = headers;
-        this.options = options;
+    UnplannedRows(Table table, Binding binding, RowRoles roles, HostsFile hosts, InputErrors errors) {
+        this.binding = binding;
+        options = hosts.options().reading();
+        resourceNames = List.copyOf(hosts.options().host().keySet());
+        List<HostsFile.Entry> inventory = hosts.entries();
         this.errors = errors;
         this.roles = roles;
         allRows = table.selectRows(row -> true);
-        names = allRows.readColumn(headers.getHeader(ColumnHeaders.NAME), ColumnHeaders.NAME);
-        Optional<List<Cell>> hostCells = headers.readOptionalColumn(allRows, ColumnHeaders.CURRENT_HOST);
+        names = binding.readNames(allRows);
+        Optional<List<Cell>> hostCells = binding.readCells(allRows, VmFields.CURRENT_HOST);
         findPlannedHosts(hostCells, inventory);
-        Set<Integer> repeatedRows = RepeatedRows.findRows(allRows, headers, hostKeys, roles, options, errors);
+        Set<Integer> repeatedRows = RepeatedRows.findRows(allRows, binding, hostKeys, roles, hosts.options(), errors);
         Set<Integer> removedRows = new HashSet<>(repeatedRows);
         Set<Integer> relevantNumbers = new HashSet<>();
         for (int index = 0; index < names.size(); index++) {
@@ -88,6 +82,10 @@ final class UnplannedRows {
                         name.createError(
                                 "is a per-host agent, but the file has no current_host to show what one"
                                         + " host needs. Remove such rows with --exclude, and reserve their demand with --headroom."));
+            }
+            if (roles.hasRole(row, Role.MAINTENANCE) && host != null && host.acceptsVms()) {
+                errors.addError(name.createError(
+                        "is on a host in maintenance. Give that host the state maintenance in --hosts."));
             }
             if (kind != null && host != null && !repeatedRows.contains(row)) {
                 vms.put(row, new UnplannedVm(name.text(), row, kind, host.name(), List.of()));
@@ -106,19 +104,18 @@ final class UnplannedRows {
         IntStream.range(0, names.size())
                 .filter(index -> !hostKeys.get(index).isEmpty() && !plannedHosts.containsKey(hostKeys.get(index)))
                 .forEach(index -> relevantNumbers.remove(names.get(index).row()));
-        relevantRows = allRows.selectRows(relevantNumbers::contains);
-        rules = Suppliers.memoize(() ->
-                new UnplannedRules(relevantRows, headers, listHosts(relevantRows), this::needsRules, options, errors));
-        if (!removedRows.isEmpty()) {
-            // It reports errors, and must read the cells before they are replaced.
-            var unused = rules.get();
-        }
+        Table relevantRows = allRows.selectRows(relevantNumbers::contains);
+        List<Optional<String>> relevantHosts = listHosts(relevantRows);
+        InputErrors ruleErrors = errors.selectRows(row -> !removedRows.contains(row) || needsRules(row));
+        rules = new RuleReader(relevantRows, binding, relevantHosts, options, ruleErrors)
+                .readRules(hosts.rules()::getRules, Maps.transformValues(plannedHosts, Host::name));
         keepPinnedRows(table, removedRows);
-        removedRows.stream()
-                .filter(relevantNumbers::contains)
-                .sorted()
-                .forEach(row -> clusterRows.add(
-                        new Clusters.UnplannedRow(row, getHost(row), rules.get().getLocation(row))));
+        Table otherRows = relevantRows.selectRows(removedRows::contains);
+        // An unreadable cluster is unknown, and Clusters refuses a host whose cluster no other row gives.
+        Streams.forEachPair(
+                otherRows.getRows().stream().map(Row::number),
+                Clusters.readLocations(otherRows, binding, listHosts(otherRows), options, new InputErrors()).stream(),
+                (row, location) -> clusterRows.add(new Clusters.UnplannedRow(row, getHost(row), location)));
         hostCells.ifPresent(cells -> {
             HostNameChecks.checkDomains(cells, plannedHosts.keySet(), errors);
             HostNameChecks.checkOutline(
@@ -147,7 +144,12 @@ final class UnplannedRows {
     }
 
     private boolean isPinned(int row) {
-        return roles.hasRole(row, Role.PINNED) || rules.get().getRules(row).pinned();
+        return roles.hasRole(row, Role.PINNED) || getRules(row).pinned();
+    }
+
+    /** Returns the rules of a row that is placed or on a planned host. */
+    RuleReader.RowRules getRules(int row) {
+        return requireNonNull(rules.get(row));
     }
 
     /** A pinned VM can start only on its host, so it is placed there with its storage, and keeps that host on. */
@@ -164,10 +166,10 @@ final class UnplannedRows {
         vms.keySet().removeAll(rows);
         removedRows.removeAll(rows);
         rows.forEach(row -> roles.markRow(row, Role.PINNED));
-        for (String resource : headers.listResources()) {
-            boolean isStorage = headers.mayBeStorage(resource);
+        for (String resource : resourceNames) {
+            boolean isStorage = Declarations.isStorage(resource, options);
             table.replaceCells(
-                    headers.getHeader(resource),
+                    binding.getResourceColumn(resource).index(),
                     cell -> rows.contains(cell.row()) && (!isStorage || isMissing(cell.text())),
                     LabelChecker.KUBERNETES_NONE);
         }
@@ -195,7 +197,7 @@ final class UnplannedRows {
         }
         // The VM table is truncated or filtered if it has no row for a host that reports VMs.
         Set<String> namedKeys = Set.copyOf(hostKeys);
-        if (hostCells.isEmpty() && !RuleColumns.isIgnored(headers.getHeader(ColumnHeaders.CURRENT_HOST), options)) {
+        if (hostCells.isEmpty() && !Declarations.isIgnored(VmFields.CURRENT_HOST, options)) {
             inventory.stream()
                     .filter(HostsFile.Entry::runsVms)
                     .findFirst()
@@ -249,14 +251,16 @@ final class UnplannedRows {
         return clusterRows;
     }
 
-    /** Returns the names of the planned hosts, sorted. */
-    List<String> listPlannedHosts() {
-        return plannedHosts.values().stream().map(Host::name).sorted().toList();
+    /** Returns the planned hosts, sorted by name. */
+    List<Host> listPlannedHosts() {
+        return plannedHosts.values().stream()
+                .sorted(Comparator.comparing(Host::name))
+                .toList();
     }
 
     /** Returns whether the demand of a removed row for {@code resource} counts on its host. */
     IntPredicate createDemandTest(String resource) {
-        boolean isStorage = headers.mayBeStorage(resource);
+        boolean isStorage = Declarations.isStorage(resource, options);
         return row -> {
             UnplannedVm vm = vms.get(row);
             return vm != null && (vm.kind() == Kind.AGENT || (vm.kind() == Kind.STOPPED && isStorage));
@@ -268,84 +272,15 @@ final class UnplannedRows {
         return hostKeys;
     }
 
-    /** Checks the columns that were not read in {@code table} for what they say about the planned hosts and these rows. */
-    void checkUnusedColumns(Table table, Clusters clusters, Set<String> closedHosts) {
-        if (errors.isEmpty()
-                && (!clusterRows.isEmpty()
-                        || table.getRows().stream().anyMatch(row -> !roles.isRunning(row.number())))) {
-            Table rows = relevantRows.selectRows(row -> getHost(row).isPresent());
-            rows.copyUsedColumns(table);
-            rows.copyUsedColumns(relevantRows);
-            List<Optional<String>> hosts = listHosts(rows);
-            RuleColumns.checkUnplannedRows(
-                    rows,
-                    hosts,
-                    hosts.stream()
-                            .map(host -> host.flatMap(clusters::getHostCluster))
-                            .toList(),
-                    row -> !vms.containsKey(row) || needsRules(row),
-                    closedHosts,
-                    options,
-                    errors);
-        }
-    }
-
-    /** Checks that no column which was not read in {@code table} separates hosts between which a VM may move. */
-    void checkSeparateHosts(Table table, Clusters clusters) {
-        Set<String> hostNames = plannedHosts.values().stream()
-                .filter(host -> host.state() != Host.State.UNAVAILABLE)
-                .map(Host::name)
-                .collect(toSet());
-        Table rows = relevantRows.selectRows(
-                row -> getHost(row).filter(hostNames::contains).isPresent());
-        rows.copyUsedColumns(table);
-        new SeparateHosts(
-                        rows,
-                        rows.readColumn(headers.getHeader(ColumnHeaders.NAME), ColumnHeaders.NAME),
-                        Lists.transform(listHosts(rows), Optional::orElseThrow),
-                        clusters,
-                        options,
-                        errors)
-                .checkColumns(List.copyOf(hostNames));
-    }
-
-    /** Checks that no column which was not read in {@code table} names the planned hosts. */
-    void checkHostColumns(Table table) {
-        boolean hasCurrentHosts = hostByRow.values().stream().anyMatch(Optional::isPresent);
-        // Without current hosts, an excluded row may also run on a listed host.
-        Table rows = hasCurrentHosts ? relevantRows : allRows;
-        rows.copyUsedColumns(table);
-        new HostColumns(plannedHosts.keySet(), options, errors).checkColumns(rows, listHosts(rows), roles);
-    }
-
-    /** Checks the unused columns of {@code table} for the size of each host that accepts VMs, in all rows that name it. */
-    void checkHostSizes(Table table, EmbeddedHostSizes sizes) {
-        if (errors.isEmpty() && !clusterRows.isEmpty()) {
-            Table rows = relevantRows.selectRows(row -> getHost(row)
-                    .map(name -> plannedHosts.get(getKey(name)))
-                    .filter(Host::acceptsVms)
-                    .isPresent());
-            rows.copyUsedColumns(table);
-            sizes.checkColumns(
-                    rows,
-                    listHosts(rows),
-                    entries.stream().map(HostsFile.Entry::host).toList());
-        }
-    }
-
     /** Returns the listed hosts, in the state that the rows show, and then the hosts that the removed rows add. */
     List<HostsFile.Entry> listHostEntries() {
         return entries;
     }
 
     /** Returns the VMs in file order. An agent's demands must be valid, and so must a stopped VM's storage if it is given. */
-    List<UnplannedVm> readVms(
-            List<ResourceColumn> columns, List<Cell> placedNames, List<RuleReader.RowRules> placedRules) {
+    List<UnplannedVm> readVms(List<ResourceColumn> columns) {
         if (vms.isEmpty()) {
             return List.of();
-        }
-        for (int index = 0; index < placedNames.size(); index++) {
-            rules.get().addPlacedGroups(placedNames.get(index).row(), placedRules.get(index));
         }
         Table rows = allRows.selectRows(vms::containsKey);
         List<UnplannedVm> rowVms = List.copyOf(vms.values());
@@ -355,7 +290,7 @@ final class UnplannedRows {
             ResourceColumn column = columns.get(dimension);
             String name = column.resource().name();
             IntPredicate hasDemand = createDemandTest(name);
-            List<Cell> cells = rows.readColumn(headers.getHeader(name), name);
+            List<Cell> cells = binding.getResourceColumn(name).readCells(rows);
             for (int index = 0; index < cells.size(); index++) {
                 Kind kind = rowVms.get(index).kind();
                 try {
@@ -369,26 +304,30 @@ final class UnplannedRows {
                 }
             }
         }
-        List<Long> counts = headers.readOptionalColumn(rows, ColumnHeaders.COUNT)
-                .map(cells -> errors.parseCells(
-                        cells, cell -> cell.text().isEmpty() ? 1L : TableWorkloadParser.parseCount(cell), 0L))
+        List<Long> counts = binding.readCells(rows, VmFields.COUNT)
+                .map(cells ->
+                        errors.parseCells(cells, cell -> cell.text().isEmpty() ? 1L : TableReader.parseCount(cell), 0L))
                 .orElse(Collections.nCopies(rowVms.size(), 1L));
         List<UnplannedVm> result = new ArrayList<>();
         for (int index = 0; index < rowVms.size(); index++) {
             UnplannedVm vm = rowVms.get(index);
             long count = counts.get(index);
             SizeLimits.checkRowCount(vm.row(), Ints.saturatedCast(result.size() + count));
+            boolean isStopped = vm.kind() == Kind.STOPPED;
             boolean hasRules = vm.kind() != Kind.FINISHED;
             for (long copy = 1; copy <= count; copy++) {
                 result.add(new UnplannedVm(
-                        TableWorkloadParser.nameCopy(vm.name(), copy, count),
-                        vm.row(),
-                        vm.kind(),
-                        vm.host(),
-                        demands.get(index),
-                        hasRules ? rules.get().getAffinityGroup(vm.row()) : null,
-                        hasRules ? rules.get().getAntiAffinityGroups(vm.row()) : List.of(),
-                        vm.kind() == Kind.STOPPED && isPinned(vm.row())));
+                                TableReader.nameCopy(vm.name(), copy, count),
+                                vm.row(),
+                                vm.kind(),
+                                vm.host(),
+                                demands.get(index),
+                                hasRules ? getRules(vm.row()).affinityGroup() : null,
+                                hasRules ? getRules(vm.row()).antiAffinityGroups() : List.of(),
+                                isStopped && isPinned(vm.row()))
+                        .withHostRules(
+                                isStopped ? getRules(vm.row()).requiredLabels() : Set.of(),
+                                isStopped ? getRules(vm.row()).allowedHosts() : Set.of()));
             }
         }
         return result;

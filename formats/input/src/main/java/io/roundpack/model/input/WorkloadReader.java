@@ -4,22 +4,21 @@ import static io.roundpack.model.BadInputException.joinEntries;
 import static io.roundpack.model.BadInputException.quoteText;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
+import io.roundpack.formats.schema.SchemaDraft;
 import io.roundpack.model.BadInputException;
-import io.roundpack.model.HostRecord;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.InputSource;
+import io.roundpack.model.ReadOptions;
 import io.roundpack.model.UnplannedVm;
 import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
+import io.roundpack.model.schema.ColumnSchema;
+import io.roundpack.model.schema.InputSchema;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.function.Predicate;
 
 /** The entry point for input files. A name that ends in .vbp or .xlsx selects that format; any other file is CSV. */
 public final class WorkloadReader {
@@ -45,33 +44,39 @@ public final class WorkloadReader {
      * @throws BadInputException if an error is not confined to a cluster, or every cluster is refused
      */
     public static List<Workload> readFleet(Path path, InputOptions options) {
-        if (options.spareHosts() > SizeLimits.MAX_VM_COUNT) {
-            throw new BadInputException("--spare-hosts (" + options.spareHosts() + ") exceeds the limit of "
-                    + SizeLimits.MAX_VM_COUNT + ".");
-        }
         InputFile file = InputFile.readFile(path, options.reading().encoding());
-        Optional<InputOptions> reducedOptions = VmLimits.removePodOptions(options, file);
-        InputOptions firstOptions = reducedOptions.orElse(options);
-        HostsFile hosts = HostsFile.readFile(firstOptions, file);
-        List<Workload> workloads = parseFleet(path, file, hosts, firstOptions);
-        return InputFile.prefixErrors(
-                        path, () -> VmLimits.addPodResource(options, hosts, workloads, reducedOptions.isPresent()))
-                .or(() -> reducedOptions.map(unused -> options))
-                .map(extendedOptions -> parseFleet(path, file, HostsFile.readFile(extendedOptions, file), options))
-                .orElse(workloads);
+        return readFile(path, file, options);
     }
 
-    private static List<Workload> parseFleet(Path path, InputFile file, HostsFile hosts, InputOptions options) {
-        return InputFile.prefixErrors(path, () -> {
-            if (file.isVbp()) {
-                return List.of(VbpParser.parseWorkload(file.decodeText(), file.computeSha256(), options));
-            }
-            List<Workload> workloads = TableWorkloadParser.parseWorkloads(file, hosts, options);
-            hosts.checkPlainCapacities(workloads);
-            hosts.platforms().checkWorkloads(workloads);
-            workloads.forEach(ReportedLoads::checkWorkload);
-            return workloads;
-        });
+    private static List<Workload> readFile(Path path, InputFile file, InputOptions typedOptions) {
+        SizeLimits.checkPolicies(typedOptions);
+        if (file.isVbp()) {
+            return InputFile.prefixErrors(
+                    path,
+                    () -> List.of(VbpParser.parseWorkload(file.decodeText(), file.computeSha256(), typedOptions)));
+        }
+        BoundInput input = BoundInput.bindFile(path, file, typedOptions);
+        InputFile.prefixErrors(path, input::checkDeclarations);
+        HostsFile hosts =
+                input.sources().readHosts(input.vms().table(), input.vms().binding(), input.errors());
+        return InputFile.prefixErrors(
+                path,
+                () -> new TableReader(input.vms(), hosts, input.errors())
+                        .readWorkloads(file.computeSha256(), input.options()));
+    }
+
+    /**
+     * Returns a schema in YAML with the declarations of {@code options}, and an unresolved entry for everything else in the input.
+     *
+     * @throws BadInputException if a file is unreadable or holds no table
+     */
+    public static String draftSchema(Path path, InputOptions options) {
+        InputFile file = InputFile.readFile(path, options.reading().encoding());
+        if (file.isVbp()) {
+            throw new BadInputException(path + ": a .vbp file has no columns, and needs no schema.");
+        }
+        BoundInput input = BoundInput.bindFile(path, file, options);
+        return SchemaDraft.formatDraft(Declarations.resolveSchema(options), input.listSuggestions(/* isDraft= */ true));
     }
 
     /**
@@ -94,15 +99,17 @@ public final class WorkloadReader {
 
     /** Parses {@code rowCount} generated rows, so that a later read finds its code loaded and compiled. */
     public static Workload warmUp(int rowCount) {
-        StringBuilder text = new StringBuilder("name,cpu,memory,current_host,anti_affinity_group,note\n");
+        StringBuilder text = new StringBuilder("name,cpu,memory,current_host,anti_affinity_group\n");
         for (int row = 0; row < rowCount; row++) {
             text.append("vm" + row + "," + (1 + row % 7) + ".5," + (1 + row % 11) + ",h" + row / 4 + ","
-                    + (row % 9 == 0 ? "g" + row / 18 : "") + ",\n");
+                    + (row % 9 == 0 ? "g" + row / 18 : "") + "\n");
         }
         byte[] table = text.toString().getBytes(UTF_8);
-        InputFile file = new InputFile(Path.of("warm-up.csv"), table, null);
-        InputOptions options = InputOptions.forHost(Map.of("cpu", "64", "memory", "64"));
-        return TableWorkloadParser.parseWorkloads(file, HostsFile.readFile(options, file), options)
+        Path path = Path.of("warm-up.csv");
+        return readFile(
+                        path,
+                        new InputFile(path, table, null),
+                        InputOptions.forHost(Map.of("cpu", "64", "memory", "64")))
                 .get(0);
     }
 
@@ -113,7 +120,9 @@ public final class WorkloadReader {
      */
     public static boolean yieldsWorkload(Path path, Workload workload) {
         InputSource source = workload.getSource();
-        return readFleet(path, source.options()).stream()
+        // Up to 0.7.0, the records of the hosts had another form.
+        boolean isEarlierRelease = source.hostRecords().stream().allMatch(host -> host.declaredCells() == null);
+        return readFleet(path, ignoreUnusedColumns(source)).stream()
                 .anyMatch(other -> Objects.equals(other.getSource().cluster(), source.cluster())
                         && other.getSource().clusterCount() == source.clusterCount()
                         && other.getSource().roundedResources().equals(source.roundedResources())
@@ -122,32 +131,25 @@ public final class WorkloadReader {
                         && other.getInventory().equals(workload.getInventory())
                         && listRecordedVms(other, source).equals(workload.getUnplannedVms())
                         && other.getSource().skippedClusters().equals(source.skippedClusters())
-                        && (source.hostRecords().isEmpty()
-                                || listComparableRecords(other, source).equals(source.hostRecords())));
+                        && (isEarlierRelease || other.getSource().hostRecords().equals(source.hostRecords())));
     }
 
-    /** Returns the host records as a run of {@code source} has them. */
-    private static List<HostRecord> listComparableRecords(Workload workload, InputSource source) {
-        Set<String> storedHeaders = source.hostRecords().stream()
-                .flatMap(host -> host.sites().keySet().stream())
-                .collect(Collectors.toSet());
-        // Up to 0.5.0, fewer headers were limits. One that a plan could exceed has been refused or planned.
-        List<HostRecord> records = Lists.transform(
-                workload.getSource().hostRecords(),
-                host -> host.withSites(Maps.filterKeys(
-                        host.sites(), header -> storedHeaders.contains(header) || !VmLimits.isLimitHeader(header))));
-        if (source.hostRecords().stream().allMatch(host -> host.equals(host.toFirstFormat()))) {
-            return Lists.transform(records, HostRecord::toFirstFormat);
-        }
-        return source.hostRecords().stream().allMatch(host -> host.equals(removeLocationCells(host)))
-                ? Lists.transform(records, WorkloadReader::removeLocationCells)
-                : records;
-    }
-
-    /** Returns the record as 0.5.0 stored it. */
-    private static HostRecord removeLocationCells(HostRecord host) {
-        return host.withPlatformCells(
-                Maps.filterKeys(host.platformCells(), header -> !HostLocations.isLocationHeader(header)));
+    /** Up to 0.7.0, a column that a run did not use needed no declaration. One that may hold a rule stays undeclared. */
+    private static InputOptions ignoreUnusedColumns(InputSource source) {
+        ReadOptions reading = source.options().reading();
+        InputSchema.Builder schema = reading.schema().toBuilder();
+        Predicate<String> isAttribute = header -> !VmFields.isCanonical(header) && !Aliases.isRuleHeader(header);
+        source.unusedColumns().stream()
+                .filter(isAttribute)
+                .forEach(header -> schema.addVmColumn(new ColumnSchema(header, ColumnSchema.IGNORE)));
+        source.unusedHostColumns().stream()
+                .filter(isAttribute)
+                .forEach(header -> schema.addHostColumn(new ColumnSchema(header, ColumnSchema.IGNORE)));
+        return reading.rvtools()
+                ? source.options()
+                : source.options()
+                        .withReading(
+                                reading.toBuilder().setSchema(schema.build()).build());
     }
 
     /** Returns the VMs of {@code workload} as {@code stored} would have them. Up to 0.3.0, none has exact demands. */

@@ -52,6 +52,9 @@ final class SourceJson {
         putUnlessDefault(fields, "system_vm_memory_mib", record.systemVmMebibytes());
         putUnlessDefault(fields, "unchecked_cells", Strings.emptyToNull(record.uncheckedCells()));
         putUnlessDefault(fields, "platform_cells", record.platformCells());
+        if (record.declaredCells() != null) {
+            fields.put("declared_cells", record.declaredCells());
+        }
         return fields;
     }
 
@@ -66,7 +69,8 @@ final class SourceJson {
                 fields.findTextMap("sites"),
                 fields.findCount("system_vm_memory_mib"),
                 Strings.nullToEmpty(fields.findText("unchecked_cells")),
-                fields.findTextMap("platform_cells"));
+                fields.findTextMap("platform_cells"),
+                fields.hasField("declared_cells") ? fields.getTextMap("declared_cells") : null);
     }
 
     static void putSkippedClusters(Map<String, Object> fields, List<SkippedCluster> clusters) {

@@ -1,0 +1,41 @@
+package io.roundpack.model.input;
+
+import io.roundpack.formats.schema.Suggestion;
+import io.roundpack.formats.schema.SuggestionOptions;
+import io.roundpack.model.InputOptions;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * All tables of an input after binding, and before any cell is parsed.
+ *
+ * @param errors those of the rows of the VM table
+ */
+record BoundInput(InputOptions options, VmTable vms, Sources sources, Undeclared undeclared, InputErrors errors) {
+    static BoundInput bindFile(Path path, InputFile file, InputOptions typedOptions) {
+        InputOptions options =
+                InputFile.prefixErrors(path, () -> Sources.completeOptions(path.toAbsolutePath(), file, typedOptions));
+        Undeclared undeclared = new Undeclared();
+        InputErrors errors = new InputErrors();
+        Sources sources = new Sources(file, options, undeclared);
+        return InputFile.prefixErrors(path, () -> {
+            VmTable vms = VmTable.bindFile(file, options, sources.listResourceNames(), undeclared, errors);
+            sources.checkDeclarations(vms.match(), vms.table(), vms.binding(), undeclared);
+            return new BoundInput(options, vms, sources, undeclared, errors);
+        });
+    }
+
+    List<Suggestion> listSuggestions(boolean isDraft) {
+        return new Suggester(options, undeclared, isDraft).listSuggestions();
+    }
+
+    /** Returns this input if all of it is declared, and else refuses it with every suggestion. */
+    BoundInput checkDeclarations() {
+        List<Suggestion> suggestions = listSuggestions(/* isDraft= */ false);
+        if (suggestions.isEmpty()) {
+            return this;
+        }
+        vms.checkHeader(options, suggestions);
+        throw SuggestionOptions.createRefusal(suggestions, vms.resemblesRvTools(options));
+    }
+}

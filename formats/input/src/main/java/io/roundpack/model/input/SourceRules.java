@@ -1,0 +1,59 @@
+package io.roundpack.model.input;
+
+import static java.util.stream.Collectors.toSet;
+
+import io.roundpack.model.BadInputException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The rules that a source format derives for the rows of the VM table, by their numbers.
+ *
+ * @param errors those of the VM table
+ */
+record SourceRules(Binding binding, VSphereVms vms, VSphereHosts hosts, ClusterRules clusterRules, InputErrors errors) {
+    record Rules(List<String> affinityGroups, List<String> antiAffinityGroups, boolean pinned) {}
+
+    /** Returns the groups and the pin of a row, and reports its invalid rules. So call it only for the rows that matter. */
+    Rules getRules(int row) {
+        ClusterRules.Groups groups = clusterRules.getGroups(row, errors);
+        return new Rules(
+                groups.affinity(),
+                groups.antiAffinity(),
+                vms.findNeeds(row)
+                        .filter(needs -> needs.isPinned && !needs.host.isEmpty())
+                        .isPresent());
+    }
+
+    /** vSphere keeps the VMs that it runs on each host in and below the resource pool ESX Agents. */
+    boolean isAgent(int row) {
+        return vms.findNeeds(row)
+                .filter(needs -> (DetailSheet.getText(binding, needs.row, VSphereFields.RESOURCE_POOL) + "/")
+                        .contains("ESX Agents/"))
+                .isPresent();
+    }
+
+    /**
+     * Returns the allowed hosts of a row, which are empty if all of {@code clusterHosts} are.
+     *
+     * @param allowedHosts those that the row states, in the same form
+     * @throws BadInputException if no host is left
+     */
+    Set<String> restrictHosts(int row, Set<String> allowedHosts, Collection<String> clusterHosts) {
+        List<String> compatibleHosts = vms.findNeeds(row)
+                .filter(needs -> clusterHosts.contains(needs.host))
+                .map(needs -> hosts.listCompatibleHosts(needs, clusterHosts))
+                .orElse(null);
+        if (compatibleHosts == null || compatibleHosts.size() == clusterHosts.size()) {
+            return allowedHosts;
+        }
+        Set<String> remainingHosts = compatibleHosts.stream()
+                .filter(host -> allowedHosts.isEmpty() || allowedHosts.contains(host))
+                .collect(toSet());
+        if (remainingHosts.isEmpty()) {
+            throw BadInputException.forRow(row, "vSphere cannot migrate the VM to any of its allowed_hosts.");
+        }
+        return remainingHosts;
+    }
+}

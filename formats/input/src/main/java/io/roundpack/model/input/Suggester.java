@@ -1,0 +1,593 @@
+package io.roundpack.model.input;
+
+import static io.roundpack.model.BadInputException.quoteText;
+import static io.roundpack.model.Names.normalizeName;
+import static io.roundpack.model.Names.simplifyText;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import io.roundpack.formats.schema.Suggestion;
+import io.roundpack.model.InputOptions;
+import io.roundpack.model.input.Aliases.Alias;
+import io.roundpack.model.schema.ColumnSchema;
+import io.roundpack.model.schema.InputSchema;
+import io.roundpack.model.schema.ResourceKind;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Suggests a declaration for everything that is undeclared. Accepting all suggestions must lose no rule, so a column that may restrict
+ * the plan gets a mapping or a doubt, and only any other is suggested to be ignored.
+ */
+final class Suggester {
+    private static final int SAMPLE_COUNT = 3;
+    private static final String RULE_DOUBT =
+            "it may restrict the plan. State that in a canonical column, if it does, and ignore this one by name.";
+
+    /** The hosts of a cluster cannot take each other's VMs if a column names two of these. */
+    private static final List<Pattern> PLATFORMS = Stream.of(
+                    "intel|xeon",
+                    "\\bamd\\b|epyc|opteron",
+                    "arm64|aarch64|ampere|graviton",
+                    "amd64|x86.64",
+                    "windows|hyper-?v",
+                    "linux|ubuntu|debian|centos|qemu|kvm",
+                    "vmware|esxi ")
+            .map(words -> Pattern.compile(words, Pattern.CASE_INSENSITIVE))
+            .toList();
+
+    private final InputOptions options;
+    private final Undeclared undeclared;
+
+    /** Whether a draft is made without --host, so that every resource is suggested. */
+    private final boolean lacksCapacities;
+
+    private final List<Undeclared.Column> columns = new ArrayList<>();
+
+    /** The header that supplies each field or resource, bound or suggested, by table and normalized name. */
+    private final Map<TableKind, Map<String, String>> headersByField = new HashMap<>();
+
+    private final Map<Undeclared.Column, String> resourceByColumn = new HashMap<>();
+    private final List<Suggestion> suggestions = new ArrayList<>();
+
+    Suggester(InputOptions options, Undeclared undeclared, boolean isDraft) {
+        this.options = options;
+        this.undeclared = undeclared;
+        lacksCapacities = isDraft && options.host().isEmpty();
+        undeclared.listEntries().forEach(entry -> {
+            if (entry instanceof Undeclared.Column column) {
+                columns.add(column);
+            }
+        });
+        for (TableKind table : TableKind.values()) {
+            undeclared.findTable(table).map(Undeclared.BoundTable::binding).stream()
+                    .flatMap(binding -> Stream.concat(binding.columns().stream(), binding.resourceColumns().stream()))
+                    .forEach(column ->
+                            getHeaders(table).put(normalizeName(column.field().name()), column.header()));
+        }
+    }
+
+    /** Returns no suggestion if the input is completely declared. */
+    List<Suggestion> listSuggestions() {
+        Set<String> resources = matchResources();
+        // The columns that identify rows come first, because other suggestions depend on them.
+        columns.stream()
+                .sorted(Comparator.comparing(column -> !hasAlias(column, "name|current_host")))
+                .forEach(this::suggestColumn);
+        ListMultimap<Map.Entry<TableKind, BoundColumn>, String> textsByColumn = LinkedListMultimap.create();
+        for (Undeclared.Entry entry : undeclared.listEntries()) {
+            InputSchema.Builder schema = new InputSchema.Builder();
+            if (entry instanceof Undeclared.Value value) {
+                textsByColumn.put(Map.entry(value.table(), value.column()), value.text());
+            } else if (entry instanceof Undeclared.Sheet sheet) {
+                addText("sheet " + quoteText(sheet.name()), sheet.samples(), schema.ignoreSheet(sheet.name()));
+            } else if (entry instanceof Undeclared.Comments comments) {
+                addText(
+                        "comments of " + quoteText(comments.target()),
+                        comments.samples(),
+                        schema.ignoreComments(comments.target()));
+            } else if (entry instanceof Undeclared.Label label) {
+                boolean isSite = Aliases.findAlias(TableKind.HOSTS, label.key().replaceFirst(".*/", ""))
+                        .filter(alias -> alias.field().equals("uniform"))
+                        .isPresent();
+                addSuggestion(
+                        "label " + quoteText(label.key()) + ", in which hosts differ although no VM requires it",
+                        label.samples(),
+                        schema.ignoreLabel(label.key()),
+                        isSite
+                                ? "VMs may be unable to cross it. Give each part its own cluster, or ignore the label by name."
+                                : "");
+            }
+        }
+        Multimaps.asMap(textsByColumn).forEach((key, texts) -> suggestValues(key.getKey(), key.getValue(), texts));
+        suggestResources(resources);
+        return suggestions;
+    }
+
+    private Map<String, String> getHeaders(TableKind table) {
+        return headersByField.computeIfAbsent(table, key -> new HashMap<>());
+    }
+
+    private boolean hasField(TableKind table, String field) {
+        return getHeaders(table).containsKey(normalizeName(field));
+    }
+
+    private static boolean hasAlias(Undeclared.Column column, String fieldPattern) {
+        return Aliases.findAlias(column.table(), column.header())
+                .filter(alias -> alias.field().matches(fieldPattern))
+                .isPresent();
+    }
+
+    /** Selects the columns of each resource that has a demand and a capacity, and returns the names of those resources. */
+    private Set<String> matchResources() {
+        Set<String> resources = new LinkedHashSet<>(options.host().keySet());
+        if (columns.isEmpty()) {
+            listVmResources()
+                    .filter(name -> hasField(TableKind.HOSTS, name) || lacksCapacities)
+                    .forEach(resources::add);
+            return resources;
+        }
+        List<String> candidates = Stream.of(
+                        resources.stream(), listVmResources(), Stream.of("cpu", "memory", "disk", "pods"))
+                .flatMap(names -> names)
+                .distinct()
+                .toList();
+        for (String name : candidates) {
+            Optional<Undeclared.Column> demand = findResourceColumn(TableKind.VMS, name);
+            Optional<Undeclared.Column> capacity = findResourceColumn(TableKind.HOSTS, name);
+            boolean hasDemand = demand.isPresent()
+                    || hasField(TableKind.VMS, name)
+                    || (name.equals("pods") && capacity.isPresent());
+            boolean hasCapacity = capacity.isPresent()
+                    || hasField(TableKind.HOSTS, name)
+                    || resources.contains(name)
+                    || lacksCapacities;
+            if (hasDemand && hasCapacity) {
+                resources.add(name);
+                Stream.concat(demand.stream(), capacity.stream()).forEach(column -> {
+                    resourceByColumn.put(column, name);
+                    getHeaders(column.table()).put(normalizeName(name), column.header());
+                });
+            }
+        }
+        return resources;
+    }
+
+    private Stream<String> listVmResources() {
+        return undeclared.findTable(TableKind.VMS).stream()
+                .flatMap(table -> table.binding().listResourceNames().stream());
+    }
+
+    /** Of several candidates, the one with the largest number is selected: cores rather than sockets, and a size rather than its usage. */
+    private Optional<Undeclared.Column> findResourceColumn(TableKind table, String resource) {
+        String family =
+                Aliases.findAlias(TableKind.HOSTS, resource).map(Alias::field).orElse(resource);
+        String vmHeader = getHeaders(TableKind.VMS).getOrDefault(normalizeName(resource), resource);
+        return columns.stream()
+                .filter(column ->
+                        column.table() == table && !hasField(table, resource) && !resourceByColumn.containsKey(column))
+                .filter(column -> hasAlias(column, Pattern.quote(family))
+                        || normalizeName(column.header()).equals(normalizeName(vmHeader)))
+                .filter(column -> column.texts().stream().anyMatch(QuantityText::isQuantity))
+                .filter(column -> simplifyText(column.header()).endsWith("hz")
+                                == simplifyText(vmHeader).endsWith("hz")
+                        || table == TableKind.VMS)
+                .min(Comparator.comparing(
+                        column -> !simplifyText(column.header()).matches(".*cores.*|max.*")));
+    }
+
+    private void suggestColumn(Undeclared.Column column) {
+        TableKind table = column.table();
+        Optional<Alias> alias = Aliases.findAlias(table, column.header());
+        String field = alias.map(Alias::field).orElse(ColumnSchema.IGNORE);
+        String resource = resourceByColumn.get(column);
+        if (resource != null) {
+            addMapping(column, resource, Map.of());
+        } else if (column.isFiltered()
+                && alias.filter(other ->
+                                Aliases.isRuleHeader(column.header()) || field.matches("tags|cluster|current_host"))
+                        .isEmpty()
+                && !(field.matches("uniform|datacenter|vcenter") && selectsSeveralValues(column))) {
+            // The filter is its declaration.
+        } else if (isSharedLabel(column) && (alias.isEmpty() || field.matches("pinned|tags|" + Aliases.REVIEW))) {
+            addMapping(column, "label", Map.of());
+        } else if (field.equals(Aliases.REVIEW)) {
+            suggestUnlessUnset(column);
+        } else if (alias.isPresent() && alias.get().values() != Aliases.Values.NONE) {
+            suggestEnumeration(column, alias.get());
+        } else if (field.equals("tags")) {
+            suggestTags(
+                    column.header(),
+                    "tags",
+                    column.texts().stream()
+                            .flatMap(text -> Tags.splitTags(text, options.reading()).stream())
+                            .toList());
+        } else if (ResourceKind.CANONICAL_KINDS.containsKey(field)) {
+            suggestSecondResource(column, field);
+        } else if (field.matches("name|id|current_host|cluster|datacenter|vcenter|count")) {
+            suggestSingleField(column, field);
+        } else if (alias.isPresent()
+                && !(field.equals("uniform") && column.texts().stream().allMatch(text -> text.matches("(?i)rack.*")))) {
+            addMapping(column, field, Map.of());
+        } else {
+            suggestByValues(column);
+        }
+    }
+
+    private boolean selectsSeveralValues(Undeclared.Column column) {
+        List<RowFilter> filters = RowFilter.parseFilters(options.reading()).stream()
+                .filter(filter -> normalizeName(filter.header()).equals(normalizeName(column.header())))
+                .toList();
+        return column.texts().stream()
+                        .filter(text -> filters.stream().noneMatch(filter -> filter.marksRow(text)))
+                        .count()
+                > 1;
+    }
+
+    /** Returns whether both tables have this header, and a VM names a value of the hosts. */
+    private boolean isSharedLabel(Undeclared.Column column) {
+        return columns.stream()
+                .anyMatch(other -> other.table() != column.table()
+                        && normalizeName(other.header()).equals(normalizeName(column.header()))
+                        && !resourceByColumn.containsKey(other)
+                        && Set.copyOf((column.table() == TableKind.HOSTS ? column : other).texts())
+                                .containsAll((column.table() == TableKind.VMS ? column : other).texts()));
+    }
+
+    private void suggestUnlessUnset(Undeclared.Column column) {
+        if (column.texts().stream()
+                .allMatch(text -> Flags.isFalse(text) || text.matches("(?i)\\p{Pd}+|<?none>?|n/a|\\[]"))) {
+            addMapping(column, ColumnSchema.IGNORE, Map.of());
+        } else {
+            addDoubt(column, RULE_DOUBT);
+        }
+    }
+
+    private void suggestSecondResource(Undeclared.Column column, String resource) {
+        String header = getHeaders(column.table()).get(resource);
+        if (header != null
+                && column.table() == TableKind.VMS
+                && simplifyText(column.header()).matches("max.*|numcpu|vcpus?")) {
+            addDoubt(
+                    column,
+                    "it may be the demand for " + resource + ", rather than " + quoteText(header)
+                            + ". Map one of them, and ignore the other by name.");
+        } else {
+            suggestByValues(column);
+        }
+    }
+
+    private void suggestSingleField(Undeclared.Column column, String field) {
+        boolean namesHost = field.equals("current_host");
+        if (hasField(column.table(), field)) {
+            if (field.matches("cluster|datacenter|vcenter")) {
+                addMapping(column, "uniform", Map.of());
+            } else {
+                suggestByValues(column);
+            }
+        } else if (namesHost
+                && !hasField(TableKind.VMS, "name")
+                && isUnique(column)
+                && columns.stream().noneMatch(other -> other.table() == TableKind.VMS && hasAlias(other, "name"))) {
+            addMapping(column, "name", Map.of());
+        } else if (field.equals("id") && !hasField(TableKind.VMS, "name")) {
+            addMapping(column, "name", Map.of());
+        } else if (field.equals("count") && column.texts().stream().noneMatch(NumberParser::isInteger)) {
+            suggestByValues(column);
+        } else {
+            addMapping(column, field, Map.of());
+        }
+    }
+
+    private boolean isUnique(Undeclared.Column column) {
+        return undeclared
+                .findTable(column.table())
+                .filter(table ->
+                        table.table().getRows().size() == column.texts().size())
+                .isPresent();
+    }
+
+    /** The header says nothing, so the column is ignored unless its values name the rows, name hosts or speak of a restriction. */
+    private void suggestByValues(Undeclared.Column column) {
+        TableKind table = column.table();
+        List<String> texts = column.texts();
+        boolean isText = texts.stream().noneMatch(QuantityText::isQuantity);
+        if (texts.stream().anyMatch(text -> Aliases.mentionsRestriction(table, text))) {
+            addDoubt(column, RULE_DOUBT);
+        } else if (!hasField(table, "name")
+                && isText
+                && isUnique(column)
+                && !Declarations.isIgnored(VmFields.NAME, options.reading())) {
+            addMapping(column, "name", Map.of());
+        } else if (table == TableKind.VMS && isText && namesOtherHosts(column)) {
+            addDoubt(
+                    column,
+                    "it names hosts. Map it to current_host, pinned_host or allowed_hosts, or ignore it by name.");
+        } else if ((table == TableKind.HOSTS || simplifyText(column.header()).startsWith("host"))
+                && texts.stream()
+                                .map(Suggester::listPlatforms)
+                                .filter(platforms -> !platforms.isEmpty())
+                                .distinct()
+                                .count()
+                        > 1) {
+            addDoubt(
+                    column,
+                    "VMs may be unable to move between such hosts. Give each kind its own cluster, or ignore the column by name.");
+        } else {
+            addMapping(column, ColumnSchema.IGNORE, Map.of());
+        }
+    }
+
+    private static List<Pattern> listPlatforms(String text) {
+        return PLATFORMS.stream()
+                .filter(platform -> platform.matcher(text).find())
+                .limit(1)
+                .toList();
+    }
+
+    /** Returns the cells of the column that supplies {@code field}, or none. */
+    private List<String> listTexts(TableKind table, String field) {
+        String header = getHeaders(table).get(normalizeName(field));
+        return header == null ? List.of() : listCellTexts(table, header);
+    }
+
+    private List<String> listCellTexts(TableKind kind, String header) {
+        Table table = undeclared.findTable(kind).orElseThrow().table();
+        int index = table.listHeaders().indexOf(header);
+        return table.getRows().stream().map(row -> row.getField(index)).toList();
+    }
+
+    /** Returns the texts of a column of the VM table that name a host other than the current one of their row. */
+    private Set<String> listOtherHosts(String header) {
+        List<String> currentHosts = listTexts(TableKind.VMS, "current_host");
+        Set<String> hostKeys = Stream.concat(currentHosts.stream(), listTexts(TableKind.HOSTS, "name").stream())
+                .filter(text -> !text.isEmpty())
+                .map(Suggester::computeHostKey)
+                .collect(toSet());
+        List<String> texts = listCellTexts(TableKind.VMS, header);
+        Set<String> otherHosts = new LinkedHashSet<>();
+        for (int index = 0; index < texts.size(); index++) {
+            String key = computeHostKey(texts.get(index));
+            if (hostKeys.contains(key)
+                    && (currentHosts.isEmpty() || !key.equals(computeHostKey(currentHosts.get(index))))) {
+                otherHosts.add(texts.get(index));
+            }
+        }
+        return otherHosts;
+    }
+
+    private static String computeHostKey(String name) {
+        return normalizeName(HostNameChecks.removeDomain(name));
+    }
+
+    private boolean namesOtherHosts(Undeclared.Column column) {
+        return 2 * listOtherHosts(column.header()).size() >= column.texts().size();
+    }
+
+    private void suggestEnumeration(Undeclared.Column column, Alias alias) {
+        getHeaders(column.table()).putIfAbsent(normalizeName(alias.field()), column.header());
+        boolean isFlag = alias.values() == Aliases.Values.FLAG;
+        suggestValues(
+                column.table(),
+                new ColumnSchema(column.header(), alias.field()),
+                alias,
+                column.texts(),
+                column.texts().stream()
+                        .filter(text -> !LabelChecker.isEmpty(text, options.reading()))
+                        .filter(text -> !(isFlag && (Flags.isTrue(text) || Flags.isFalse(text))))
+                        .toList());
+    }
+
+    private void suggestValues(TableKind table, BoundColumn column, List<String> texts) {
+        String field = column.field().name();
+        if (field.equals(VmFields.TAGS.name())) {
+            suggestTags(column.header(), "", texts);
+            return;
+        }
+        Aliases.Values values = column.field().values().equals(Field.FLAG_VALUES)
+                ? Aliases.Values.FLAG
+                : table == TableKind.HOSTS ? Aliases.Values.HOST_STATE : Aliases.Values.STATUS;
+        Alias alias = Aliases.findAlias(table, column.header())
+                .filter(other -> other.field().equals(field))
+                .orElse(new Alias(
+                        Pattern.compile(""),
+                        field,
+                        column.origin() == BoundColumn.Origin.SOURCE_FORMAT ? Aliases.Values.NONE : values,
+                        ""));
+        List<String> allTexts = undeclared
+                .findTable(table)
+                .map(bound -> bound.table().listDistinctTexts(column.index()))
+                .orElse(texts);
+        suggestValues(table, new ColumnSchema(column.header(), ""), alias, allTexts, texts);
+    }
+
+    private void suggestValues(
+            TableKind table, ColumnSchema column, Alias alias, List<String> allTexts, List<String> texts) {
+        boolean hasPowerState = undeclared.findTable(table).stream()
+                .flatMap(bound -> bound.table().listHeaders().stream())
+                .filter(header -> !Declarations.resolveSchema(options).vms().isIgnored(header))
+                .flatMap(header -> Aliases.findAlias(table, header).stream())
+                .anyMatch(other -> other.values() == Aliases.Values.POWER_STATE);
+        ValueAliases aliases = new ValueAliases(table, alias, allTexts, hasPowerState);
+        Set<String> otherHosts =
+                table == TableKind.VMS && alias.field().equals("pinned") ? listOtherHosts(column.header()) : Set.of();
+        Map<String, String> values = new LinkedHashMap<>();
+        texts.forEach(text -> values.put(
+                text,
+                otherHosts.contains(text) ? "" : aliases.suggestValue(text).orElse("")));
+        addValues(table, column, alias.field(), column.field().isEmpty() ? texts : allTexts, values);
+    }
+
+    /** A tag without an effect is declared by its key, so that its value may change. */
+    private void suggestTags(String header, String field, List<String> tags) {
+        Map<String, String> values = new LinkedHashMap<>();
+        Set<String> groups = tags.stream()
+                .flatMap(tag -> ValueAliases.suggestEffect(tag).stream())
+                .filter(effect -> effect.contains("group:"))
+                .map(effect -> effect.substring(effect.indexOf(':') + 1))
+                .collect(toSet());
+        for (String tag : tags) {
+            String effect = ValueAliases.suggestEffect(tag).orElse("");
+            boolean isIgnored = effect.equals(Tags.IGNORE);
+            // In anti_affinity=web,db, the tag db may be a second group.
+            boolean mayBeGroup = isIgnored
+                    && groups.contains(tag)
+                    && tags.stream().anyMatch(other -> other.matches("(?i).*affinity.*=.*"));
+            values.put(
+                    isIgnored && !ValueAliases.dependsOnValue(tag) ? Tags.getKey(tag) : tag, mayBeGroup ? "" : effect);
+        }
+        for (String text : listCellTexts(TableKind.VMS, header)) {
+            List<String> words = Tags.splitTags(text, options.reading()).stream()
+                    .filter(tag -> tag.indexOf('=') < 0 && Tags.IGNORE.equals(values.get(tag)))
+                    .toList();
+            if (Aliases.mentionsRestriction(TableKind.VMS, String.join(" ", words))) {
+                words.forEach(word -> values.put(word, ""));
+            }
+        }
+        addValues(
+                TableKind.VMS,
+                new ColumnSchema(header, field),
+                "tags",
+                tags.stream().distinct().toList(),
+                values);
+    }
+
+    /** An empty one of {@code values} has no suggestion. */
+    private void addValues(
+            TableKind table, ColumnSchema column, String field, List<String> samples, Map<String, String> values) {
+        List<String> openTexts = values.keySet().stream()
+                .filter(text -> "".equals(values.get(text)))
+                .toList();
+        addSuggestion(
+                (column.field().isEmpty() ? "values in " : "") + describeColumn(table, column.header()),
+                samples,
+                createSchema(table, new ColumnSchema(column.header(), column.field(), "", values)),
+                openTexts.isEmpty()
+                        ? ""
+                        : "it may be the field " + field + ", but the meaning of " + formatSamples(openTexts)
+                                + " is not known. Correct such cells, map each value, or ignore the column by name.");
+    }
+
+    /** A resource needs a capacity, and a kind if a VM may be stopped. */
+    private void suggestResources(Set<String> resources) {
+        List<String> names = List.copyOf(resources);
+        undeclared
+                .findTable(TableKind.VMS)
+                .ifPresent(vms -> vms.binding().resourceColumns().stream()
+                        .filter(column -> column.origin() == BoundColumn.Origin.CANONICAL
+                                && !OptionValues.containsName(
+                                        names, column.field().name())
+                                && !names.isEmpty()
+                                && vms.table().hasValue(column.index()))
+                        .forEach(column -> {
+                            Undeclared.Column unplanned = new Undeclared.Column(
+                                    TableKind.VMS,
+                                    column.header(),
+                                    vms.table().listDistinctTexts(column.index()),
+                                    false);
+                            if (column.field().name().equals("gpu") && hasField(TableKind.VMS, "current_host")) {
+                                suggestEnumeration(
+                                        unplanned,
+                                        Aliases.findAlias(TableKind.VMS, "gpu").orElseThrow());
+                            } else {
+                                addSuggestion(
+                                        describeColumn(TableKind.VMS, column.header())
+                                                + ", for which no host has a capacity",
+                                        unplanned.texts(),
+                                        createSchema(
+                                                TableKind.VMS, new ColumnSchema(column.header(), ColumnSchema.IGNORE)),
+                                        "");
+                            }
+                        }));
+        if (!hasField(TableKind.VMS, "state") && options.reading().stopped().isEmpty()) {
+            return;
+        }
+        for (String name : resources) {
+            if (Declarations.findResourceKind(name, options.reading()).isEmpty()) {
+                addSuggestion(
+                        "kind of the resource " + quoteText(name) + " (a stopped VM uses only storage)",
+                        List.of(),
+                        new InputSchema.Builder().setResourceKind(name, suggestKind(simplifyText(name))),
+                        "");
+            }
+        }
+    }
+
+    /** Storage is the safe kind, since every row then counts. */
+    private static ResourceKind suggestKind(String name) {
+        if (name.matches("running.*|.*(iops|speed|bandwidth|throughput|network|gpu).*")) {
+            return ResourceKind.RUNTIME;
+        }
+        return Aliases.findAlias(TableKind.HOSTS, name)
+                .map(alias -> ResourceKind.CANONICAL_KINDS.get(alias.field()))
+                .orElse(ResourceKind.STORAGE);
+    }
+
+    private void addMapping(Undeclared.Column column, String field, Map<String, String> values) {
+        getHeaders(column.table()).putIfAbsent(normalizeName(field), column.header());
+        addSuggestion(
+                describeColumn(column.table(), column.header()),
+                column.texts(),
+                createSchema(column.table(), new ColumnSchema(column.header(), field, "", values)),
+                "");
+    }
+
+    private void addDoubt(Undeclared.Column column, String doubt) {
+        addSuggestion(
+                describeColumn(column.table(), column.header()),
+                column.texts(),
+                createSchema(column.table(), new ColumnSchema(column.header(), "")),
+                doubt);
+    }
+
+    private void addText(String subject, List<String> samples, InputSchema.Builder schema) {
+        boolean isRestriction =
+                Stream.concat(Stream.of(subject), samples.stream()).anyMatch(Suggester::mentionsRestriction);
+        addSuggestion(subject, samples, schema, isRestriction ? RULE_DOUBT : "");
+    }
+
+    private static boolean mentionsRestriction(String text) {
+        return Stream.of(TableKind.values()).anyMatch(table -> Aliases.mentionsRestriction(table, text));
+    }
+
+    private void addSuggestion(String subject, List<String> samples, InputSchema.Builder schema, String doubt) {
+        suggestions.add(new Suggestion(subject, formatSamples(samples), schema.build(), doubt));
+    }
+
+    private static String describeColumn(TableKind table, String header) {
+        return "column " + quoteText(header) + " of " + table.description;
+    }
+
+    private static InputSchema.Builder createSchema(TableKind table, ColumnSchema column) {
+        InputSchema.Builder schema = new InputSchema.Builder();
+        return table == TableKind.VMS ? schema.addVmColumn(column) : schema.addHostColumn(column);
+    }
+
+    /** The texts that speak of a restriction come first, so that a reader sees them. */
+    private static String formatSamples(List<String> texts) {
+        return Stream.concat(
+                                texts.stream()
+                                        .filter(Suggester::mentionsRestriction)
+                                        .limit(SAMPLE_COUNT)
+                                        .toList()
+                                        .stream(),
+                                texts.stream())
+                        .distinct()
+                        .limit(SAMPLE_COUNT)
+                        .map(text -> quoteText(text))
+                        .collect(joining(", "))
+                + (texts.size() > SAMPLE_COUNT ? " and " + (texts.size() - SAMPLE_COUNT) + " more" : "");
+    }
+}
