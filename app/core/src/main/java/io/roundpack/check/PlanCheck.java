@@ -121,7 +121,6 @@ public final class PlanCheck {
                         bounds.computeBound(plan.getHostCount()),
                         bounds.computeBound(Integer.MAX_VALUE),
                         moves.headroomMoveCount(),
-                        moves.isLimitedByExistingHosts(),
                         moves.tradeOffs().stream()
                                 .map(row -> new MoveSummary.TradeOff(
                                         row.hostCount(),

@@ -34,9 +34,7 @@ public enum MigrationPhase {
         }
         // The count restarts with each incumbent. A round that does not raise it is repeated.
         for (int index = rounds.size() - 1; rounds.get(index).refinement().getCompletedRoundCount() > 0; index--) {
-            if (rounds.get(index).cutShort()
-                    && rounds.get(index).refinement().getCompletedRoundCount()
-                            > rounds.get(index - 1).refinement().getCompletedRoundCount()) {
+            if (rounds.get(index).isCountedPartialRound(rounds.get(index - 1))) {
                 return INCOMPLETE;
             }
         }

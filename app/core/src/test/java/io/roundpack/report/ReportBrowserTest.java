@@ -52,7 +52,6 @@ class ReportBrowserTest {
             2,
             0,
             1,
-            false,
             List.of(new MoveSummary.TradeOff(2, 3, 2, 0, true), new MoveSummary.TradeOff(3, 1, 1, 0, false)));
 
     @TempDir

@@ -61,6 +61,9 @@ public final class RoundLoop implements Closeable {
     private final RoundExecutor executor;
 
     private RoundState state;
+    /** Whether the refinement must count its rounds from 1 again, because an earlier driver counted one that lost tasks. */
+    private boolean restartsRefinement;
+
     private @Nullable RunningRound runningRound;
 
     /** Fences the run's earlier drivers, and starts the commit of round 0 unless the store holds it. See {@link RunDriver#startRun}. */
@@ -101,9 +104,23 @@ public final class RoundLoop implements Closeable {
                 function.getCodeVersion());
         this.jobChecker = new JobChecker(environment.runId(), log.getEpoch());
         this.executor = new RoundExecutor(environment, options.slotCount(), spec, clock, log, writer, jobChecker);
+        this.restartsRefinement = !log.isEmpty() && hasCountedPartialRound(store, log.getLastManifest());
         this.state = log.isEmpty()
                 ? executor.commitInitialRound(RoundMerger.createInitialRound(problem, checker, options.planning()))
                 : log.readLastState();
+    }
+
+    private static boolean hasCountedPartialRound(RunStore store, Manifest last) throws IOException {
+        RoundReport round = RoundReport.fromManifest(last);
+        // The count restarts with each incumbent, and is 0 in round 0.
+        while (round.refinement().getCompletedRoundCount() > 0) {
+            RoundReport previous = RoundReport.fromManifest(new CommittedRun(store).readManifest(round.round() - 1));
+            if (round.isCountedPartialRound(previous)) {
+                return true;
+            }
+            round = previous;
+        }
+        return false;
     }
 
     /** Runs before the log is opened, because a caller with the wrong options must not fence the running driver. */
@@ -120,8 +137,8 @@ public final class RoundLoop implements Closeable {
     public DriverStep planStep() throws IOException {
         // A refinement that has begun ends first, so that an interruption does not change the rounds.
         Manifest last = log.getLastManifest();
-        boolean isUnfinished =
-                refinementRounds.isPresent() && !last.getRefinement().getFinished();
+        boolean isUnfinished = refinementRounds.isPresent()
+                && (restartsRefinement || !last.getRefinement().getFinished());
         reserveRefinementTime();
         Optional<StopReason> searchEnd = findSearchEnd();
         Optional<StopReason> stopReason = searchEnd.or(this::findExhaustedLimit);
@@ -284,6 +301,12 @@ public final class RoundLoop implements Closeable {
         RefinementRecord previous = log.getLastManifest().getRefinement();
         writer.awaitWrite();
         ByteString content = CommitLog.readRefinement(environment.store(), log.getLastManifest());
+        if (restartsRefinement) {
+            restartsRefinement = false;
+            state = executor.commitRoundWithoutTasks(rounds.createEmptyRound(
+                    state, previous.toBuilder().clearCompletedRoundCount().build(), content));
+            return planStep();
+        }
         RoundRequest requested = rounds.requestRound(state, content, previous.getCompletedRoundCount());
         if (requested.heuristics().isEmpty()) {
             // The record is unfinished for another build's planner, or for the state of an earlier round.

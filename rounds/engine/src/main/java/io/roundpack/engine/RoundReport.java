@@ -162,4 +162,9 @@ public record RoundReport(
         double availableNanos = (double) workerCount * getWallTime().toNanos();
         return availableNanos == 0 ? 0 : Math.min(1, taskTime.toNanos() / availableNanos);
     }
+
+    /** Returns whether this round lost tasks, and yet counts as a completed round of the refinement after {@code previous}. */
+    public boolean isCountedPartialRound(RoundReport previous) {
+        return cutShort && refinement.getCompletedRoundCount() > previous.refinement.getCompletedRoundCount();
+    }
 }

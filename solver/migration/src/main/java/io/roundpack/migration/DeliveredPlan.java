@@ -215,7 +215,6 @@ public record DeliveredPlan(Plan plan, Optional<MoveSummary> moves) {
                 /* lowerBound= */ 0,
                 /* unavoidableMoveCount= */ 0,
                 selected.getHeadroomMoveCount(),
-                plans.isLimitedByObstacle(selected),
                 plans.plans().stream()
                         .map(plan -> new MoveSummary.TradeOff(
                                 plan.getHostCount(),

@@ -196,7 +196,9 @@ public final class MigrationRecords {
     }
 
     private static List<Long> listLoadLimits(List<Resource> resources) {
-        return resources.stream().map(Resource::computeLongLoadLimit).toList();
+        return resources.stream()
+                .map(resource -> Math.max(0, resource.computeLongLoadLimit()))
+                .toList();
     }
 
     private static <K> int assignId(Map<K, Integer> ids, K key) {

@@ -8,17 +8,11 @@ import java.util.List;
  * @param lowerBound the VMs that every plan on at most as many hosts moves
  * @param unavoidableMoveCount the VMs that every plan moves, on any number of hosts
  * @param headroomMoveCount the moves that take their target above its usable capacity
- * @param isLimitedByExistingHosts whether a plan on fewer hosts would be delivered if it needed no missing host and left
- *     the stopped VMs their storage
  * @param tradeOffs the best plans found, by ascending host count; the delivered one is among them
  */
 public record MoveSummary(
-        MoveLimits limits,
-        int lowerBound,
-        int unavoidableMoveCount,
-        int headroomMoveCount,
-        boolean isLimitedByExistingHosts,
-        List<TradeOff> tradeOffs) {
+        MoveLimits limits, int lowerBound, int unavoidableMoveCount, int headroomMoveCount, List<TradeOff> tradeOffs) {
+
     /** One plan, and the bound for its host count. */
     public record TradeOff(int hostCount, int moveCount, int lowerBound, int temporaryHostCount, boolean delivered) {}
 }

@@ -87,14 +87,6 @@ record PlanSet(List<PlanRecord> plans, List<PlanRecord> alternatives, PlanGoal g
         return Ints.min(firstExecutableCount - 1, goal.getExistingHostLimit(), usefulCount);
     }
 
-    /** Returns whether a plan on fewer hosts than {@code selected} ranks below it only because of its obstacle. */
-    boolean isLimitedByObstacle(PlanRecord selected) {
-        Comparator<PlanRecord> order = Comparator.comparing(goal::computeScore, goal.orderScores(Integer.MAX_VALUE));
-        return plans.stream()
-                .filter(plan -> plan.getHostCount() < selected.getHostCount() && order.compare(plan, selected) > 0)
-                .anyMatch(plan -> order.compare(plan.toBuilder().clearObstacle().build(), selected) < 0);
-    }
-
     boolean isWithinLimit(PlanRecord plan) {
         return plan.getMovesCount() <= goal.getMaxMoves();
     }

@@ -11,6 +11,7 @@ import io.roundpack.model.BadInputException;
 import io.roundpack.model.Instance;
 import io.roundpack.model.PackingRecords;
 import io.roundpack.model.Plan;
+import io.roundpack.model.UnplannedVm;
 import io.roundpack.model.Workload;
 import io.roundpack.records.ledger.BlobReference;
 import io.roundpack.records.ledger.Manifest;
@@ -127,11 +128,13 @@ public record AuditedOutput(Plan plan, Manifest manifest, int lowerBound) {
         int hostCount = plan.getHostCount();
         int gap = hostCount - lowerBound;
         // The migration phase may save a host, and spends hosts only for a limit or a price of moves, or for a
-        // plan that the existing hosts can execute.
+        // plan that the existing hosts can execute beside their stopped VMs.
         checkCondition(
                 hostCount >= manifest.getLowerBound()
                         && (hostCount <= manifest.getIncumbentObjective()
                                 || !plan.getWorkload().canAddHosts()
+                                || plan.getWorkload().getUnplannedVms().stream()
+                                        .anyMatch(vm -> vm.kind() == UnplannedVm.Kind.STOPPED)
                                 || Stream.of("max_moves", "power_off_price", "fewest_moves")
                                         .anyMatch(result::hasField)),
                 "%s uses %d hosts, outside the ledger's range [%d, %d]",

@@ -322,7 +322,6 @@ class UnplannedRowRunTest extends CommandTestBase {
     }
 
     @Test
-    @ExpectedFailure("No plan was found within --max-moves")
     void exchangeForStorageBesideAnEvacuationMeetsMaxMoves() throws IOException {
         Files.writeString(harness.resolvePath("hosts.csv"), "name,state\nh1,on\nh2,on\nh3,maintenance\n");
         Files.writeString(harness.resolvePath("vms.csv"), """

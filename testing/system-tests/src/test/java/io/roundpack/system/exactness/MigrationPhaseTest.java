@@ -32,7 +32,6 @@ import io.roundpack.planning.MigrationPhase;
 import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.store.InMemoryRunStore;
-import io.roundpack.system.harness.ExpectedFailure;
 import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.ledger.LedgerAudit;
 import io.roundpack.verifier.output.MigrationReplay;
@@ -115,7 +114,6 @@ class MigrationPhaseTest {
     }
 
     @Test
-    @ExpectedFailure("the phase after the resume")
     void resumeCompletesAPhaseInWhichAnEarlierReleaseCountedPartialRounds() throws Exception {
         Workload workload = readWorkload(generateRows(new Random(1), 40, 12), OPTIONS);
         RunOptions options = new RunOptions(
