@@ -29,25 +29,14 @@ final class ClusterTasks {
     /** An interrupt is passed on to the tasks. */
     @CanIgnoreReturnValue
     static <T> List<T> runForEachCluster(FleetDirectory directory, ClusterTask<T> task) throws IOException {
-        return runTasks(directory.getIndex(), task, /* isInterruptible= */ true);
-    }
-
-    @CanIgnoreReturnValue
-    static <T> List<T> runUninterruptibly(FleetDirectory directory, ClusterTask<T> task) throws IOException {
-        return runTasks(directory.getIndex(), task, /* isInterruptible= */ false);
-    }
-
-    private static <T> List<T> runTasks(FleetIndex index, ClusterTask<T> task, boolean isInterruptible)
-            throws IOException {
+        FleetIndex index = directory.getIndex();
         List<Callable<T>> tasks = IntStream.range(0, index.clusterNames().size())
                 .<Callable<T>>mapToObj(cluster -> () -> task.runTask(cluster))
                 .toList();
         ExecutorService executor = Executors.newCachedThreadPool();
         List<T> results = new ArrayList<>();
         try {
-            List<Future<T>> futures = isInterruptible
-                    ? executor.invokeAll(tasks)
-                    : tasks.stream().map(executor::submit).toList();
+            List<Future<T>> futures = executor.invokeAll(tasks);
             for (Future<T> future : futures) {
                 results.add(Uninterruptibles.getUninterruptibly(future));
             }

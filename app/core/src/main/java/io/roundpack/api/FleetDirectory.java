@@ -3,25 +3,24 @@ package io.roundpack.api;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.MoreFiles;
+import io.roundpack.engine.StopReason;
 import io.roundpack.formats.output.FleetFiles;
 import io.roundpack.formats.output.FleetIndex;
 import io.roundpack.model.BadInputException;
-import io.roundpack.model.Outcome;
-import io.roundpack.model.Plan;
-import io.roundpack.model.input.NextHostsCsv;
+import io.roundpack.output.DeliveredResult;
 import io.roundpack.output.DirectoryLock;
-import io.roundpack.output.DirectoryStatus;
 import io.roundpack.output.Json;
 import io.roundpack.output.NextHostsFile;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.ReportFile;
 import io.roundpack.output.ResultFiles;
+import io.roundpack.output.ResultStore;
 import io.roundpack.output.StoredProof;
 import io.roundpack.planning.PlanRisks;
 import io.roundpack.report.ReportHtml;
 import io.roundpack.report.SiteReport;
 import io.roundpack.store.AtomicFiles;
-import io.roundpack.store.StagedFiles;
+import io.roundpack.store.FileTransaction;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -31,15 +30,18 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 
 /**
  * The locked output directory of a fleet. The fleet exists once its index does, and no run is searched or submitted
  * before that. So a directory without an index can be set up again, and one with an index can be resumed.
  */
 final class FleetDirectory implements Closeable {
-    private static final Set<String> INTERRUPTION_REASONS =
-            Set.of("cancelled", "detached", "cluster_unreachable", "failed", "tasks_failed");
+    private static final Set<StopReason> INTERRUPTION_REASONS = Set.of(
+            StopReason.CANCELLED,
+            StopReason.DETACHED,
+            StopReason.CLUSTER_UNREACHABLE,
+            StopReason.FAILED,
+            StopReason.TASKS_FAILED);
 
     private final Path path;
     private final FleetIndex index;
@@ -105,95 +107,60 @@ final class FleetDirectory implements Closeable {
         }
     }
 
-    /** Returns whether every cluster has ended without an interruption, by the totals or else by its own result. */
+    /** Returns whether every cluster has a result that no interruption has ended. */
     boolean hasStopped() {
-        try {
-            return Json.readObject(path.resolve(FleetFiles.RESULT_FILE_NAME)).get("clusters")
-                            instanceof List<?> clusters
-                    && clusters.stream()
-                            .noneMatch(cluster -> cluster instanceof Map<?, ?> fields
-                                    && INTERRUPTION_REASONS.contains(String.valueOf(fields.get("stop_reason"))));
-        } catch (IOException e) {
-            // The totals are missing or damaged.
-            return listRunDirectories().stream().allMatch(FleetDirectory::hasRunStopped);
-        }
+        return listRunDirectories().stream().allMatch(FleetDirectory::hasRunStopped);
     }
 
     private static boolean hasRunStopped(Path runDirectory) {
         try {
-            return DirectoryStatus.readStatus(runDirectory)
-                    .stop()
-                    .filter(stop -> !INTERRUPTION_REASONS.contains(stop.formatReason()))
+            return ResultStore.readStop(runDirectory)
+                    .filter(stop -> !INTERRUPTION_REASONS.contains(stop.reason()))
                     .isPresent();
-        } catch (IOException | BadInputException e) {
+        } catch (IOException e) {
             // Opening the run reports the damage.
             return false;
         }
     }
 
-    boolean keepsTotalsAfterFailure() {
-        try {
-            return Json.readObject(path.resolve(FleetFiles.RESULT_FILE_NAME)).get("outcome") instanceof String name
-                    && Outcome.parseName(name).isKeptAfterFailure()
-                    && (Outcome.parseName(name) != Outcome.CANCELLED
-                            || listRunDirectories().stream().allMatch(FleetDirectory::keepsResultAfterFailure));
-        } catch (IOException | IllegalArgumentException e) {
-            // The totals are missing or damaged.
-            return false;
-        }
+    boolean hasTotals() {
+        return Files.exists(path.resolve(FleetFiles.RESULT_FILE_NAME));
     }
 
-    private static boolean keepsResultAfterFailure(Path runDirectory) {
-        try {
-            return ResultFiles.isKeptAfterFailure(ResultFiles.readDeliveredResult(runDirectory));
-        } catch (IOException | BadInputException e) {
-            // An unreadable result does not show that the totals lack a search.
-            return true;
-        }
-    }
-
-    /**
-     * Replaces all files of the totals, or none. While result.json exists, they describe the same results.
-     *
-     * @param fleet the results that the clusters' files hold
-     */
-    void writeTotals(FleetResult fleet) throws IOException {
-        List<Path> runDirectories = listRunDirectories();
-        writeTotals(fleet, UnaryOperator.identity(), () -> {
-            for (int cluster = 0; cluster < runDirectories.size(); cluster++) {
-                ResultFiles.checkDelivered(
-                        runDirectories.get(cluster), fleet.clusterResults().get(cluster));
+    /** Publishes {@code results} and their totals, {@code fleet}, in one transaction. */
+    void publishResults(List<OutputDirectory> runDirectories, List<DeliveredResult> results, FleetResult fleet)
+            throws IOException {
+        lock.runWrite(() -> {
+            try (FileTransaction transaction = new FileTransaction(path)) {
+                stageTotals(
+                        transaction,
+                        fleet,
+                        ClusterTasks.runForEachCluster(
+                                this,
+                                cluster -> new ResultFiles(runDirectories.get(cluster))
+                                        .stageResult(transaction, results.get(cluster))));
+                lock.checkHeld();
+                for (OutputDirectory runDirectory : runDirectories) {
+                    runDirectory.checkLock();
+                }
+                transaction.commitFiles();
             }
         });
     }
 
-    /**
-     * As {@link #writeTotals(FleetResult)}, for results that are staged.
-     *
-     * @param resolver returns the path of the new content of a cluster's file
-     * @param clusterPublication is called between the staging and the replacement of the totals
-     */
-    void writeTotals(FleetResult fleet, UnaryOperator<Path> resolver, StagedFiles.Publication clusterPublication)
+    private void stageTotals(FileTransaction transaction, FleetResult fleet, List<FleetFiles.ClusterFiles> clusters)
             throws IOException {
-        lock.checkHeld();
-        Map<String, byte[]> tables = new LinkedHashMap<>(FleetFiles.deriveFiles(path, index, resolver));
+        Map<String, byte[]> tables = new LinkedHashMap<>(FleetFiles.deriveFiles(clusters, index));
         byte[] json = requireNonNull(tables.remove(FleetFiles.RESULT_FILE_NAME));
-        List<Plan> plans = fleet.listPlans();
-        if (plans.get(0).getWorkload().hasCurrentHosts()
-                && !(holdsTables(tables) && NextHostsFile.isUsable(path, plans))) {
-            tables.put(NextHostsCsv.FILE_NAME, NextHostsCsv.formatHosts(plans));
+        for (Map.Entry<String, byte[]> table : tables.entrySet()) {
+            transaction.stageFile(path.resolve(table.getKey()), table.getValue());
         }
-        try (StagedFiles files = new StagedFiles(path, FleetFiles.RESULT_FILE_NAME, json)) {
-            for (Map.Entry<String, byte[]> table : tables.entrySet()) {
-                files.stageFile(table.getKey(), table.getValue());
-            }
-            ReportFile.stageReport(files, path, () -> formatReport(fleet));
-            files.finishStaging();
-            lock.runWrite(() -> StagedFiles.runPublication(() -> {
-                clusterPublication.replaceFiles();
-                files.replaceFiles();
-            }));
+        if (fleet.listPlans().get(0).getWorkload().hasCurrentHosts()) {
+            NextHostsFile.stageFile(transaction, path, fleet.listPlans(), ResultFiles.holdsTables(path, tables));
         }
+        Path jsonFile = path.resolve(FleetFiles.RESULT_FILE_NAME);
+        transaction.stageFile(jsonFile, json);
+        ReportFile.stageReport(transaction, path, !AtomicFiles.hasContent(jsonFile, json), () -> formatReport(fleet));
     }
 
     /** Returns whether the bound of the run in {@code runDirectory} was refuted after the totals were written. */
@@ -216,12 +183,6 @@ final class FleetDirectory implements Closeable {
             Files.deleteIfExists(path.resolve(ReportHtml.FILE_NAME));
             AtomicFiles.syncPath(path);
         });
-    }
-
-    private boolean holdsTables(Map<String, byte[]> tables) {
-        return Files.exists(path.resolve(FleetFiles.RESULT_FILE_NAME))
-                && tables.entrySet().stream()
-                        .allMatch(table -> AtomicFiles.hasContent(path.resolve(table.getKey()), table.getValue()));
     }
 
     private byte[] formatReport(FleetResult fleet) throws IOException {

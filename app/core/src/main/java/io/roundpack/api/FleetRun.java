@@ -10,10 +10,10 @@ import io.roundpack.formats.output.FleetIndex;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.SiteLimits;
 import io.roundpack.model.Workload;
+import io.roundpack.output.Delivery;
 import io.roundpack.output.DirectoryBusyException;
 import io.roundpack.output.OutputDirectory;
-import io.roundpack.output.ResultFiles;
-import io.roundpack.output.RunResult;
+import io.roundpack.output.ResultBuilder;
 import io.roundpack.output.proto.RunFile;
 import java.io.Closeable;
 import java.io.IOException;
@@ -186,14 +186,14 @@ public final class FleetRun implements Closeable {
         try (FleetDirectory directory = FleetDirectory.openFleet(outputDirectory);
                 Closer closer = Closer.create()) {
             List<Path> runPaths = directory.listRunDirectories();
-            FleetTransaction transaction = new FleetTransaction(directory);
+            FleetDelivery delivery = new FleetDelivery(directory);
             Consumer<OutputDirectory> owner = runDirectory -> {
                 synchronized (closer) {
                     closer.register(runDirectory);
                 }
-                transaction.addDirectory(runDirectory);
+                delivery.addDirectory(runDirectory);
             };
-            return transaction.collectResults(index -> {
+            return delivery.collectResults(index -> {
                 Path path = runPaths.get(index);
                 RunFile runFile = readRunFile(path);
                 Backend backend = options.backendSelector.selectBackend(Backend.readSettings(runFile));
@@ -208,18 +208,14 @@ public final class FleetRun implements Closeable {
         }
     }
 
-    /** Returns the result in {@code runDirectory}, after writing it again if {@code maxGap} is a new limit or a file is damaged. */
-    private static RunResult applyMaxGap(OutputDirectory runDirectory, OptionalInt maxGap) throws IOException {
+    /** Returns the stored result of a run that no cluster owns, under {@code maxGap} if that is present. */
+    private static Delivery applyMaxGap(OutputDirectory runDirectory, OptionalInt maxGap) throws IOException {
         RunFile.Builder runFile = runDirectory.getRunFile().toBuilder();
         maxGap.ifPresent(runFile::setMaxGap);
-        runDirectory.getPendingFiles().deferRunFile();
-        runDirectory.writeRunFile(runFile.build());
-        RunResult result = ResultFiles.readPendingResult(runDirectory);
-        return result.maxGap().equals(runDirectory.getMaxGap())
-                        && new ResultFiles(runDirectory, runFile.getDefinition())
-                                .holdsCurrentResult(result.plan().getWorkload())
-                ? result
-                : ResultFiles.deliverPlan(runDirectory, result, result.getHostCount());
+        runDirectory.deferRunFile(runFile.build());
+        ResultBuilder builder = new ResultBuilder(runDirectory, RunSetup.parseWorkload(runFile.getDefinition()));
+        return Delivery.of(builder.reviseResult(builder.readResult()
+                .orElseThrow(() -> new IOException(runDirectory.getPath() + " holds no result. Resume the run."))));
     }
 
     private static SolveOptions deriveRunOptions(SolveOptions options, FleetIndex index) {
@@ -261,13 +257,13 @@ public final class FleetRun implements Closeable {
         List<ProgressListener> clusterListeners =
                 directory.getIndex().clusterNames().stream().map(listeners).toList();
         Duration outputDelay = estimateOutputDelay();
-        FleetTransaction transaction = new FleetTransaction(directory);
-        runs.values().forEach(run -> transaction.addDirectory(run.getDirectory()));
+        FleetDelivery delivery = new FleetDelivery(directory);
+        runs.values().forEach(run -> delivery.addDirectory(run.getDirectory()));
         openFailures.forEach(
                 (cluster, failure) -> new ListenerQueue(clusterListeners.get(cluster), failure::addSuppressed)
                         .onWarning("Only the other clusters continue. " + failure.getMessage()));
         try {
-            FleetResult fleet = transaction.collectResults(
+            FleetResult fleet = delivery.collectResults(
                     cluster -> getRun(cluster).produceResult(clusterListeners.get(cluster), outputDelay));
             runForEachCluster(directory, cluster -> {
                 getRun(cluster).awaitListener();

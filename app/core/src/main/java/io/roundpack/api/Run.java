@@ -7,12 +7,14 @@ import io.roundpack.api.ClusterExecution.StartMode;
 import io.roundpack.engine.StopReason;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Workload;
+import io.roundpack.output.DeliveredResult;
+import io.roundpack.output.Delivery;
 import io.roundpack.output.OutputDirectory;
+import io.roundpack.output.ResultBuilder;
 import io.roundpack.output.ResultFiles;
 import io.roundpack.output.RoundLog;
 import io.roundpack.output.RunResult;
 import io.roundpack.output.Stop;
-import io.roundpack.output.StoredProof;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.service.client.ClusterClient;
 import java.io.Closeable;
@@ -142,7 +144,11 @@ public final class Run implements Closeable {
      * @throws IOException if no round is committed or the files cannot be written
      */
     public RunResult solve(ProgressListener listener) throws IOException, InterruptedException {
-        RunResult result = produceResult(listener, estimateOutputDelay());
+        Delivery delivery = produceResult(listener, estimateOutputDelay());
+        RunResult result;
+        try (CpuPermit unused = CpuPermit.acquire(RunDeadlines.getRemainingTime(setupDeadlines.cutoff()))) {
+            result = new ResultFiles(directory).publishResult(delivery);
+        }
         awaitListener();
         return result;
     }
@@ -179,28 +185,27 @@ public final class Run implements Closeable {
     }
 
     /**
-     * As {@link #solve}, but {@code listener} may not have received all rounds yet.
+     * As {@link #solve}, but the result is not published, and {@code listener} may not have received all rounds yet.
      *
      * @param outputDelay what the disk and the other runs of this process add to the time of the output
      */
-    RunResult produceResult(ProgressListener listener, Duration outputDelay) throws IOException, InterruptedException {
+    Delivery produceResult(ProgressListener listener, Duration outputDelay) throws IOException, InterruptedException {
         RunDeadlines deadlines = setupDeadlines.reserveTime(outputDelay);
-        ResultWriter resultWriter = new ResultWriter(setup, deadlines);
+        ResultProducer producer = new ResultProducer(setup, deadlines);
         ListenerQueue queue = new ListenerQueue(listener, monitor::reportFailure);
         listenerQueue = queue;
-        ResultFiles files = new ResultFiles(directory, launcher.getDefinition());
-        Optional<RunResult> storedResult = files.readResult(setup.workload());
-        if (storedResult.isPresent()
-                && new FinalResultCheck(setup, deadlines, queue).confirmResult(storedResult.get())) {
-            RunResult result = storedResult.get();
-            // The outcome in result.json must follow a new limit on the gap.
-            return (result.isOptimal() || result.maxGap().equals(directory.getMaxGap()))
+        ResultBuilder builder = new ResultBuilder(directory, setup.workload());
+        Optional<DeliveredResult> stored = builder.readLastRoundResult();
+        if (stored.isPresent()
+                && new FinalResultCheck(setup, deadlines, queue)
+                        .confirmResult(stored.get().result())) {
+            RunResult result = stored.get().result();
+            return builder.isUpToDate(stored.get())
                             && (deadlines.cutoff().isExpired()
                                     || monitor.isStopRequested()
-                                    || !StoredProof.isOwed(directory.getPath()))
-                            && files.holdsCurrentResult(setup.workload())
-                    ? result
-                    : resultWriter.writeResult(
+                                    || !result.bound().isOwed())
+                    ? Delivery.of(stored.get())
+                    : producer.buildResult(
                             launcher.getDefinition(),
                             result.stop(),
                             Optional.empty(),
@@ -221,7 +226,7 @@ public final class Run implements Closeable {
                 // Fences the abandoned thread, so that no round is committed after the result.
                 directory.getStore().acquireEpoch();
             }
-            RunResult result = resultWriter.writeResult(
+            Delivery delivery = producer.buildResult(
                     launcher.getDefinition(),
                     stop,
                     execution.findBackend().filter(backend -> hasReturned),
@@ -230,7 +235,7 @@ public final class Run implements Closeable {
             if (deadlines.search().isExpired()) {
                 SettingsChanges.discardUnsentDeadlines(directory);
             }
-            return result;
+            return delivery;
         } finally {
             executionShutdown = shutdown.get();
         }

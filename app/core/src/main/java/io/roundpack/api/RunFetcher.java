@@ -4,12 +4,13 @@ import com.google.common.io.Closer;
 import io.roundpack.api.ClusterExecution.StartMode;
 import io.roundpack.engine.StopReason;
 import io.roundpack.model.Workload;
+import io.roundpack.output.DeliveredResult;
+import io.roundpack.output.Delivery;
 import io.roundpack.output.OutputDirectory;
-import io.roundpack.output.PendingFiles;
+import io.roundpack.output.ResultBuilder;
 import io.roundpack.output.ResultFiles;
 import io.roundpack.output.RunResult;
 import io.roundpack.output.Stop;
-import io.roundpack.output.StoredProof;
 import io.roundpack.output.proto.RunFile;
 import io.roundpack.runtime.JavaCommand;
 import io.roundpack.service.client.ClusterClient;
@@ -17,7 +18,6 @@ import io.roundpack.service.client.DataLossException;
 import io.roundpack.service.client.RunFollower;
 import io.roundpack.service.proto.RunDefinition;
 import io.roundpack.service.proto.RunStatus;
-import io.roundpack.store.StagedFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -36,24 +36,18 @@ final class RunFetcher {
             throws IOException {
         try (Closer closer = Closer.create()) {
             List<OutputDirectory> opened = new ArrayList<>();
-            RunResult result = fetchRun(cluster, runId, outputDirectory, newMaxGap, directory -> {
-                opened.add(closer.register(directory));
-                directory.getPendingFiles().deferResult();
-            });
-            PendingFiles files = opened.get(0).getPendingFiles();
-            if (result.stop().reason() != StopReason.FAILED || files.hasFailedResult()) {
-                StagedFiles.runPublication(files::replaceFiles);
-            }
-            return result;
+            Delivery delivery = fetchRun(
+                    cluster, runId, outputDirectory, newMaxGap, directory -> opened.add(closer.register(directory)));
+            return new ResultFiles(opened.get(0)).publishResult(delivery);
         }
     }
 
     /**
-     * As {@link Run#fetch}, but defers the changes of an existing run.pb.
+     * As {@link Run#fetch}, but publishes neither the result nor the changes of an existing run.pb.
      *
-     * @param owner receives the directory once it is open. It publishes the deferred files, and closes the directory.
+     * @param owner receives the directory once it is open. It closes the directory.
      */
-    static RunResult fetchRun(
+    static Delivery fetchRun(
             Backend.Cluster cluster,
             String runId,
             Path outputDirectory,
@@ -77,8 +71,7 @@ final class RunFetcher {
                     ? OutputDirectory.openRun(outputDirectory, stored.get(), stored.get())
                     : OutputDirectory.createRun(outputDirectory, runFile);
             owner.accept(directory);
-            directory.getPendingFiles().deferRunFile();
-            directory.writeRunFile(runFile);
+            directory.deferRunFile(runFile);
             directory.recordSubmission();
             RunSetup setup = new RunSetup(
                     workload,
@@ -93,7 +86,7 @@ final class RunFetcher {
                     null);
             RunDeadlines deadlines = setup.createDeadlines();
             // The run's deadline does not apply to this command.
-            ResultWriter writer = new ResultWriter(setup, deadlines.extendTo(RunDeadlines.LATE_SPARE_TIME));
+            ResultProducer producer = new ResultProducer(setup, deadlines.extendTo(RunDeadlines.LATE_SPARE_TIME));
             RunFollower follower = new RunFollower(client, runId, directory.getStore(), () -> {});
             Stop stop = copyRounds(follower);
             // A run has no round while it is queued, nor if it was cancelled or failed then.
@@ -103,20 +96,25 @@ final class RunFetcher {
 
             // The stored result counts only if it is that of the last round, which may have just been copied.
             var unused = directory.getRoundLog().appendNewRounds();
-            ResultFiles files = new ResultFiles(directory, definition);
-            Optional<RunResult> storedResult = files.readResult(setup.workload());
+            ResultBuilder results = new ResultBuilder(directory, workload);
+            DeliveredResult earlier = results.readLastRoundResult().orElse(null);
+            if (earlier == null) {
+                return producer.buildResult(definition, stop);
+            }
+            RunResult result = earlier.result();
+            if (results.isUpToDate(earlier)
+                    && directory.getRoundLog().getRejection().isEmpty()
+                    && status.hasStop()
+                    && results.matchesStop(result, stop)
+                    && (deadlines.cutoff().isExpired() || !result.bound().isOwed())) {
+                return Delivery.of(earlier);
+            }
             // Only the stored stop records that the command which wrote it cancelled the run.
-            Stop resultStop =
-                    stop.isRemoteCancellation() ? files.readCancellation().orElse(stop) : stop;
-            return storedResult.isPresent()
-                            && storedResult.get().maxGap().equals(directory.getMaxGap())
-                            && directory.getRoundLog().getRejection().isEmpty()
-                            && status.hasStop()
-                            && files.matchesStop(storedResult.get(), stop)
-                            && (deadlines.cutoff().isExpired() || !StoredProof.isOwed(outputDirectory))
-                            && files.holdsCurrentResult(workload)
-                    ? storedResult.get()
-                    : writer.writeResult(definition, resultStop);
+            return producer.buildResult(
+                    definition,
+                    stop.isRemoteCancellation() && result.stop().reason() == StopReason.CANCELLED
+                            ? result.stop()
+                            : stop);
         }
     }
 

@@ -20,9 +20,12 @@ record WriteTime(long startNanos, List<Long> stepEndNanos) {
     /** The fsyncs that create a run's directory. */
     static final int SETUP_SYNC_COUNT = 12;
     /** The fsyncs between a run's cutoff and its result.json, with those of a commit that is in progress. */
-    static final int RESULT_SYNC_COUNT = 18;
+    static final int RESULT_SYNC_COUNT = 22;
+
+    /** The fsyncs after a cluster's last commit: those of the batch of rounds that is being copied, and of the next one. */
+    static final int COPY_SYNC_COUNT = 8;
     /** The fsyncs of a fleet's totals. */
-    static final int TOTALS_SYNC_COUNT = 8;
+    static final int TOTALS_SYNC_COUNT = 12;
 
     private static final int PROBE_SYNC_COUNT = 2;
     /** The first step loads classes, which takes 0.3 s with five busy threads on each core. */

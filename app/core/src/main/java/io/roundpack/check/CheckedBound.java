@@ -36,6 +36,11 @@ public record CheckedBound(int hostCount, Status status, String defect, Duration
         return isMoveProofOwed ? Status.OWED : Status.PASSED;
     }
 
+    /** Returns whether the proof check has left a bound undecided. */
+    public boolean isOwed() {
+        return status == Status.OWED || isMoveProofOwed;
+    }
+
     public CheckedBound withMoveProofOwed(boolean isOwed) {
         return new CheckedBound(hostCount, status, defect, checkTime, isOwed);
     }

@@ -9,6 +9,7 @@ import io.roundpack.output.proto.RunFile;
 import io.roundpack.service.proto.RunDefinition;
 import io.roundpack.verifier.output.ArithmeticBound;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 
@@ -35,7 +36,13 @@ public record DirectoryStatus(
         // Read first: a command that ends meanwhile must not appear to have died.
         boolean locked = DirectoryLock.isLocked(directory);
         Optional<RoundReport> lastRound = StoredRounds.readLastRound(directory);
-        Optional<ResultRecord> stored = locked ? Optional.empty() : StoredResult.readRecord(directory, lastRound);
+        // Without result.json, the next command must be one that writes it.
+        Optional<ResultRecord> stored =
+                locked || lastRound.isEmpty() || Files.notExists(directory.resolve(ResultFiles.RESULT_FILE_NAME))
+                        ? Optional.empty()
+                        : ResultStore.readRecord(directory)
+                                .filter(record ->
+                                        record.getRound() == lastRound.get().round());
         RunDefinition definition = ClaimLimits.completeDefinition(runFile.getDefinition());
         return new DirectoryStatus(
                 runFile,
@@ -44,8 +51,10 @@ public record DirectoryStatus(
                 stored.map(ResultRecord::getHostCount)
                         .or(() -> lastRound.flatMap(round -> ClaimLimits.findHostCount(
                                 round, definition.getMovesLimited(), definition.getSharesLimits()))),
-                stored.flatMap(StoredResult::findBound).or(() -> lastRound.map(round -> limitBound(runFile, round))),
-                stored.map(StoredResult::getStop));
+                stored.filter(ResultRecord::hasBound)
+                        .map(DeliveredResult::getBound)
+                        .or(() -> lastRound.map(round -> limitBound(runFile, round))),
+                stored.map(DeliveredResult::getStop));
     }
 
     private static CheckedBound limitBound(RunFile runFile, RoundReport round) {

@@ -2,6 +2,7 @@ package io.roundpack.output;
 
 import io.roundpack.model.Plan;
 import io.roundpack.model.input.NextHostsCsv;
+import io.roundpack.store.FileTransaction;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,8 +13,16 @@ import java.util.List;
 public final class NextHostsFile {
     private NextHostsFile() {}
 
+    /** Stages the file of {@code plans}. {@code isSamePlan} states that the directory already describes them. */
+    public static void stageFile(FileTransaction transaction, Path directory, List<Plan> plans, boolean isSamePlan)
+            throws IOException {
+        if (!isSamePlan || !isUsable(directory, plans)) {
+            transaction.stageFile(directory.resolve(NextHostsCsv.FILE_NAME), NextHostsCsv.formatHosts(plans));
+        }
+    }
+
     /** Returns whether {@code directory} holds the file of {@code plans}, or an edit of it. */
-    public static boolean isUsable(Path directory, List<Plan> plans) throws IOException {
+    private static boolean isUsable(Path directory, List<Plan> plans) throws IOException {
         Path file = directory.resolve(NextHostsCsv.FILE_NAME);
         if (Files.notExists(file)) {
             return false;

@@ -9,6 +9,7 @@ import io.roundpack.output.proto.RunFile;
 import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.ChecksummedFiles;
 import io.roundpack.store.DirectoryRunStore;
+import io.roundpack.store.FileTransaction;
 import io.roundpack.store.RunStore;
 import java.io.Closeable;
 import java.io.IOException;
@@ -28,10 +29,13 @@ public final class OutputDirectory implements Closeable {
 
     private final Path path;
     private final DirectoryLock lock;
-    private final PendingFiles pendingFiles;
+
     private final RunStore store;
     private final RoundLog roundLog;
     private volatile RunFile runFile;
+
+    /** Whether {@link #runFile} is written only together with the next result. */
+    private volatile boolean isRunFileDeferred;
 
     /** {@code previous} is absent for a new run. */
     private OutputDirectory(Path path, @Nullable RunFile previous, RunFile runFile, Runnable stepListener)
@@ -39,7 +43,7 @@ public final class OutputDirectory implements Closeable {
         this.path = path;
         this.runFile = runFile;
         this.lock = DirectoryLock.acquireLock(path);
-        this.pendingFiles = new PendingFiles(path, lock);
+
         try {
             if (previous == null) {
                 checkNoRunFiles(path);
@@ -163,8 +167,24 @@ public final class OutputDirectory implements Closeable {
 
     /** Replaces run.pb. The attachment must not change, nor the spec once a round is committed. */
     public void writeRunFile(RunFile runFile) throws IOException {
-        pendingFiles.writeRunFile(ChecksummedFiles.encodeMessage(runFile).toByteArray());
+        lock.runWrite(() -> AtomicFiles.updateFile(
+                path.resolve(RUN_FILE_NAME),
+                ChecksummedFiles.encodeMessage(runFile).toByteArray()));
         this.runFile = runFile;
+    }
+
+    /** As {@link #writeRunFile}, but run.pb changes only when the next result is published. */
+    public void deferRunFile(RunFile runFile) {
+        this.runFile = runFile;
+        isRunFileDeferred = true;
+    }
+
+    void stageRunFile(FileTransaction transaction) throws IOException {
+        if (isRunFileDeferred) {
+            transaction.stageFile(
+                    path.resolve(RUN_FILE_NAME),
+                    ChecksummedFiles.encodeMessage(runFile).toByteArray());
+        }
     }
 
     public RunFile getRunFile() {
@@ -189,8 +209,8 @@ public final class OutputDirectory implements Closeable {
         lock.checkHeld();
     }
 
-    public PendingFiles getPendingFiles() {
-        return pendingFiles;
+    void runWrite(DirectoryLock.Write write) throws IOException {
+        lock.runWrite(write);
     }
 
     public RoundLog getRoundLog() {
@@ -199,9 +219,7 @@ public final class OutputDirectory implements Closeable {
 
     @Override
     public void close() throws IOException {
-        try (lock) {
-            pendingFiles.discardFiles();
-        }
+        lock.close();
     }
 
     private static void checkNoRunFiles(Path path) {

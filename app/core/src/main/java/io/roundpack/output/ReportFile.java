@@ -1,7 +1,7 @@
 package io.roundpack.output;
 
 import io.roundpack.report.ReportHtml;
-import io.roundpack.store.StagedFiles;
+import io.roundpack.store.FileTransaction;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,7 +24,11 @@ public final class ReportFile {
      *
      * @throws IOException if the report cannot be written, and {@code directory} holds a complete result to keep
      */
-    public static void stageReport(StagedFiles files, Path directory, Formatter formatter) throws IOException {
+    public static void stageReport(FileTransaction files, Path directory, boolean isNewResult, Formatter formatter)
+            throws IOException {
+        if (!isNewResult && Files.exists(directory.resolve(ReportHtml.FILE_NAME))) {
+            return;
+        }
         byte[] report;
         try {
             report = formatter.formatReport();
@@ -33,7 +37,7 @@ public final class ReportFile {
             return;
         }
         try {
-            files.stageFile(ReportHtml.FILE_NAME, report);
+            files.stageFile(directory.resolve(ReportHtml.FILE_NAME), report);
         } catch (IOException e) {
             if (Files.exists(directory.resolve(ResultFiles.RESULT_FILE_NAME))
                     && Files.exists(directory.resolve(ReportHtml.FILE_NAME))) {
@@ -43,8 +47,8 @@ public final class ReportFile {
         }
     }
 
-    private static void omitReport(StagedFiles files, Path directory, Throwable cause) throws IOException {
+    private static void omitReport(FileTransaction files, Path directory, Throwable cause) throws IOException {
         LOGGER.error("The result in {} has no {}", directory, ReportHtml.FILE_NAME, cause);
-        files.stageDeletion(ReportHtml.FILE_NAME);
+        files.stageDeletion(directory.resolve(ReportHtml.FILE_NAME));
     }
 }

@@ -4,49 +4,30 @@ import com.google.protobuf.ByteString;
 import io.roundpack.check.CheckedBound;
 import io.roundpack.check.PlanCheck;
 import io.roundpack.engine.RoundReport;
-import io.roundpack.engine.StopReason;
 import io.roundpack.engine.plan.PlanningOptions;
-import io.roundpack.formats.output.PlanCsv;
 import io.roundpack.migration.DeliveredPlan;
 import io.roundpack.migration.MoveSummary;
-import io.roundpack.model.ExactDemands;
 import io.roundpack.model.Workload;
 import io.roundpack.output.proto.ResultRecord;
 import io.roundpack.planning.MigrationPhase;
 import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.service.proto.RunDefinition;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 
 /**
- * Turns the content of result.pb into a result.
+ * Turns a record into a result.
  *
  * @param rounds from round 0 to that of the result
  * @param refinement the stored blob of the last of {@code rounds}, which holds the move certificates
  */
 record ResultDecoder(RunDefinition definition, Workload workload, List<RoundReport> rounds, ByteString refinement) {
-    /** Returns whether {@code record} is of a release that stated the bounds of rounded demands as proven. */
-    static boolean hasRoundedClaims(ResultRecord record, Workload workload) {
-        return !record.hasBound() && ExactDemands.isRounded(workload);
-    }
 
-    RunResult readResult(Path directory, ResultRecord record) throws IOException {
-        return createResult(readPlan(directory, record), record);
-    }
-
-    DeliveredPlan readPlan(Path directory, ResultRecord record) throws IOException {
-        // Version 0.1.0 stored its plan only as placement.csv.
-        return record.getPlans().isEmpty()
-                ? new DeliveredPlan(
-                        PlanCsv.parsePlacement(
-                                Files.readAllBytes(directory.resolve(PlanCsv.PLACEMENT_FILE_NAME)), workload),
-                        Optional.empty())
-                : decodePlan(record.getPlans(), OptionalInt.of(record.getHostCount()));
+    RunResult decodeResult(ResultRecord record) throws IOException {
+        return createResult(decodePlan(record.getPlans(), OptionalInt.of(record.getHostCount())), record);
     }
 
     /** Returns the plan with the counting bound on moves. */
@@ -64,22 +45,14 @@ record ResultDecoder(RunDefinition definition, Workload workload, List<RoundRepo
                 .moves();
     }
 
-    /** A result of a release before 0.3.0 has only the stop reason. */
-    private static boolean isSearchMissing(ResultRecord record) {
-        return record.getSearchMissing()
-                || (record.getStop().getReason() == StopReason.DEADLINE_WITHOUT_SEARCH && !record.getSearchWaived());
-    }
-
     RunResult createResult(DeliveredPlan delivered, ResultRecord record) throws IOException {
         RoundReport round = rounds.get(rounds.size() - 1);
         OptionalInt maxHosts =
                 PlanningOptions.parseFrom(definition.getSpec().getPlanningOptions()).objectiveTarget().stream()
                         .map(target -> target + workload.getSpareHostCount())
                         .findFirst();
-        CheckedBound bound =
-                StoredResult.findBound(record).orElseGet(() -> CheckedBound.createUnchecked(round.lowerBound()));
-        // A release before 0.3.0 read no certificate, although a later leader may have stored some.
-        Optional<MoveSummary> moves = record.hasBound() ? applyCertificates(delivered, bound) : delivered.moves();
+        CheckedBound bound = DeliveredResult.getBound(record);
+        Optional<MoveSummary> moves = applyCertificates(delivered, bound);
         MigrationPhase phase = MigrationPhase.fromRounds(rounds);
         // A run of release 0.1.0 has no migration phase that could be continued.
         boolean isMoveSearchMissing = moves.isPresent()
@@ -95,11 +68,11 @@ record ResultDecoder(RunDefinition definition, Workload workload, List<RoundRepo
                 delivered.plan(),
                 round,
                 bound,
-                StoredResult.getStop(record),
+                DeliveredResult.getStop(record),
                 Duration.ofNanos(record.getWallNanos()),
                 maxHosts,
                 record.hasMaxGap() ? OptionalInt.of(record.getMaxGap()) : OptionalInt.empty(),
-                isSearchMissing(record),
+                record.getSearchMissing(),
                 record.getUsableHostSearchMissing(),
                 isMoveSearchMissing,
                 moves,

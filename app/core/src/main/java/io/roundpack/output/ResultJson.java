@@ -25,12 +25,14 @@ final class ResultJson {
     private ResultJson() {}
 
     static Map<String, Object> describeResult(
-            RunResult result, RunDefinition definition, RunReader store, byte[] placement) throws IOException {
+            DeliveredResult delivered, RunDefinition definition, RunReader store, byte[] placement) throws IOException {
+        RunResult result = delivered.result();
         RoundReport round = result.lastRound();
         Workload workload = result.plan().getWorkload();
         Map<String, Object> fields = new LinkedHashMap<>();
         fields.put("format_version", OutputDirectory.FORMAT_VERSION);
         fields.put("run_id", definition.getRunId());
+        fields.put(FleetFiles.RESULT_ID_FIELD, DeliveredResult.computeId(delivered.record()));
         fields.put("outcome", result.getOutcome().formatName());
         fields.put("status", result.isOptimal() ? "optimal" : "feasible");
         fields.put("hosts", result.getHostCount());

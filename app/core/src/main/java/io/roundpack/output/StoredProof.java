@@ -25,7 +25,7 @@ public final class StoredProof {
     /** Explains a failed proof check, or a ledger of another build that the audit rejects, as release 0.1.0 could commit. */
     public static Optional<String> findDefect(Path directory, DirectoryStatus status) throws IOException {
         Optional<CheckedBound> failure =
-                StoredResult.readLastBound(directory).filter(bound -> bound.status() == CheckedBound.Status.FAILED);
+                ResultStore.readBound(directory).filter(bound -> bound.status() == CheckedBound.Status.FAILED);
         if (failure.isPresent()) {
             return Optional.of(describeDefect(failure.get().defect()));
         }
@@ -42,16 +42,9 @@ public final class StoredProof {
         }
     }
 
-    /** Returns whether the proof check has left a bound of the result in {@code directory} undecided. */
-    public static boolean isOwed(Path directory) throws IOException {
-        return StoredResult.readLastBound(directory)
-                .filter(bound -> bound.status() == CheckedBound.Status.OWED || bound.isMoveProofOwed())
-                .isPresent();
-    }
-
     /** Returns whether the proof check has refuted the bound of the result in {@code directory}. */
     public static boolean isRefuted(Path directory) throws IOException {
-        return StoredResult.readLastBound(directory)
+        return ResultStore.readBound(directory)
                 .filter(bound -> bound.status() == CheckedBound.Status.FAILED)
                 .isPresent();
     }

@@ -48,7 +48,7 @@ final class StoredRounds {
                 Files.exists(roundsFile) ? CharMatcher.is('\n').countIn(Files.readString(roundsFile, ISO_8859_1)) : 0;
         return Math.max(
                 lineCount,
-                StoredResult.readRecord(directory)
+                ResultStore.readRecord(directory)
                         .map(record -> record.getRound() + 1)
                         .orElse(0));
     }

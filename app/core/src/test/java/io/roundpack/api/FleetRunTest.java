@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.Deadline;
+import io.roundpack.formats.output.FleetFiles;
+import io.roundpack.formats.output.FleetIndex;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.Outcome;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.output.OutputDirectory;
-import io.roundpack.output.ResultFiles;
-import io.roundpack.output.RunResult;
 import io.roundpack.output.proto.RunFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -49,24 +49,15 @@ class FleetRunTest {
     }
 
     @Test
-    void aResultThatAnotherCommandHasReplacedIsNotDeliveredAgain() throws Exception {
-        RunResult stale = solveAndResumeFirstCluster().clusterResults().get(0);
-        Path path = getFirstRunDirectory();
-
-        try (OutputDirectory output = OutputDirectory.openRun(path, OutputDirectory.readRunFile(path))) {
-            assertThatThrownBy(() -> ResultFiles.deliverPlan(output, stale, stale.getHostCount()))
-                    .hasMessageContaining("Another command");
-        }
-        assertThat(ResultFiles.readDeliveredResult(path).isOptimal()).isTrue();
-    }
-
-    @Test
-    void noTotalsAreWrittenForAResultThatAnotherCommandHasReplaced() throws Exception {
+    void theTotalsFollowAResultThatAnotherCommandHasReplaced() throws Exception {
         FleetResult stale = solveAndResumeFirstCluster();
 
-        try (FleetDirectory output = FleetDirectory.openFleet(directory)) {
-            assertThatThrownBy(() -> output.writeTotals(stale)).hasMessageContaining("Another command");
-        }
+        FleetResult fleet = FleetRun.fetch(directory, new SolveOptions());
+
+        assertThat(stale.clusterResults().get(0).isOptimal()).isFalse();
+        assertThat(fleet.clusterResults().get(0).isOptimal()).isTrue();
+        assertThat(FleetFiles.matchesClusters(directory, FleetIndex.readIndex(directory)))
+                .isTrue();
     }
 
     /** The table of a locked directory cannot be written again. */

@@ -54,17 +54,20 @@ class WriteTimeTest {
                 .filter(event -> String.valueOf(event.<String>getValue("path")).startsWith(directory.toString()))
                 .toList();
 
-        assertThat(countSyncs(syncs, "RunSetup")).isGreaterThanOrEqualTo(2 * WriteTime.SETUP_SYNC_COUNT);
-        assertThat(countSyncs(syncs, "ResultWriter"))
-                .isBetween(1L, 2L * (WriteTime.RESULT_SYNC_COUNT - ABANDONMENT_SYNC_COUNT));
-        assertThat(countSyncs(syncs, "FleetDirectory.writeTotals")).isBetween(1L, (long) WriteTime.TOTALS_SYNC_COUNT);
+        long setupCount = countSyncs(syncs, "RunSetup");
+        assertThat(setupCount).isGreaterThanOrEqualTo(2 * WriteTime.SETUP_SYNC_COUNT);
+        // A transaction syncs on threads of its own.
+        assertThat(countSyncs(syncs, "ResultProducer") + countSyncs(syncs, "FileTransaction"))
+                .isBetween(
+                        1L, 2L * (WriteTime.RESULT_SYNC_COUNT - ABANDONMENT_SYNC_COUNT) + WriteTime.TOTALS_SYNC_COUNT);
     }
 
     @Test
     void aRunWhoseWritesNeedAllItsTimeDeliversRoundZeroAtOnce() throws Exception {
         SolveOptions options = new SolveOptions().setWorkerCount(1).setDeadline(Duration.ofHours(1));
         try (Run run = Run.create(readClusters().get(0), directory, options)) {
-            RunResult result = run.produceResult(round -> {}, Duration.ofHours(1));
+            RunResult result =
+                    run.produceResult(round -> {}, Duration.ofHours(1)).reported();
 
             assertThat(result.lastRound().round()).isZero();
             assertThat(result.stop().reason()).isEqualTo(StopReason.DEADLINE_WITHOUT_SEARCH);
@@ -146,7 +149,7 @@ class WriteTimeTest {
                 .filter(event -> event.getStackTrace().getFrames().stream()
                         .map(frame -> frame.getMethod().getType().getName() + "."
                                 + frame.getMethod().getName())
-                        .anyMatch(name -> name.startsWith("io.roundpack.api." + callerName)))
+                        .anyMatch(name -> name.contains("." + callerName)))
                 .count();
     }
 }

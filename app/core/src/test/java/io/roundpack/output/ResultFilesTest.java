@@ -48,11 +48,12 @@ class ResultFilesTest {
         RunFile runFile = OutputDirectory.readRunFile(directory);
 
         try (OutputDirectory output = OutputDirectory.openRun(directory, runFile)) {
-            ResultFiles files = new ResultFiles(output, runFile.getDefinition(), report -> {
+            ResultFiles files = new ResultFiles(output, report -> {
                 throw new OutOfMemoryError("Java heap space");
             });
-            files.writeResult(
-                    files.preparePlan(workload, Duration.ZERO), result.stop(), result.bound(), result.wallTime());
+            ResultBuilder builder = new ResultBuilder(output, workload);
+            files.publishResult(builder.buildResult(
+                    builder.preparePlan(Duration.ZERO), result.stop(), result.bound(), result.wallTime()));
         }
 
         assertThat(auditFiles().plan().getHostCount()).isEqualTo(2);

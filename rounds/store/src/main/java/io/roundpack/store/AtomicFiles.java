@@ -18,7 +18,6 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Set;
-import java.util.regex.Pattern;
 
 /** Owner-only file writes that a crash or a power loss leaves either complete or absent. */
 public final class AtomicFiles {
@@ -149,12 +148,6 @@ public final class AtomicFiles {
         } finally {
             Files.deleteIfExists(temporaryFile);
         }
-    }
-
-    /** Returns whether {@code candidate} has a name that {@link #writeTemporaryFile} gives the content of {@code file}. */
-    static boolean isTemporaryFile(Path candidate, Path file) {
-        return String.valueOf(candidate.getFileName())
-                .matches(Pattern.quote("." + file.getFileName()) + "[0-9]+" + Pattern.quote(TEMPORARY_SUFFIX));
     }
 
     static Path writeTemporaryFile(Path file, ContentWriter content) throws IOException {

@@ -4,7 +4,6 @@ import io.roundpack.api.FleetRun;
 import io.roundpack.api.Run;
 import io.roundpack.api.SolveOptions;
 import io.roundpack.model.BadInputException;
-import io.roundpack.store.StagedFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -40,8 +39,7 @@ public final class FetchCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        // A signal ends this command at once, since it has no search to stop.
-        StagedFiles.registerShutdownHook();
+
         SolveOptions options = maxGap.applyTo(new SolveOptions());
         if (run.findFleetDirectory().isPresent()) {
             if (outputDirectory != null) {

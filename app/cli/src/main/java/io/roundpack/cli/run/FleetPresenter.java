@@ -21,6 +21,7 @@ import io.roundpack.planning.PlanSummary;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToIntFunction;
 
@@ -77,10 +78,10 @@ record FleetPresenter(RunPresenter presenter, Path directory) {
         presenter.printLine("Result:       " + directory.resolve(FleetFiles.RESULT_FILE_NAME));
         presenter.printReportPath(directory);
         StopReason reason = results.stream()
-                .map(result -> result.stop().reason())
-                .filter(candidate -> !StopText.isFinal(candidate))
-                .findFirst()
-                .orElse(StopReason.OPTIMAL);
+                .map(RunResult::stop)
+                .min(Comparator.comparingInt(stop -> FleetFiles.rankStopReason(stop.formatReason())))
+                .orElseThrow()
+                .reason();
         presenter.printLine((StopText.isFinal(reason) ? "To verify:    " : "To resume:    ")
                 + StopText.suggestCommand(reason, /* deadlinePassed= */ false, directory));
         InputSummary.listInputWarnings(results.get(0).plan().getWorkload().getSource())

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.jr.ob.JSON;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Outcome;
@@ -24,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.function.BinaryOperator;
-import java.util.function.UnaryOperator;
 
 /**
  * Derives a fleet's result files from those of its clusters' runs. Clusters share no host, so their host counts and
@@ -32,6 +32,9 @@ import java.util.function.UnaryOperator;
  */
 public final class FleetFiles {
     public static final String RESULT_FILE_NAME = "result.json";
+    /** Absent in a result of a release up to 0.7.0. */
+    public static final String RESULT_ID_FIELD = "result_id";
+
     /** Present beside bound_caveat, except in a result of a release up to 0.3.0. */
     public static final String ANY_SIZE_BOUND_FIELD = "lower_bound_any_size";
 
@@ -62,26 +65,48 @@ public final class FleetFiles {
             "worker_seconds");
     private static final List<String> MAXIMIZED_FIELDS = List.of("migration_steps", "rounds", "wall_seconds");
     private static final List<String> CLUSTER_FIELDS = List.of(
-            "run_id", "outcome", "status", "hosts", "lower_bound", "gap", "migrations", "hosts_to_add", "stop_reason");
+            "run_id",
+            RESULT_ID_FIELD,
+            "outcome",
+            "status",
+            "hosts",
+            "lower_bound",
+            "gap",
+            "migrations",
+            "hosts_to_add",
+            "stop_reason");
+    /** The most urgent first. */
+    private static final List<String> RESUMABLE_STOP_REASONS = List.of(
+            "failed",
+            "tasks_failed",
+            "deadline_without_search",
+            "cluster_unreachable",
+            "detached",
+            "cancelled",
+            "deadline",
+            "max_worker_seconds",
+            "max_rounds");
+
     private static final JSON CODEC =
             JSON.std.with(JSON.Feature.USE_BIG_DECIMAL_FOR_FLOATS, JSON.Feature.PRETTY_PRINT_OUTPUT);
 
     private FleetFiles() {}
 
-    /** Returns the content of each file by its name. result.json is last. */
-    public static Map<String, byte[]> deriveFiles(Path directory, FleetIndex index) throws IOException {
-        return deriveFiles(directory, index, UnaryOperator.identity());
-    }
+    /**
+     * The result of one cluster.
+     *
+     * @param fields those of its result.json
+     * @param tables the content of each of {@link #TABLE_FILE_NAMES} that it has
+     */
+    public record ClusterFiles(Map<String, Object> fields, Map<String, byte[]> tables) {}
 
-    /** As {@link #deriveFiles(Path, FleetIndex)}, but reads each file of a cluster from the path that {@code resolver} gives it. */
-    public static Map<String, byte[]> deriveFiles(Path directory, FleetIndex index, UnaryOperator<Path> resolver)
-            throws IOException {
-        List<Path> runDirectories = index.listRunDirectories(directory);
+    /** Returns the content of each file of the totals by its name. result.json is last. */
+    public static Map<String, byte[]> deriveFiles(List<ClusterFiles> clusters, FleetIndex index) throws IOException {
         Map<String, byte[]> contents = new LinkedHashMap<>();
-        Map<String, Object> total = sumResults(runDirectories, index, resolver);
+        Map<String, Object> total = sumResults(clusters, index);
         for (String fileName : TABLE_FILE_NAMES) {
-            if (runDirectories.stream().anyMatch(run -> Files.exists(resolver.apply(run.resolve(fileName))))) {
-                byte[] table = joinTables(runDirectories, fileName, index, resolver);
+            if (clusters.stream().anyMatch(cluster -> cluster.tables.containsKey(fileName))) {
+                byte[] table = joinTables(clusters, fileName, index);
                 contents.put(fileName, table);
                 if (fileName.equals(PlanCsv.PLACEMENT_FILE_NAME)) {
                     total.put(
@@ -94,7 +119,32 @@ public final class FleetFiles {
         return contents;
     }
 
-    /** Returns whether {@code directory} holds the files of {@link #deriveFiles}. */
+    /** Returns the totals that the files of the clusters in {@code directory} imply, for a check of the stored ones. */
+    public static Map<String, byte[]> deriveFiles(Path directory, FleetIndex index) throws IOException {
+        List<ClusterFiles> clusters = new ArrayList<>();
+        for (Path runDirectory : index.listRunDirectories(directory)) {
+            Map<String, byte[]> tables = new LinkedHashMap<>();
+            for (String fileName : TABLE_FILE_NAMES) {
+                if (Files.exists(runDirectory.resolve(fileName))) {
+                    tables.put(fileName, Files.readAllBytes(runDirectory.resolve(fileName)));
+                }
+            }
+            clusters.add(new ClusterFiles(
+                    CODEC.mapFrom(Files.readAllBytes(runDirectory.resolve(RESULT_FILE_NAME))), tables));
+        }
+        return deriveFiles(clusters, index);
+    }
+
+    /** Orders values of stop_reason. The totals, the status and the summary of a fleet all state the first one of any cluster. */
+    public static int rankStopReason(String stopReason) {
+        // The other final reasons, such as max_moves, precede only optimal.
+        if (RESUMABLE_STOP_REASONS.contains(stopReason)) {
+            return RESUMABLE_STOP_REASONS.indexOf(stopReason) - RESUMABLE_STOP_REASONS.size();
+        }
+        return stopReason.equals("optimal") ? 1 : 0;
+    }
+
+    /** Returns whether {@code directory} holds the files of {@link #deriveFiles(Path, FleetIndex)}. */
     public static boolean matchesClusters(Path directory, FleetIndex index) throws IOException {
         try {
             for (Map.Entry<String, byte[]> expected :
@@ -111,17 +161,16 @@ public final class FleetFiles {
     }
 
     /** Concatenates the tables with a further column, cluster. Rows with a step are merged in its order. */
-    private static byte[] joinTables(
-            List<Path> runDirectories, String fileName, FleetIndex index, UnaryOperator<Path> resolver)
+    private static byte[] joinTables(List<ClusterFiles> clusters, String fileName, FleetIndex index)
             throws IOException {
         List<String> header = new ArrayList<>();
         List<List<String>> rows = new ArrayList<>();
-        for (int cluster = 0; cluster < runDirectories.size(); cluster++) {
-            Path file = resolver.apply(runDirectories.get(cluster).resolve(fileName));
-            if (fileName.equals(PlanCsv.UNPLANNED_FILE_NAME) && Files.notExists(file)) {
+        for (int cluster = 0; cluster < clusters.size(); cluster++) {
+            byte[] content = clusters.get(cluster).tables.get(fileName);
+            if (content == null) {
                 continue;
             }
-            List<List<String>> table = PlanCsv.parseTable(Files.readAllBytes(file));
+            List<List<String>> table = PlanCsv.parseTable(content);
             header = table.get(0).size() > header.size() ? new ArrayList<>(table.get(0)) : header;
             for (List<String> row : table.subList(1, table.size())) {
                 List<String> extendedRow = new ArrayList<>(row);
@@ -146,13 +195,11 @@ public final class FleetFiles {
         return PlanCsv.formatTable(header, rows);
     }
 
-    private static Map<String, Object> sumResults(
-            List<Path> runDirectories, FleetIndex index, UnaryOperator<Path> resolver) throws IOException {
+    private static Map<String, Object> sumResults(List<ClusterFiles> files, FleetIndex index) {
         List<JsonFields> results = new ArrayList<>();
         List<Map<String, Object>> clusters = new ArrayList<>();
-        for (int cluster = 0; cluster < runDirectories.size(); cluster++) {
-            Map<String, Object> result = CODEC.mapFrom(Files.readAllBytes(
-                    resolver.apply(runDirectories.get(cluster).resolve(RESULT_FILE_NAME))));
+        for (int cluster = 0; cluster < files.size(); cluster++) {
+            Map<String, Object> result = files.get(cluster).fields;
             results.add(new JsonFields(result));
             Map<String, Object> fields = new LinkedHashMap<>();
             fields.put("name", index.clusterNames().get(cluster));
@@ -162,6 +209,10 @@ public final class FleetFiles {
         }
         Map<String, Object> total = new LinkedHashMap<>();
         total.put("format_version", FleetIndex.FORMAT_VERSION);
+        boolean hasIds = results.stream().allMatch(result -> result.hasField(RESULT_ID_FIELD));
+        if (hasIds) {
+            total.put(RESULT_ID_FIELD, computeId(results, index));
+        }
         total.put(
                 "status",
                 index.listRefusedClusters().isEmpty()
@@ -195,10 +246,10 @@ public final class FleetFiles {
         if (results.stream().anyMatch(result -> result.hasField(ANY_SIZE_BOUND_FIELD))) {
             total.put(ANY_SIZE_BOUND_FIELD, sumAnySizeBounds(results));
         }
-        // A stop with a cause needs attention, so it takes precedence over a limit, and that over optimality.
+        // Releases up to 0.7.0 ranked only optimal below the other reasons.
         JsonFields worstStop = results.stream()
-                .min(Comparator.<JsonFields, Boolean>comparing(
-                                result -> result.getText("stop_reason").equals("optimal"))
+                .min(Comparator.<JsonFields>comparingInt(result ->
+                                Math.max(hasIds ? Integer.MIN_VALUE : 0, rankStopReason(result.getText("stop_reason"))))
                         .thenComparing(result -> result.getText("cause").isEmpty()))
                 .orElseThrow();
         total.put("stop_reason", worstStop.getText("stop_reason"));
@@ -214,6 +265,16 @@ public final class FleetFiles {
                         .toList());
         total.put("input_sha256", results.get(0).getText("input_sha256"));
         return total;
+    }
+
+    /** The totals are a function of the clusters' results and of the limits on their sums. */
+    private static String computeId(List<JsonFields> results, FleetIndex index) {
+        Hasher hasher = Hashing.sha256().newHasher();
+        results.forEach(result -> hasher.putString(result.getText(RESULT_ID_FIELD), UTF_8));
+        return hasher.putInt(index.limits().maxHosts().orElse(-1))
+                .putInt(index.limits().maxMoves().orElse(-1))
+                .hash()
+                .toString();
     }
 
     private static int sumAnySizeBounds(List<JsonFields> results) {

@@ -15,11 +15,8 @@ import io.roundpack.engine.CommittedRun;
 import io.roundpack.engine.RunStop;
 import io.roundpack.engine.StopReason;
 import io.roundpack.formats.output.FleetIndex;
-import io.roundpack.formats.output.InstanceJson;
 import io.roundpack.model.Outcome;
-import io.roundpack.model.Workload;
 import io.roundpack.output.OutputDirectory;
-import io.roundpack.output.ResultFiles;
 import io.roundpack.output.RunResult;
 import io.roundpack.output.Stop;
 import io.roundpack.output.proto.ClusterSettings;
@@ -37,9 +34,11 @@ import io.roundpack.store.RunMirror;
 import io.roundpack.store.RunReader;
 import io.roundpack.system.harness.InProcessMaster;
 import io.roundpack.system.harness.RunServiceProxy;
+import io.roundpack.system.harness.StoredResults;
 import io.roundpack.system.harness.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -217,7 +216,7 @@ class CollectedResultTest extends ApiTestBase {
         }
     }
 
-    /** With many clusters, the signal is likely to arrive while one of them has no result.json. */
+    /** With many clusters, the signal is likely to arrive during their publication. */
     @Test
     void aSignalEndsAFetchOnlyBetweenTheReplacementsOfResults() throws Exception {
         Path input = Files.writeString(
@@ -233,7 +232,8 @@ class CollectedResultTest extends ApiTestBase {
         for (int maxGap = 1; maxGap <= 3; maxGap++) {
             ProcessHandle fetch =
                     harness.startCommand("fetch", output, "--max-gap=" + maxGap).getHandle();
-            while (fetch.isAlive() && resultFiles.stream().allMatch(Files::exists)) {
+            while (fetch.isAlive()
+                    && resultFiles.stream().allMatch(file -> Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS))) {
                 Thread.onSpinWait();
             }
             fetch.destroy();
@@ -322,15 +322,9 @@ class CollectedResultTest extends ApiTestBase {
         RunResult first =
                 solveRun(new SolveOptions().setBackend(cluster.getBackend()).setMaxRounds(0));
         RunFile runFile = OutputDirectory.readRunFile(output.directory());
-        try (OutputDirectory directory = OutputDirectory.openRun(output.directory(), runFile)) {
-            ResultFiles files = new ResultFiles(directory, runFile.getDefinition());
-            // The verdict of a check that was interrupted.
-            files.writeResult(
-                    files.preparePlan(first.plan().getWorkload(), Duration.ZERO),
-                    first.stop(),
-                    CheckedBound.createUnchecked(first.getLowerBound()),
-                    first.wallTime());
-        }
+        // The verdict of a check that was interrupted.
+        StoredResults.writeResult(
+                output.directory(), first.stop(), CheckedBound.createUnchecked(first.getLowerBound()));
 
         RunResult fetched =
                 Run.fetch(cluster.getBackend(), runFile.getDefinition().getRunId(), output.directory());
@@ -411,17 +405,12 @@ class CollectedResultTest extends ApiTestBase {
         RunReader store = DirectoryRunStore.openReadOnly(source.resolve("store"));
         try (OutputDirectory directory = OutputDirectory.createRun(output.directory(), runFile)) {
             new RunMirror(directory.getStore()).copyCommit(store.readCommit(0), store);
-            var unused = directory.getRoundLog().finishLog();
-            ResultFiles files = new ResultFiles(directory, runFile.getDefinition());
-            Workload workload = InstanceJson.parseWorkload(
-                    runFile.getDefinition().getAttachment().toByteArray());
-            files.writeResult(
-                    files.preparePlan(workload, Duration.ZERO),
-                    new Stop(StopReason.CLUSTER_UNREACHABLE),
-                    CheckedBound.createUnchecked(
-                            directory.getRoundLog().getReports().get(0).lowerBound()),
-                    Duration.ZERO);
         }
+        StoredResults.writeResult(
+                output.directory(),
+                new Stop(StopReason.CLUSTER_UNREACHABLE),
+                CheckedBound.createUnchecked(
+                        new CommittedRun(store).readManifest(0).getLowerBound()));
         cluster.getClient()
                 .submitRun(
                         runFile.getDefinition(),

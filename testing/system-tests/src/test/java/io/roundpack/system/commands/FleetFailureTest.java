@@ -1,6 +1,7 @@
 package io.roundpack.system.commands;
 
 import static io.roundpack.system.harness.Conditions.waitUntil;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,16 +18,13 @@ import io.roundpack.model.Outcome;
 import io.roundpack.model.Plan;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.output.OutputDirectory;
-import io.roundpack.output.ResultFiles;
-import io.roundpack.output.proto.ResultRecord;
 import io.roundpack.output.proto.RunFile;
 import io.roundpack.rpc.Credentials;
 import io.roundpack.service.master.MasterNode;
-import io.roundpack.store.ChecksummedFiles;
-import io.roundpack.system.harness.ExpectedFailure;
 import io.roundpack.system.harness.InProcessMaster;
 import io.roundpack.system.harness.RoundpackProcess;
 import io.roundpack.system.harness.RunServiceProxy;
+import io.roundpack.system.harness.StoredResults;
 import io.roundpack.system.harness.TestCluster;
 import io.roundpack.verifier.output.FleetAudit;
 import java.io.IOException;
@@ -41,6 +39,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A command on several clusters replaces their results and the totals together, or none. The master runs in this process. */
 class FleetFailureTest extends ApiTestBase {
@@ -100,10 +99,9 @@ class FleetFailureTest extends ApiTestBase {
     void noTotalsOutlastARefutedBoundBesideADamagedCluster() throws Exception {
         solveFleet(new SolveOptions().setMaxRounds(0));
         // A fetch repeats this verdict.
-        Path file = getRunDirectory(0).resolve("result.pb");
-        ResultRecord.Builder record = ChecksummedFiles.readMessage(file, ResultRecord.parser()).toBuilder();
-        record.getBoundBuilder().setStatus("FAILED").setDefect("a false claim");
-        Files.write(file, ChecksummedFiles.encodeMessage(record.build()).toByteArray());
+        StoredResults.editRecord(
+                getRunDirectory(0),
+                record -> record.getBoundBuilder().setStatus("FAILED").setDefect("a false claim"));
         Path runFile = Files.move(getRunDirectory(1).resolve("run.pb"), harness.resolvePath("run.pb"));
 
         assertThatThrownBy(() -> FleetRun.fetch(output.directory(), new SolveOptions().setMaxGap(100)))
@@ -118,10 +116,9 @@ class FleetFailureTest extends ApiTestBase {
     @Test
     void noTotalsOutlastABoundThatACommandOnOneClusterHasRefuted() throws Exception {
         solveFleet(new SolveOptions().setDeadline(Duration.ofMillis(1)));
-        Path file = getRunDirectory(0).resolve("result.pb");
-        ResultRecord.Builder record = ChecksummedFiles.readMessage(file, ResultRecord.parser()).toBuilder();
-        record.getBoundBuilder().setStatus("FAILED").setDefect("a false claim");
-        Files.write(file, ChecksummedFiles.encodeMessage(record.build()).toByteArray());
+        StoredResults.editRecord(
+                getRunDirectory(0),
+                record -> record.getBoundBuilder().setStatus("FAILED").setDefect("a false claim"));
 
         assertThatThrownBy(() -> resumeFleet(new SolveOptions(), "")).hasMessageContaining("a false claim");
 
@@ -186,7 +183,6 @@ class FleetFailureTest extends ApiTestBase {
 
     /** Round 0 proves the host count of the first cluster, whose VMs fit one host. */
     @Test
-    @ExpectedFailure("the stop_reason of the totals")
     void theTotalsHaveTheStopReasonOfTheStatus() throws Exception {
         Path input = writeCurrentHosts(2, 60);
         Files.writeString(input, Files.readString(input).replaceAll("(,[0-9]+){5}(,esx[0-9]+,c0)", ",1,1,1,1,1$2"));
@@ -220,18 +216,20 @@ class FleetFailureTest extends ApiTestBase {
         assertThatThrownBy(() -> resumeFleet(new SolveOptions(), "")).hasMessageContaining("\"c0\"");
     }
 
-    @Test
-    void theErrorForADamagedResultRecordNamesItsRepair() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"result.pb", "store/result-00000001.pb"})
+    void aDamagedResultRecordIsRestoredFromItsCopy(String name) throws Exception {
         solveFleet(new SolveOptions().setDeadline(Duration.ofMillis(1)));
-        Map<Path, String> tables = hashOutput(".*\\.csv");
-        Path file = Files.writeString(getRunDirectory(0).resolve("result.pb"), "damaged");
+        Map<Path, String> files = hashResultFiles();
+        Path file = Files.writeString(getRunDirectory(0).resolve(name), "damaged");
 
-        assertThat(harness.startCommand("status", output).expectExit(1).readStderr())
-                .contains(file.toString(), "delete it, and resume");
+        assertThat(harness.startCommand("verify", output).expectExit(1).readStderr())
+                .contains(name + " is missing or damaged");
+        var unused = FleetRun.fetch(output.directory(), new SolveOptions());
 
-        Files.delete(file);
-        resumeFleet(new SolveOptions(), "");
-        assertThat(hashOutput(".*\\.csv")).isEqualTo(tables);
+        assertThat(hashResultFiles()).isEqualTo(files);
+        assertThat(file).content(ISO_8859_1).isNotEqualTo("damaged");
+        harness.runCommand("verify", output);
     }
 
     @Test
@@ -248,14 +246,17 @@ class FleetFailureTest extends ApiTestBase {
                                 .writeSettings(runFile)
                                 .build())
                 .close();
+        Map<Path, String> files = hashOutput("placement\\.csv");
         Files.writeString(runDirectory.resolve("placement.csv"), "name,host\n");
-        Map<Path, String> files = hashResultFiles();
 
         FleetResult result =
                 resumeFleet(new SolveOptions().setDeadline(Duration.ofHours(1)).setMaxRounds(1), "c0");
 
         assertThat(result.clusterResults()).allMatch(run -> run.getOutcome() == Outcome.FAILED);
-        assertThat(hashResultFiles()).isEqualTo(files);
+        assertThat(runDirectory.resolve("placement.csv")).content().hasLineCount(61);
+        assertThat(hashOutput("placement\\.csv"))
+                .containsEntry(runDirectory.resolve("placement.csv"), files.get(runDirectory.resolve("placement.csv")));
+        harness.runCommand("verify", output);
     }
 
     @Test
@@ -297,7 +298,7 @@ class FleetFailureTest extends ApiTestBase {
     }
 
     @Test
-    void aSignalDuringAFetchLeavesTotalsThatFollowFromTheClusters() throws Exception {
+    void aKillDuringAFetchLeavesTotalsThatFollowFromTheClusters() throws Exception {
         cluster.startWorker(1);
         try (FleetRun fleet = createFleet(20, 3, createOptions().setMaxRounds(0))) {
             fleet.solve(name -> round -> {});
@@ -308,12 +309,16 @@ class FleetFailureTest extends ApiTestBase {
 
         ProcessHandle fetch =
                 harness.startCommand("fetch", output, "--max-gap=1").getHandle();
-        while (fetch.isAlive() && resultFiles.stream().allMatch(Files::exists)) {
+        while (fetch.isAlive() && resultFiles.stream().noneMatch(Files::isSymbolicLink)) {
             Thread.onSpinWait();
         }
-        fetch.destroy();
+        fetch.destroyForcibly();
         waitUntil("the end of the fetch", () -> !fetch.isAlive());
 
+        harness.runCommand("verify", output);
+        harness.startStandaloneChecker(output).expectExit(0);
+        harness.runCommand("fetch", output);
+        assertThat(listPaths(output.directory())).noneMatch(Files::isSymbolicLink);
         harness.runCommand("verify", output);
     }
 
@@ -381,8 +386,8 @@ class FleetFailureTest extends ApiTestBase {
                 .isInstanceOf(IOException.class)
                 .hasMessageContaining("different options for moves");
         List<Plan> plans = List.of(
-                ResultFiles.readDeliveredResult(getRunDirectory(0)).plan(),
-                ResultFiles.readDeliveredResult(getRunDirectory(1)).plan());
+                StoredResults.readResult(getRunDirectory(0)).result().plan(),
+                StoredResults.readResult(getRunDirectory(1)).result().plan());
         assertThatThrownBy(() ->
                         FleetAudit.auditFleet(output.directory(), FleetIndex.readIndex(output.directory()), plans))
                 .hasMessageContaining("differ in max_parallel_moves");

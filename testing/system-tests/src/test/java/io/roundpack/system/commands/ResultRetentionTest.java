@@ -25,19 +25,20 @@ import io.roundpack.model.Outcome;
 import io.roundpack.model.Plan;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.output.OutputDirectory;
-import io.roundpack.output.ResultFiles;
+import io.roundpack.output.ResultBuilder;
 import io.roundpack.output.ResultLedger;
 import io.roundpack.output.RunResult;
 import io.roundpack.output.Stop;
-import io.roundpack.output.proto.ResultRecord;
 import io.roundpack.rpc.Credentials;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.service.master.MasterNode;
 import io.roundpack.service.proto.RunStatus;
+import io.roundpack.store.BlobId;
 import io.roundpack.store.ChecksummedFiles;
 import io.roundpack.store.DirectoryRunStore;
 import io.roundpack.system.harness.ExpectedFailure;
 import io.roundpack.system.harness.InProcessMaster;
+import io.roundpack.system.harness.StoredResults;
 import io.roundpack.system.harness.TestCluster;
 import io.roundpack.system.harness.TestInstance;
 import io.roundpack.verifier.ledger.LedgerAudit;
@@ -164,7 +165,6 @@ class ResultRetentionTest extends ApiTestBase {
     }
 
     @Test
-    @ExpectedFailure("the placement without both records")
     void theLossOfBothRecordsKeepsTheOrderedPlanOfTheFirstRelease() throws Exception {
         copyDirectory(RESOURCES.resolve("format-1/run"));
         resumeRun(new SolveOptions());
@@ -208,33 +208,54 @@ class ResultRetentionTest extends ApiTestBase {
     }
 
     @Test
-    void anInterruptedRewriteKeepsThePlanOfTheFirstRelease() throws Exception {
+    void aFailedImportKeepsThePlanOfTheFirstRelease() throws Exception {
         copyDirectory(RESOURCES.resolve("format-1/run"));
         Path path = output.directory();
+        Map<Path, String> files = hashResultFiles();
         Map<Path, String> tables = hashOutput("placement\\.csv");
         List<String> hostRows = readHostRows();
-        RunResult result = ResultFiles.readDeliveredResult(path);
-        try (OutputDirectory directory = OutputDirectory.openRun(path, OutputDirectory.readRunFile(path))) {
-            directory.getPendingFiles().deferResult();
-            ResultFiles files =
-                    new ResultFiles(directory, directory.getRunFile().getDefinition());
-            var unused = files.writeResult(
-                    files.preparePlan(result.plan().getWorkload(), Duration.ZERO),
-                    result.stop(),
-                    result.bound(),
-                    result.wallTime());
-            // The rename fails after result.json is deleted.
-            Path blockedFile = Files.createDirectory(path.resolve("report.html"));
-            assertThatThrownBy(directory.getPendingFiles()::replaceFiles).isInstanceOf(IOException.class);
-            Files.delete(blockedFile);
-        }
-        assertThat(path.resolve("result.json")).doesNotExist();
+        Path blockedFile = Files.createDirectory(path.resolve("report.html"));
 
+        assertThatThrownBy(() -> resumeRun(new SolveOptions())).isInstanceOf(IOException.class);
+
+        assertThat(hashResultFiles()).isEqualTo(files);
+        Files.delete(blockedFile);
         resumeRun(new SolveOptions());
-
         assertThat(hashFiles(path)).containsAllEntriesOf(tables);
         assertThat(readHostRows()).isEqualTo(hostRows);
         auditDirectory(path);
+    }
+
+    @Test
+    void everyLostResultFileIsRestoredFromTheStore() throws Exception {
+        try (Run run = createRunWithCurrentHosts(200, new SolveOptions().setDeadline(Duration.ofMillis(1)))) {
+            run.solve(round -> {});
+        }
+        Map<Path, String> files = hashResultFiles();
+        for (Path file :
+                hashOutput(".*\\.(csv|html)|result\\..*|root-prices\\.json").keySet()) {
+            Files.delete(file);
+        }
+
+        resumeRun(new SolveOptions());
+
+        assertThat(hashResultFiles()).isEqualTo(files);
+    }
+
+    @Test
+    void aChangedResultIsANewRecordWhoseHashIsItsId() throws Exception {
+        solveRun(new SolveOptions().setMaxRounds(0));
+        Map<Path, String> firstRecord = hashOutput("result-.*");
+        String firstId = output.readResult().get("result_id").textValue();
+
+        resumeRun(new SolveOptions().setMaxRounds(0).setMaxGap(100));
+
+        assertThat(hashOutput("result-.*")).hasSize(2).containsAllEntriesOf(firstRecord);
+        assertThat(StoredResults.listRecordFiles(output.directory()))
+                .map(file ->
+                        BlobId.hashContent(ChecksummedFiles.readContent(file)).toString())
+                .containsExactly(firstId, output.readResult().get("result_id").textValue())
+                .doesNotHaveDuplicates();
     }
 
     @ParameterizedTest
@@ -252,11 +273,12 @@ class ResultRetentionTest extends ApiTestBase {
         }
         Path path = output.directory();
         Files.delete(path.resolve("result.pb"));
+        Files.delete(Iterables.getOnlyElement(StoredResults.listRecordFiles(path)));
 
         try (OutputDirectory directory = OutputDirectory.openRun(path, OutputDirectory.readRunFile(path))) {
             for (Duration fallbackTime : List.of(Duration.ZERO, Duration.ofSeconds(2))) {
-                assertThat(new ResultFiles(directory, directory.getRunFile().getDefinition())
-                                .preparePlan(result.plan().getWorkload(), fallbackTime)
+                assertThat(new ResultBuilder(directory, result.plan().getWorkload())
+                                .preparePlan(fallbackTime)
                                 .delivered()
                                 .plan()
                                 .listMigrations())
@@ -383,13 +405,9 @@ class ResultRetentionTest extends ApiTestBase {
             Path path = output.directory();
             assertThat(Run.fetch(cluster.getBackend(), runId, path).getOutcome())
                     .isEqualTo(Outcome.CANCELLED);
-            Path file = path.resolve("result.pb");
             // As release 0.2.0 wrote it after any cancellation.
-            ResultRecord record = ChecksummedFiles.readMessage(file, ResultRecord.parser()).toBuilder()
-                    .clearCause()
-                    .clearBound()
-                    .build();
-            Files.write(file, ChecksummedFiles.encodeMessage(record).toByteArray());
+            StoredResults.editRecord(
+                    path, record -> record.clearIndex().clearCause().clearBound());
             Path jsonFile = path.resolve("result.json");
             Files.writeString(jsonFile, Files.readString(jsonFile).replaceFirst("\"outcome\".*", ""));
 
@@ -419,16 +437,7 @@ class ResultRetentionTest extends ApiTestBase {
     }
 
     private RunResult writeResultAgain(RunResult result, Stop stop) throws IOException {
-        Path path = output.directory();
-        try (OutputDirectory directory = OutputDirectory.openRun(path, OutputDirectory.readRunFile(path))) {
-            ResultFiles files =
-                    new ResultFiles(directory, directory.getRunFile().getDefinition());
-            return files.writeResult(
-                    files.preparePlan(result.plan().getWorkload(), Duration.ZERO),
-                    stop,
-                    result.bound(),
-                    result.wallTime());
-        }
+        return StoredResults.writeResult(output.directory(), stop, result.bound());
     }
 
     @Test
@@ -570,30 +579,25 @@ class ResultRetentionTest extends ApiTestBase {
         }
         Path path = output.directory();
         commitRoundWithoutResult(path);
-        RunResult earlier = ResultFiles.readDeliveredResult(path);
+        RunResult earlier = StoredResults.readResult(path).result();
         int hostCount =
                 Iterables.getLast(earlier.moves().orElseThrow().tradeOffs()).hostCount();
 
-        try (OutputDirectory directory = OutputDirectory.openRun(path, OutputDirectory.readRunFile(path))) {
-            assertThat(ResultFiles.deliverPlan(directory, earlier, hostCount)
-                            .lastRound()
-                            .round())
-                    .isEqualTo(earlier.lastRound().round());
-        }
+        assertThat(StoredResults.reviseResult(path, OptionalInt.of(hostCount))
+                        .lastRound()
+                        .round())
+                .isEqualTo(earlier.lastRound().round());
         auditDirectory(path);
     }
 
     @Test
-    void aResultThatIsDeliveredAgainLosesTheBoundThatAnEarlierReleaseProvedForRoundedDemands() throws IOException {
+    void anImportedResultLosesTheBoundOfRoundedDemands() throws IOException {
         copyDirectory(RESOURCES.resolve("release-0.2.0/rounded"));
         Path path = output.directory();
-        RunResult earlier = ResultFiles.readDeliveredResult(path);
+        int statedBound = output.readResult().get("lower_bound").intValue();
 
-        try (OutputDirectory directory = OutputDirectory.openRun(path, OutputDirectory.readRunFile(path))) {
-            assertThat(ResultFiles.deliverPlan(directory, earlier, earlier.getHostCount())
-                            .getLowerBound())
-                    .isLessThan(earlier.getLowerBound());
-        }
+        assertThat(StoredResults.reviseResult(path, OptionalInt.empty()).getLowerBound())
+                .isLessThan(statedBound);
         harness.runCommand("verify", path);
     }
 
@@ -603,21 +607,16 @@ class ResultRetentionTest extends ApiTestBase {
             run.solve(round -> {});
         }
         Path path = output.directory();
-        Path file = path.resolve("result.pb");
         // As release 0.2.0 wrote it after Ctrl-C.
-        ResultRecord record = ChecksummedFiles.readMessage(file, ResultRecord.parser()).toBuilder()
-                .setStop(RunStop.newBuilder().setReason(StopReason.CANCELLED))
-                .clearSearchMissing()
-                .clearBound()
-                .build();
-        Files.write(file, ChecksummedFiles.encodeMessage(record).toByteArray());
-        RunResult earlier = ResultFiles.readDeliveredResult(path);
+        StoredResults.editRecord(
+                path,
+                record -> record.setStop(RunStop.newBuilder().setReason(StopReason.CANCELLED))
+                        .clearIndex()
+                        .clearSearchMissing()
+                        .clearBound());
 
-        try (OutputDirectory directory = OutputDirectory.openRun(path, OutputDirectory.readRunFile(path))) {
-            assertThat(ResultFiles.deliverPlan(directory, earlier, earlier.getHostCount())
-                            .getOutcome())
-                    .isEqualTo(Outcome.NOT_SEARCHED);
-        }
+        assertThat(StoredResults.reviseResult(path, OptionalInt.empty()).getOutcome())
+                .isEqualTo(Outcome.NOT_SEARCHED);
     }
 
     @Test
@@ -724,11 +723,8 @@ class ResultRetentionTest extends ApiTestBase {
     void aResultThatIsDeliveredAgainOwesTheProofOfMovesThatNoClientHasChecked() throws IOException {
         copyDirectory(RESOURCES.resolve("release-0.2.0/later-leader"));
         Path path = output.directory();
-        RunResult earlier = ResultFiles.readDeliveredResult(path);
 
-        try (OutputDirectory directory = OutputDirectory.openRun(path, OutputDirectory.readRunFile(path))) {
-            var unused = ResultFiles.deliverPlan(directory, earlier, earlier.getHostCount());
-        }
+        StoredResults.reviseResult(path, OptionalInt.empty());
 
         assertThat(output.readResult().get("migrations_proof_check").textValue())
                 .isEqualTo("owed");

@@ -32,7 +32,7 @@ import io.roundpack.model.PackingRecords;
 import io.roundpack.model.Workload;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.output.OutputDirectory;
-import io.roundpack.output.ResultFiles;
+import io.roundpack.output.ResultBuilder;
 import io.roundpack.output.RunResult;
 import io.roundpack.packing.PackingProblem;
 import io.roundpack.records.packing.BoundCertificate;
@@ -306,7 +306,7 @@ class ResultCheckTest {
         run.writeResult(new CheckedBound(2, status, "", Duration.ZERO, false));
 
         try (OutputDirectory output = run.openDirectory()) {
-            assertThat(new ResultFiles(output, output.getRunFile().getDefinition())
+            assertThat(new ResultBuilder(output, run.workload())
                             .findEarlierVerdict(lowerBound)
                             .isPresent())
                     .isEqualTo(isExpected);

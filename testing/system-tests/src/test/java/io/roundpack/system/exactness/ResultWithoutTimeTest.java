@@ -13,16 +13,19 @@ import io.roundpack.migration.DeliveredPlan;
 import io.roundpack.migration.SitePlans;
 import io.roundpack.model.Outcome;
 import io.roundpack.output.OutputDirectory;
+import io.roundpack.output.ResultBuilder;
 import io.roundpack.output.ResultFiles;
 import io.roundpack.output.RunResult;
 import io.roundpack.output.Stop;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.store.DirectoryRunStore;
 import io.roundpack.system.harness.ProcessHarness;
+import io.roundpack.system.harness.StoredResults;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -64,11 +67,10 @@ class ResultWithoutTimeTest {
         assertThat(second.getLowerBound()).isEqualTo(3);
         try (ProcessHarness harness = new ProcessHarness(parent)) {
             harness.runCommand("verify", run.directory(), "--full");
-            try (OutputDirectory output = run.openDirectory()) {
-                assertThat(ResultFiles.deliverPlan(output, second, second.getHostCount())
-                                .getLowerBound())
-                        .isEqualTo(3);
-            }
+            Run.open(run.directory(), new SolveOptions().setMaxGap(100)).close();
+            assertThat(StoredResults.reviseResult(run.directory(), OptionalInt.empty())
+                            .getLowerBound())
+                    .isEqualTo(3);
             harness.runCommand("verify", run.directory(), "--full");
         }
         assertThat(run.resumeRun().getLowerBound()).isEqualTo(4);
@@ -137,14 +139,16 @@ class ResultWithoutTimeTest {
         // It stands for a plan with which the client's search for few moves has saved a host.
         SitePlans.Cluster plans;
         try (OutputDirectory output = searched.openDirectory()) {
-            plans = ResultFiles.readPlans(output);
+            ResultBuilder builder = new ResultBuilder(output, searched.workload());
+            plans = builder.getPlans(builder.readResult().orElseThrow());
         }
-        ResultFiles.CheckedPlan plan = new ResultFiles.CheckedPlan(
+        ResultBuilder.CheckedPlan plan = new ResultBuilder.CheckedPlan(
                 DeliveredPlan.fromContent(input.workload(), plans.problem(), plans.content()), plans.content());
 
         try (OutputDirectory output = input.openDirectory()) {
-            RunResult result = new ResultFiles(output, output.getRunFile().getDefinition())
-                    .writeResult(plan, new Stop(StopReason.DEADLINE), optimum.bound(), Duration.ZERO);
+            RunResult result = new ResultFiles(output)
+                    .publishResult(new ResultBuilder(output, input.workload())
+                            .buildResult(plan, new Stop(StopReason.DEADLINE), optimum.bound(), Duration.ZERO));
 
             assertThat(result.isOptimal()).isTrue();
             assertThat(result.getOutcome()).isEqualTo(Outcome.EXECUTABLE);

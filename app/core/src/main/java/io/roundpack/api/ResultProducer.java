@@ -10,10 +10,10 @@ import io.roundpack.engine.RoundReport;
 import io.roundpack.engine.StopReason;
 import io.roundpack.engine.plan.PlanningOptions;
 import io.roundpack.model.Workload;
+import io.roundpack.output.Delivery;
 import io.roundpack.output.OutputDirectory;
-import io.roundpack.output.ResultFiles;
-import io.roundpack.output.ResultFiles.CheckedPlan;
-import io.roundpack.output.RunResult;
+import io.roundpack.output.ResultBuilder;
+import io.roundpack.output.ResultBuilder.CheckedPlan;
 import io.roundpack.output.Stop;
 import io.roundpack.records.ledger.RunSpec;
 import io.roundpack.service.client.ClusterClient;
@@ -28,8 +28,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Turns the rounds in an output directory into its result, before the deadline. */
-final class ResultWriter {
-    private static final Logger LOGGER = LoggerFactory.getLogger(ResultWriter.class);
+final class ResultProducer {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ResultProducer.class);
 
     private final Workload workload;
     private final OutputDirectory directory;
@@ -41,7 +41,7 @@ final class ResultWriter {
     private final long originNanos;
 
     /** Call it before the command adds a round. */
-    ResultWriter(RunSetup setup, RunDeadlines deadlines) {
+    ResultProducer(RunSetup setup, RunDeadlines deadlines) {
         this.workload = setup.workload();
         this.directory = setup.directory();
         this.deadlines = deadlines;
@@ -55,18 +55,18 @@ final class ResultWriter {
                         : rounds.get(rounds.size() - 1).totalWallTime().toNanos());
     }
 
-    /** As {@link #writeResult(RunDefinition, Stop, Optional, Runnable, BooleanSupplier)}, with the run's cluster, if any, for a large check. */
-    RunResult writeResult(RunDefinition definition, Stop searchStop) throws IOException {
-        return writeResult(definition, searchStop, Optional.empty(), () -> {}, () -> false);
+    /** As {@link #buildResult(RunDefinition, Stop, Optional, Runnable, BooleanSupplier)}, with the run's cluster, if any, for a large check. */
+    Delivery buildResult(RunDefinition definition, Stop searchStop) throws IOException {
+        return buildResult(definition, searchStop, Optional.empty(), () -> {}, () -> false);
     }
 
     /**
-     * Checks the last round's bound and plan, and writes them.
+     * Checks the last round's bound and plan, and returns their result for publication.
      *
      * @param backend runs a large proof check unless a cluster owns the run
-     * @param backendReleaser is called if the check needs no job, so that the workers stop while the files are written
+     * @param backendReleaser is called once the check needs no job, so that the workers stop while the files are written
      */
-    RunResult writeResult(
+    Delivery buildResult(
             RunDefinition definition,
             Stop searchStop,
             Optional<BatchBackend> backend,
@@ -85,14 +85,14 @@ final class ResultWriter {
                     .strip());
         }
         RoundReport round = rounds.get(rounds.size() - 1);
-        ResultFiles files = new ResultFiles(directory, definition);
+        ResultBuilder builder = new ResultBuilder(directory, workload);
         Optional<JobRunner> jobRunner =
                 client == null ? backend.map(JobRunner::forBackend) : Optional.of(client::runJob);
-        Optional<CheckedBound> earlierVerdict = files.findEarlierVerdict(round.lowerBound());
+        Optional<CheckedBound> earlierVerdict = builder.findEarlierVerdict(round.lowerBound());
         CheckedPlan plan;
         CheckedBound bound;
         if (earlierVerdict.isPresent() && earlierVerdict.get().status() == CheckedBound.Status.FAILED) {
-            plan = preparePlan(files);
+            plan = preparePlan(builder);
             bound = earlierVerdict.get();
         } else {
             try (BoundCheck check = new BoundCheck(
@@ -105,26 +105,26 @@ final class ResultWriter {
                 if (!check.usesJob()) {
                     backendReleaser.run();
                 }
-                plan = preparePlan(files);
+                plan = preparePlan(builder);
                 bound = check.awaitBound(isStopRequested);
             }
+            backendReleaser.run();
         }
-        RunResult result;
+        Delivery delivery;
         try (CpuPermit unused = acquirePermit()) {
-            result = files.writeResult(plan, stop, bound, measureWallTime(round));
+            delivery = builder.buildResult(plan, stop, bound, measureWallTime(round));
         }
         LOGGER.info(
                 "Run {} has the result of round {}: {}",
                 definition.getRunId(),
                 round.round(),
-                result.stop().formatReason());
-        return result;
+                delivery.reported().stop().formatReason());
+        return delivery;
     }
 
-    private CheckedPlan preparePlan(ResultFiles files) throws IOException {
+    private CheckedPlan preparePlan(ResultBuilder builder) throws IOException {
         try (CpuPermit unused = acquirePermit()) {
-            return files.preparePlan(
-                    workload,
+            return builder.preparePlan(
                     (isCollectedLate ? deadlines.extendTo(RunDeadlines.LATE_SPARE_TIME) : deadlines).getFallbackTime());
         }
     }
