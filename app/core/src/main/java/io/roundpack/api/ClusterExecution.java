@@ -34,6 +34,9 @@ final class ClusterExecution implements Execution {
     private static final Logger LOGGER = LoggerFactory.getLogger(ClusterExecution.class);
     /** A reachable leader responds twice a second. */
     private static final long RESPONSE_TIMEOUT_SECONDS = 2;
+    /** From the end of a search until its last commit is reported, on a healthy cluster. */
+    private static final long REPORT_MILLIS = 250;
+
     /** Covers a failover. */
     private static final long PROBE_TIMEOUT_SECONDS = 4;
     /** Round 0 of an ordinary input takes this in a cold JVM on a busy machine. */
@@ -54,6 +57,10 @@ final class ClusterExecution implements Execution {
     private volatile boolean cancelRequested;
     private volatile boolean closed;
     private volatile Deadline responseDeadline = Deadline.after(0, TimeUnit.SECONDS);
+
+    /** By when the cluster should have reported the end of the search. */
+    private volatile Deadline reportDeadline = Deadline.after(0, TimeUnit.SECONDS);
+
     private volatile boolean submitted;
     private volatile boolean hasStatus;
     private volatile BooleanSupplier isCopyingBacklog = () -> false;
@@ -136,6 +143,7 @@ final class ClusterExecution implements Execution {
                 }
                 if (!status.getResumeIdsList().equals(resumeIds)) {
                     resumeIds = status.getResumeIdsList();
+                    reportDeadline = Deadline.after(status.getRemainingMillis() + REPORT_MILLIS, MILLISECONDS);
                     boolean hasOwnDeadline = mode != StartMode.RESUME
                             && (resumeIds.isEmpty() || submission.isOwnResume(resumeIds.get(resumeIds.size() - 1)));
                     extended = !hasOwnDeadline
@@ -204,9 +212,17 @@ final class ClusterExecution implements Execution {
         }
     }
 
-    @Override
-    public boolean isAttaching() {
+    private boolean isAttaching() {
         return !hasStatus && attachWindow.isOpen();
+    }
+
+    /** The search of a detached run ends by the reserve of the command that submitted it, which may be after this one's cutoff. */
+    @Override
+    public boolean isCollectingRounds() {
+        Deadline latest = deadlines.getLatestCutoff();
+        boolean endsInTime =
+                !reportDeadline.isExpired() && reportDeadline.isBefore(latest) && client.isLeaderReachable();
+        return isAttaching() || (!extended && !latest.isExpired() && (endsInTime || isCopyingBacklog.getAsBoolean()));
     }
 
     @Override
@@ -221,10 +237,10 @@ final class ClusterExecution implements Execution {
             case CANCELLED -> cancellation.isAcknowledged();
             default -> !responseDeadline.isExpired();
         };
-        if (!responded && expectedReason == StopReason.DEADLINE) {
-            return isCopyingBacklog.getAsBoolean()
-                    ? Stop.INCOMPLETE_COPY
-                    : explainMissingResponse(warnings.describeOutage());
+        if (expectedReason == StopReason.DEADLINE && !(responded && extended) && isCopyingBacklog.getAsBoolean()) {
+            return Stop.INCOMPLETE_COPY;
+        } else if (!responded && expectedReason == StopReason.DEADLINE) {
+            return explainMissingResponse(warnings.describeOutage());
         } else if (!responded) {
             return new Stop(StopReason.CLUSTER_UNREACHABLE, warnings.describeOutage());
         } else if (expectedReason == StopReason.DEADLINE && extended) {

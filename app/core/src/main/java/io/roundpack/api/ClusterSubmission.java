@@ -84,7 +84,7 @@ final class ClusterSubmission {
             }
             // The cluster's tombstone expires.
             directory.recordSubmission();
-            throw new RunDeletedException(runFile.getDefinition().getRunId(), e);
+            throw new RunDeletedException(e);
         }
     }
 

@@ -16,7 +16,7 @@ interface Execution {
     void cancelSearch();
 
     /** Returns whether the cutoff must wait, because a reachable cluster is about to report its rounds. Does not block. */
-    default boolean isAttaching() {
+    default boolean isCollectingRounds() {
         return false;
     }
 

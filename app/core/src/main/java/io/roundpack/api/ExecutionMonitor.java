@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 final class ExecutionMonitor {
     private static final Logger LOGGER = LoggerFactory.getLogger(ExecutionMonitor.class);
     private static final long CANCEL_TIMEOUT_SECONDS = 5;
-    private static final long ATTACH_POLL_MILLIS = 100;
+    private static final long COLLECTION_POLL_MILLIS = 100;
     /** How long to wait beyond a deadline that cannot be met. A late result is better than none. */
     static final long LATE_RESULT_TIMEOUT_SECONDS = 20;
 
@@ -73,8 +73,8 @@ final class ExecutionMonitor {
         thread.start();
 
         waitUntil(this::isStopRequested, cutoff);
-        while (stop == null && !isStopRequested() && execution.isAttaching()) {
-            waitUntil(this::isStopRequested, Deadline.after(ATTACH_POLL_MILLIS, MILLISECONDS));
+        while (stop == null && !isStopRequested() && execution.isCollectingRounds()) {
+            waitUntil(this::isStopRequested, Deadline.after(COLLECTION_POLL_MILLIS, MILLISECONDS));
         }
         if (cancelRequested) {
             execution.cancelSearch();

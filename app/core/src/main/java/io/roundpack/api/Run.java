@@ -131,7 +131,14 @@ public final class Run implements Closeable {
 
     /** The search ends when that of {@link #produceResult} would, so a command that waits for it can meet the deadline. */
     void submitRun(Duration outputDelay) throws IOException {
-        launcher.submitRun(setupDeadlines.reserveTime(outputDelay));
+        launcher.submitRun(createDeadlines(outputDelay));
+    }
+
+    private RunDeadlines createDeadlines(Duration outputDelay) {
+        RunDeadlines deadlines = setupDeadlines.reserveTime(outputDelay);
+        return setup.client() == null
+                ? deadlines
+                : deadlines.reserveCopyTime(setup.writeTime().estimateWrites(WriteTime.COPY_SYNC_COUNT, Duration.ZERO));
     }
 
     /**
@@ -190,7 +197,7 @@ public final class Run implements Closeable {
      * @param outputDelay what the disk and the other runs of this process add to the time of the output
      */
     Delivery produceResult(ProgressListener listener, Duration outputDelay) throws IOException, InterruptedException {
-        RunDeadlines deadlines = setupDeadlines.reserveTime(outputDelay);
+        RunDeadlines deadlines = createDeadlines(outputDelay);
         ResultProducer producer = new ResultProducer(setup, deadlines);
         ListenerQueue queue = new ListenerQueue(listener, monitor::reportFailure);
         listenerQueue = queue;

@@ -95,6 +95,18 @@ record RunDeadlines(Deadline search, Deadline cutoff, Deadline result, Duration 
                 search.offset(shiftNanos, NANOSECONDS), cutoff.offset(shiftNanos, NANOSECONDS), result, total);
     }
 
+    /** Ends the search early enough for a copy of its last rounds that takes {@code time}. */
+    RunDeadlines reserveCopyTime(Duration time) {
+        return new RunDeadlines(
+                search.minimum(getLatestCutoff().offset(-time.toNanos(), NANOSECONDS)), cutoff, result, outputTime);
+    }
+
+    /** Returns until when the cutoff may wait for a cluster's last rounds. It leaves only the least reserve. */
+    Deadline getLatestCutoff() {
+        return Comparators.max(
+                cutoff, result.offset(-outputTime.plusMillis(MIN_RESERVE_MILLIS).toNanos(), NANOSECONDS));
+    }
+
     /** Returns the time that the output of {@code workload} takes on one core. */
     static long estimateOutputMillis(Workload workload) {
         long vmMillis = workload.getVms().size() / VMS_PER_RESERVE_MILLISECOND;

@@ -3,15 +3,17 @@ package io.roundpack.api;
 import io.grpc.Status;
 import java.io.IOException;
 
-/** A run cannot be resumed on its cluster, which once had it. No result file has changed. */
+/** A run cannot be resumed on its cluster, which once had it, and has deleted it or was restored from an earlier backup. No result file has changed. */
 public final class RunDeletedException extends IOException {
     private static final long serialVersionUID = 1;
 
-    RunDeletedException(String runId, Throwable cause) {
-        super(
-                "Run " + runId + " has been deleted from its cluster. To continue it on this machine, resume it with"
-                        + " --backend local.",
-                cause);
+    RunDeletedException(IOException cause) {
+        super(describeMissingRun(cause) + " To continue it on this machine, resume it with --backend local.", cause);
+    }
+
+    /** Returns the cluster's sentence on a missing run. Only the cluster knows whether it has deleted the run. */
+    public static String describeMissingRun(IOException failure) {
+        return String.valueOf(Status.fromThrowable(failure).getDescription());
     }
 
     RunDeletedException(RunDeletedException cause, String message) {

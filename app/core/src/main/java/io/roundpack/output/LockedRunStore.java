@@ -7,6 +7,7 @@ import io.roundpack.store.Commit;
 import io.roundpack.store.RunStore;
 import java.io.IOException;
 import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -29,6 +30,11 @@ record LockedRunStore(RunStore store, DirectoryLock lock) implements RunStore {
     @Override
     public void commitRound(long epoch, Commit commit) throws IOException {
         lock.runWrite(() -> store.commitRound(epoch, commit));
+    }
+
+    @Override
+    public void commitRounds(long epoch, List<Commit> commits) throws IOException {
+        lock.runWrite(() -> store.commitRounds(epoch, commits));
     }
 
     @Override

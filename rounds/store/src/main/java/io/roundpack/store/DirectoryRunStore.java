@@ -2,8 +2,10 @@ package io.roundpack.store;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.roundpack.store.CrashPoints.Point;
+import io.roundpack.store.proto.CommitRecord;
 import io.roundpack.store.proto.LogEntry;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,10 +14,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A run's store in a directory, which several processes may share, also over NFS. It holds a {@code format} file,
@@ -36,6 +40,9 @@ public final class DirectoryRunStore implements RunStore {
     private final List<Integer> entryIndexByRound = new ArrayList<>();
     private final List<Integer> replacedEntryIndexes = new ArrayList<>();
     private final Set<PackId> retainedPacks = new HashSet<>();
+
+    /** An entry may hold many rounds, which are read one after the other. */
+    private @Nullable LogEntry lastReadEntry;
 
     private DirectoryRunStore(Path directory, CrashPoints crashPoints) {
         this.logDirectory = directory.resolve("log");
@@ -141,24 +148,36 @@ public final class DirectoryRunStore implements RunStore {
 
     @Override
     public void commitRound(long epoch, Commit commit) throws IOException {
-        appendCommit(epoch, commit, /* mayReplace= */ false);
+        commitRounds(epoch, List.of(commit));
+    }
+
+    @Override
+    public void commitRounds(long epoch, List<Commit> commits) throws IOException {
+        appendCommits(epoch, commits, /* mayReplace= */ false);
     }
 
     @Override
     public void replaceInitialRound(long epoch, Commit commit) throws IOException {
         checkArgument(commit.round() == 0, "commit has round %s, expected 0.", commit.round());
-        appendCommit(epoch, commit, /* mayReplace= */ true);
+        appendCommits(epoch, List.of(commit), /* mayReplace= */ true);
     }
 
-    private synchronized void appendCommit(long epoch, Commit commit, boolean mayReplace) throws IOException {
+    private synchronized void appendCommits(long epoch, List<Commit> commits, boolean mayReplace) throws IOException {
         checkEpoch(epoch);
-        while ((mayReplace && manifestIds.size() == 1 && !manifestIds.contains(commit.manifestId()))
-                || CommitRules.extendsLog(commit, manifestIds)) {
-            LogEntry.Builder entry =
-                    LogEntry.newBuilder().setIndex(entryCount).setEpoch(epoch).setCommit(commit.toRecord());
-            packs.getBlobs()
-                    .selectPacks(epoch, commit, commit.blobIds(), retainedPacks, id -> true)
-                    .forEach(id -> entry.addPackNames(id.toString()));
+        for (List<Commit> newCommits = selectNewCommits(commits, mayReplace);
+                !newCommits.isEmpty();
+                newCommits = selectNewCommits(commits, mayReplace)) {
+            LogEntry.Builder entry = LogEntry.newBuilder()
+                    .setIndex(entryCount)
+                    .setEpoch(epoch)
+                    .setCommit(newCommits.get(0).toRecord());
+            newCommits.stream().skip(1).forEach(commit -> entry.addLaterCommits(commit.toRecord()));
+            Set<PackId> newPacks = new LinkedHashSet<>();
+            for (Commit commit : newCommits) {
+                newPacks.addAll(
+                        packs.getBlobs().selectPacks(epoch, commit, commit.blobIds(), retainedPacks, id -> true));
+            }
+            newPacks.forEach(id -> entry.addPackNames(id.toString()));
             crashPoints.reachPoint(Point.COMMIT_BEFORE_PUBLISH);
             if (!publishEntry(entry.build())) {
                 checkEpoch(epoch);
@@ -167,6 +186,24 @@ public final class DirectoryRunStore implements RunStore {
         crashPoints.reachPoint(Point.COMMIT_PUBLISHED);
         AtomicFiles.syncPath(logDirectory);
         crashPoints.reachPoint(Point.COMMIT_DURABLE);
+    }
+
+    /** Returns those of {@code commits} that the log lacks, and throws unless they extend it. */
+    private List<Commit> selectNewCommits(List<Commit> commits, boolean mayReplace) throws IOException {
+        if (mayReplace
+                && manifestIds.size() == 1
+                && !manifestIds.contains(commits.get(0).manifestId())) {
+            return commits;
+        }
+        List<BlobId> extendedIds = new ArrayList<>(manifestIds);
+        List<Commit> newCommits = new ArrayList<>();
+        for (Commit commit : commits) {
+            if (CommitRules.extendsLog(commit, extendedIds)) {
+                extendedIds.add(commit.manifestId());
+                newCommits.add(commit);
+            }
+        }
+        return newCommits;
     }
 
     @Override
@@ -180,7 +217,12 @@ public final class DirectoryRunStore implements RunStore {
         if (round >= manifestIds.size()) {
             readNewEntries();
         }
-        return Commit.fromRecord(readEntry(entryIndexByRound.get(round)).getCommit());
+        int index = entryIndexByRound.get(round);
+        if (lastReadEntry == null || lastReadEntry.getIndex() != index) {
+            lastReadEntry = readEntry(index);
+        }
+        int offset = round - lastReadEntry.getCommit().getRound();
+        return Commit.fromRecord(offset == 0 ? lastReadEntry.getCommit() : lastReadEntry.getLaterCommits(offset - 1));
     }
 
     @Override
@@ -229,8 +271,10 @@ public final class DirectoryRunStore implements RunStore {
                 manifestIds.clear();
                 entryIndexByRound.clear();
             }
-            manifestIds.add(new BlobId(entry.getCommit().getManifestId()));
-            entryIndexByRound.add(entryCount);
+            for (CommitRecord commit : Iterables.concat(List.of(entry.getCommit()), entry.getLaterCommitsList())) {
+                manifestIds.add(new BlobId(commit.getManifestId()));
+                entryIndexByRound.add(entryCount);
+            }
             entry.getPackNamesList().forEach(name -> retainedPacks.add(PackId.parseName(name)));
         }
         entryCount++;

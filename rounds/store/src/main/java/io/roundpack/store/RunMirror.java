@@ -1,5 +1,6 @@
 package io.roundpack.store;
 
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -12,8 +13,6 @@ public final class RunMirror {
     private final long epoch;
     /** The blobs of the last copied commit. The next one often names them again, and they are not fetched twice. */
     private volatile Set<BlobId> previousBlobIds = Set.of();
-
-    private volatile Set<BlobId> stagedBlobIds = Set.of();
 
     /** Becomes the only writer of {@code target}. */
     public RunMirror(RunStore target) throws IOException {
@@ -30,15 +29,21 @@ public final class RunMirror {
         return commits;
     }
 
-    /** Stores {@code blobs} in one write, so that the next commits need none of their own for them. */
-    public void stageBlobs(Collection<Blob> blobs) throws IOException {
-        target.putBlobs(epoch, blobs);
-        stagedBlobIds = Set.copyOf(blobs.stream().map(Blob::id).toList());
+    /** Returns whether the last copied commit names the blob {@code id}, so that the next ones need no copy of it. */
+    public boolean holdsBlob(BlobId id) {
+        return previousBlobIds.contains(id);
     }
 
-    /** Copies round 0, {@code commit}, also if the target holds only another round 0. */
-    public void replaceInitialRound(Commit commit, BlobReader source) throws IOException {
-        target.putBlobs(epoch, source.readBlobs(commit.blobIds()));
+    /** Copies the consecutive {@code commits} with the writes of one. {@code blobs} are all that they name and the target lacks. */
+    public void copyCommits(List<Commit> commits, Collection<Blob> blobs) throws IOException {
+        target.putBlobs(epoch, blobs);
+        target.commitRounds(epoch, commits);
+        previousBlobIds = Set.copyOf(Iterables.getLast(commits).blobIds());
+    }
+
+    /** Copies round 0, {@code commit}, as {@link #copyCommits} does, also if the target holds only another round 0. */
+    public void replaceInitialRound(Commit commit, Collection<Blob> blobs) throws IOException {
+        target.putBlobs(epoch, blobs);
         target.replaceInitialRound(epoch, commit);
         previousBlobIds = Set.copyOf(commit.blobIds());
     }
@@ -47,7 +52,7 @@ public final class RunMirror {
     public void copyCommit(Commit commit, BlobReader source) throws IOException {
         List<BlobId> newBlobIds = new ArrayList<>(commit.blobIds());
         newBlobIds.removeAll(previousBlobIds);
-        newBlobIds.removeAll(stagedBlobIds);
+
         target.commitRound(epoch, commit, source.readBlobs(newBlobIds));
         previousBlobIds = Set.copyOf(commit.blobIds());
     }

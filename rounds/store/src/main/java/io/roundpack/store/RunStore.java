@@ -2,6 +2,7 @@ package io.roundpack.store;
 
 import java.io.IOException;
 import java.util.Collection;
+import java.util.List;
 
 /**
  * The durable state of one run. Implementations are thread-safe.
@@ -36,6 +37,13 @@ public interface RunStore extends RunReader {
     default void commitRound(long epoch, Commit commit, Collection<Blob> blobs) throws IOException {
         putBlobs(epoch, blobs);
         commitRound(epoch, commit);
+    }
+
+    /** Appends the consecutive {@code commits}. An implementation may need only one synchronous write for all of them. */
+    default void commitRounds(long epoch, List<Commit> commits) throws IOException {
+        for (Commit commit : commits) {
+            commitRound(epoch, commit);
+        }
     }
 
     /**

@@ -65,6 +65,26 @@ public abstract class RunStoreContract {
     }
 
     @Test
+    void aBatchOfCommitsMayRepeatRoundsAndMustExtendTheLog() throws Exception {
+        RunStore store = createStore(CrashPoints.NONE);
+        long epoch = store.acquireEpoch();
+        Commit first = writeRound(store, epoch, 0);
+        store.putBlobs(epoch, List.of(createManifest(1), createManifest(2), createManifest(3), createManifest(5)));
+        List<Commit> commits = List.of(first, createCommit(1), createCommit(2), createCommit(3));
+
+        store.commitRounds(epoch, commits);
+        store.commitRounds(epoch, commits.subList(2, 4));
+
+        assertThatThrownBy(() -> store.commitRounds(epoch, List.of(createCommit(5))))
+                .isInstanceOf(WriteRejectedException.class);
+        RunStore reopened = reopenStore();
+        var unused = reopened.acquireEpoch();
+        assertThat(reopened.listCommits(0)).isEqualTo(commits);
+        assertThat(reopened.readBlob(commits.get(3).manifestId()))
+                .isEqualTo(createManifest(3).content());
+    }
+
+    @Test
     void commitsAndTheirBlobsSurviveAChangeOfDriver() throws Exception {
         RunStore store = createStore(CrashPoints.NONE);
         assertThat(store.listCommits(0)).isEmpty();

@@ -8,12 +8,17 @@ import io.roundpack.model.InputOptions;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.output.Stop;
 import io.roundpack.service.master.MasterNode;
+import io.roundpack.store.DirectoryRunStore;
+import io.roundpack.store.RunReader;
 import io.roundpack.system.harness.InProcessMaster;
 import io.roundpack.system.harness.ProcessHarness;
 import io.roundpack.system.harness.RunServiceProxy;
 import io.roundpack.system.harness.TestCluster;
 import io.roundpack.system.harness.TestInstance;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -49,6 +54,38 @@ class BacklogTest {
             });
 
             assertThat(stop.reason()).isEqualTo(StopReason.MAX_ROUNDS);
+        }
+    }
+
+    @Test
+    void aTimeoutDuringACopyIsNeverReportedAsTheDeadline(@TempDir Path directory) throws Exception {
+        try (ProcessHarness harness = new ProcessHarness(directory);
+                TestCluster cluster = new TestCluster(harness, 1);
+                MasterNode unused = InProcessMaster.startMaster(cluster);
+                Run run = Run.create(
+                        WorkloadReader.readWorkload(
+                                TestInstance.createHardInstance().writeVbp(harness.resolvePath("hard.vbp")),
+                                InputOptions.NONE),
+                        harness.resolvePath("run"),
+                        new SolveOptions()
+                                .setBackend(cluster.getBackend())
+                                .setWorkerCount(1)
+                                .setMaxRounds(2)
+                                .setPlanningOverride(planning -> planning.withBudgetRange(1, 1_000_000)))) {
+            Execution execution = new RunLauncher(run.getSetup())
+                    .startExecution(round -> {}, run.getSetup().createDeadlines());
+            RunReader store = DirectoryRunStore.openReadOnly(harness.resolvePath("run/store"));
+            List<Stop> timeouts = new CopyOnWriteArrayList<>();
+            FutureTask<Stop> stop = new FutureTask<>(
+                    () -> execution.runSearch(() -> timeouts.add(execution.explainTimeout(StopReason.DEADLINE))));
+            new Thread(stop).start();
+            waitUntil("round 0", () -> store.countCommits() > 0);
+
+            // The leader has responded recently whenever one of these rounds is being copied.
+            cluster.startWorker(1);
+
+            assertThat(stop.get().reason()).isEqualTo(StopReason.MAX_ROUNDS);
+            assertThat(timeouts).hasSizeGreaterThan(1).containsOnly(Stop.INCOMPLETE_COPY);
         }
     }
 }

@@ -1,18 +1,21 @@
 package io.roundpack.api;
 
+import static io.roundpack.system.harness.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Comparators;
 import io.grpc.Deadline;
-import io.roundpack.model.Workload;
+import io.roundpack.engine.StopReason;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.output.OutputDirectory;
-import io.roundpack.system.harness.ExpectedFailure;
+import io.roundpack.output.Stop;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -85,15 +88,29 @@ class DetachedReserveTest extends SingleMasterTestBase {
     }
 
     @Test
-    @ExpectedFailure("the cutoff of the resume")
     void aResumeWithASlowStartWaitsForTheEndOfTheDetachedSearch() throws Exception {
-        try (Run run = createRun(new SolveOptions())) {
-            Workload workload = run.getSetup().workload();
-            long deadlineMillis = System.currentTimeMillis() + 120_000;
-            RunDeadlines submitted = RunDeadlines.create(deadlineMillis, workload, Duration.ofSeconds(1));
-            RunDeadlines resumed = RunDeadlines.create(deadlineMillis, workload, Duration.ofSeconds(9));
+        try (Run run = createRun(new SolveOptions().setDeadline(Duration.ofHours(1)))) {
+            run.submit();
+        }
+        try (Run run = Run.open(directory, new SolveOptions())) {
+            RunDeadlines own = run.getSetup().createDeadlines();
+            // The reserve of a slow start puts the cutoff long before the end of the search.
+            Deadline cutoff = Deadline.after(0, TimeUnit.SECONDS);
+            Execution execution = new RunLauncher(run.getSetup())
+                    .startExecution(round -> {}, new RunDeadlines(cutoff, cutoff, own.result(), own.outputTime()));
+            AtomicInteger watchCount = new AtomicInteger();
+            proxy.setRequestHook("WatchRun", () -> watchCount.incrementAndGet());
+            FutureTask<Stop> stop = new FutureTask<>(
+                    () -> new ExecutionMonitor().runExecution(execution, cutoff, Duration.ZERO, false, () -> {}));
+            new Thread(stop).start();
+            waitUntil(
+                    "the copy of round 0",
+                    () -> watchCount.get() > 1
+                            && !execution.explainTimeout(StopReason.DEADLINE).equals(Stop.INCOMPLETE_COPY));
 
-            assertThat(resumed.cutoff()).as("the cutoff of the resume").isGreaterThanOrEqualTo(submitted.search());
+            assertThat(execution.isCollectingRounds()).isTrue();
+            var unused = client.cancelRun(run.getId());
+            assertThat(stop.get().reason()).isEqualTo(StopReason.CANCELLED);
         }
     }
 

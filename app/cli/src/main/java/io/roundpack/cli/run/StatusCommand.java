@@ -207,7 +207,7 @@ public final class StatusCommand implements Callable<Integer> {
                     List<String> command = new ArrayList<>(
                             StopText.selectCommand(StopReason.DETACHED, !isFinal && local.remainingMillis() <= 0));
                     command.addAll(RunState.LOCAL_BACKEND_OPTION);
-                    return new RunState(local.withCause("The run has been deleted from its cluster."), command);
+                    return new RunState(local.withCause(RunDeletedException.describeMissingRun(e)), command);
                 }
                 Console.printWarning(
                         "This is the state of the output directory, not of the cluster. " + e.getMessage());

@@ -10,7 +10,6 @@ import io.roundpack.service.client.RunFollower;
 import io.roundpack.service.master.MasterNode;
 import io.roundpack.store.CrashPoints.Point;
 import io.roundpack.store.DirectoryRunStore;
-import io.roundpack.system.harness.ExpectedFailure;
 import io.roundpack.system.harness.InProcessMaster;
 import io.roundpack.system.harness.TestCluster;
 import org.junit.jupiter.api.Test;
@@ -26,7 +25,6 @@ class BacklogWriteTest extends ApiTestBase {
     }
 
     @Test
-    @ExpectedFailure("the synchronous commits")
     void theRoundsOfABacklogShareOneCommit() throws Exception {
         assertThat(copyBacklog().count(Point.COMMIT_DURABLE))
                 .as("the synchronous commits")
