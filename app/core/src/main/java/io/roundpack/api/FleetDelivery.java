@@ -154,7 +154,7 @@ final class FleetDelivery {
                 || results.get(0).result().moves().isEmpty()) {
             return runForEachCluster(directory, cluster -> builders.get(cluster).reviseResult(results.get(cluster)));
         }
-        List<Integer> hostCounts = SitePlans.selectHostCounts(
+        List<SitePlans.Selection> selections = SitePlans.selectPlans(
                 Streams.zip(builders.stream(), results.stream(), ResultBuilder::getPlans)
                         .toList(),
                 fleet.limits().maxHosts().orElse(Integer.MAX_VALUE) - fleet.countSpareHosts());
@@ -163,8 +163,8 @@ final class FleetDelivery {
                 cluster -> builders.get(cluster)
                         .reviseResult(
                                 results.get(cluster),
-                                results.get(cluster).record().getPlans(),
-                                hostCounts.get(cluster)));
+                                selections.get(cluster).content(),
+                                selections.get(cluster).hostCount()));
     }
 
     private FleetResult createResult(List<DeliveredResult> delivered) throws IOException {

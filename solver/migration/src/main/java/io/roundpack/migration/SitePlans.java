@@ -91,13 +91,6 @@ public final class SitePlans {
         return selections;
     }
 
-    /** Returns the host counts of {@link #selectPlans}. */
-    public static List<Integer> selectHostCounts(List<Cluster> clusters, int maxHostCount) {
-        return selectPlans(clusters, maxHostCount).stream()
-                .map(Selection::hostCount)
-                .toList();
-    }
-
     static List<Integer> selectPlanIndexes(List<List<Score>> scores, Comparator<Score> order) {
         List<Combination> combinations = new ArrayList<>();
         PARTIAL_ORDERS.forEach(partialOrder -> combinations.addAll(combinePlans(scores, partialOrder)));

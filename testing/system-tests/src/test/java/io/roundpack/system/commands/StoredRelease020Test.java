@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import io.roundpack.formats.output.PlanCsv;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -43,11 +47,20 @@ class StoredRelease020Test extends CommandTestBase {
         assertThat(status.get("lower_bound").intValue()).isEqualTo(expectedBound);
         assertThat(hashFiles(output.directory())).isEqualTo(files);
 
+        Map<Path, List<List<String>>> moves = new HashMap<>();
+        for (Path path : Sets.filter(files.keySet(), file -> file.endsWith("migrations.csv"))) {
+            moves.put(path, readMoves(path));
+        }
+
         harness.runCommand("resume", output);
 
+        // The import adds the sizes of the VMs to migrations.csv.
         assertThat(hashFiles(output.directory()))
                 .containsAllEntriesOf(
-                        Maps.filterKeys(files, path -> path.toString().endsWith(".csv")));
+                        Maps.filterKeys(files, path -> path.toString().endsWith(".csv") && !moves.containsKey(path)));
+        for (Path path : moves.keySet()) {
+            assertThat(readMoves(path)).isEqualTo(moves.get(path));
+        }
         harness.runCommand("verify", output);
     }
 
@@ -115,5 +128,12 @@ class StoredRelease020Test extends CommandTestBase {
 
         assertThat(output.readResult().get("lower_bound").intValue()).isEqualTo(1);
         assertThat(harness.runCommand("verify", output, "--full").readStdout()).contains("lower bound 1, gap 1.");
+    }
+
+    /** Returns the VM, the hosts and the step of each row. */
+    private static List<List<String>> readMoves(Path file) throws IOException {
+        return PlanCsv.parseTable(Files.readAllBytes(file)).stream()
+                .map(row -> row.subList(0, 4))
+                .toList();
     }
 }

@@ -51,7 +51,14 @@ class StoredRunTest extends CommandTestBase {
                 .contains("price certificates in the ledger: 1", "22 hosts, lower bound 22", "proved independently");
         harness.runCommand("resume", output);
 
-        assertThat(output.readResult()).isEqualTo(result);
+        // The import adds fields, and the time of its proof check.
+        JsonNode imported = output.readResult();
+        assertThat(result.properties())
+                .filteredOn(field -> !field.getKey().equals("wall_seconds"))
+                .allSatisfy(field -> assertThat(imported.get(field.getKey()))
+                        .as(field.getKey())
+                        .isEqualTo(field.getValue()));
+        assertThat(imported.get("proof_check").textValue()).isEqualTo("passed");
     }
 
     @Test

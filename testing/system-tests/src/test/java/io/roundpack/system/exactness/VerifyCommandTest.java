@@ -6,20 +6,29 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
+import io.roundpack.output.ResultAudit;
 import io.roundpack.records.ledger.TaskRecord;
+import io.roundpack.store.BlobId;
+import io.roundpack.store.ChecksummedFiles;
 import io.roundpack.store.DirectoryRunStore;
 import io.roundpack.store.RunReader;
+import io.roundpack.store.proto.LogEntry;
 import io.roundpack.system.harness.ProcessHarness;
 import io.roundpack.system.harness.RoundpackProcess;
+import io.roundpack.system.harness.StoredResults;
 import io.roundpack.system.harness.TestCluster;
 import io.roundpack.verifier.VerificationException;
+import io.roundpack.verifier.ledger.AuditedRun;
 import io.roundpack.verifier.ledger.LedgerAudit;
 import io.roundpack.verifier.output.AuditedOutput;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -193,7 +202,12 @@ class VerifyCommandTest {
     @Test
     void rejectsEveryDamagedOrMissingStoreFile() throws IOException {
         copyRun();
-        List<Path> files = listFiles(copy.resolve("store"));
+        List<Path> files = new ArrayList<>(listFiles(copy.resolve("store")));
+        // A proof job ends the log with an epoch, which no claim depends on.
+        Path lastEntry = Collections.max(listFiles(copy.resolve("store/log")));
+        if (!ChecksummedFiles.readMessage(lastEntry, LogEntry.parser()).hasCommit()) {
+            files.remove(lastEntry);
+        }
         assertThat(files).isNotEmpty();
         for (Path file : files) {
             byte[] content = Files.readAllBytes(file);
@@ -256,15 +270,18 @@ class VerifyCommandTest {
             }
         }
         RunReader forged = forgery.writeRun(DirectoryRunStore.open(copy.resolve("store")));
-        editFile(
-                "result.json",
-                run.readCommit(lastRound).manifestId().toString(),
-                forged.readCommit(lastRound).manifestId().toString());
+        BlobId manifestId = forged.readCommit(lastRound).manifestId();
+        StoredResults.editRecord(copy, record -> record.setManifestId(manifestId.bytes()));
+        // Renders the files of the forged record.
+        StoredResults.reviseResult(copy, OptionalInt.empty());
     }
 
     private AuditedOutput auditCopy() throws IOException {
-        return AuditedOutput.auditFiles(
-                copy, LedgerAudit.auditRun(DirectoryRunStore.openReadOnly(copy.resolve("store"))));
+        RunReader store = DirectoryRunStore.openReadOnly(copy.resolve("store"));
+        AuditedRun run = LedgerAudit.auditRun(store);
+        AuditedOutput output = AuditedOutput.auditFiles(copy, run);
+        var unused = ResultAudit.auditResult(copy, store, run, output);
+        return output;
     }
 
     private void copyRun() throws IOException {
