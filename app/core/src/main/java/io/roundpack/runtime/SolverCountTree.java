@@ -2,7 +2,7 @@ package io.roundpack.runtime;
 
 import io.roundpack.engine.tree.TreeRecords;
 import io.roundpack.model.Instance;
-import io.roundpack.packing.count.CountTree;
+import io.roundpack.packing.bound.CertificateTrees;
 import io.roundpack.packing.node.RootTypes;
 import io.roundpack.records.ledger.StepRecord;
 import io.roundpack.records.packing.BoundCertificate;
@@ -13,10 +13,10 @@ import java.util.function.Consumer;
 
 /** Gives the verifier the solver's search of a count tree as its untrusted source of proof streams. */
 public final class SolverCountTree implements CountTreeProducer {
-    private final CountTree tree;
+    private final CertificateTrees.ProofWriter tree;
 
     public SolverCountTree(Instance instance, BoundCertificate certificate) {
-        tree = new CountTree(new RootTypes(instance).getNode(), certificate);
+        tree = CertificateTrees.createProofWriter(new RootTypes(instance).getNode(), certificate);
     }
 
     @Override

@@ -54,7 +54,7 @@ public class PatternLpBenchmark {
         prices = lp.copyPrices();
         MasterColumns columns = new MasterColumns();
         columns.replaceColumns(lp.createSnapshot(4).getColumns());
-        active = new ActiveColumns(columns, WarmStart.createCold(node).copyPrices());
+        active = new ActiveColumns(columns, WarmStart.createCold(node).copyPrices(), null);
         active.selectColumns(prices, random, budget);
         ranked = new RankedTypes(node, prices);
         packedResiduals = new long[columns.size()];

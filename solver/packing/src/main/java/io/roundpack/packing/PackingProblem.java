@@ -37,13 +37,16 @@ public final class PackingProblem implements SearchProblem {
     private final ProblemRecord record;
     private final Instance instance;
     private final RootTypes rootTypes;
-    private final Strategy strategy;
+
+    /** The root of a search that adds hosts to all existing ones. With identical hosts it equals the root. */
+    private final PackingNode addingRoot;
 
     public PackingProblem(ProblemRecord record) {
         this.record = record;
         instance = PackingRecords.toInstance(record);
         rootTypes = new RootTypes(instance);
-        strategy = new Strategy(rootTypes.getNode(), record.getParameters(), Escalation.RULES);
+        addingRoot =
+                rootTypes.getNode().withHosts(rootTypes.getNode().getHosts().allowAddedHosts());
     }
 
     /** Creates the problem from a serialized {@link ProblemRecord}. */
@@ -76,7 +79,7 @@ public final class PackingProblem implements SearchProblem {
     public RoundRequest planRound(SearchState state, FrontierSummary frontier, RoundLimits limits) {
         Optional<RoundRequest> request = record.getHeuristicsDisabled()
                 ? Optional.empty()
-                : strategy.planRound(state, parseHints(state), frontier, limits);
+                : createStrategy(addsHosts(state)).planRound(state, parseHints(state), frontier, limits);
         return request.orElseGet(() -> SlotAllocator.planTrees(frontier, limits.slotCount(), limits));
     }
 
@@ -90,24 +93,48 @@ public final class PackingProblem implements SearchProblem {
                 rootTypes.groupItems(Ints.toArray(placement.getHostsList()), placement.getHostTypesList()),
                 state.lowerBound());
         TaskContext context = new TaskContext(
-                rootTypes.getNode(),
+                getRoot(addsHosts(state)),
                 record.getParameters(),
                 Suppliers.memoize(() -> parseHints(state)),
                 incumbent,
                 new SeededRandom(seed));
-        return new PackingTask(rootTypes, strategy, context, !record.getHeuristicsDisabled());
+        context.summary.setAddsHosts(addsHosts(state));
+        return new PackingTask(rootTypes, createStrategy(addsHosts(state)), context, !record.getHeuristicsDisabled());
     }
 
     @Override
     public ByteString combineSummaries(List<ByteString> summaries) {
-        return strategy.combineSummaries(
-                        summaries.stream().map(PackingProblem::parseSummary).toList())
+        List<TaskSummary> parsed =
+                summaries.stream().map(PackingProblem::parseSummary).toList();
+        boolean addsHosts = parsed.stream().anyMatch(TaskSummary::getAddsHosts);
+        return createStrategy(addsHosts).combineSummaries(parsed).toBuilder()
+                .setAddsHosts(addsHosts)
+                .build()
                 .toByteString();
     }
 
     @Override
     public RoundConclusion concludeRound(SearchState state, FrontierSummary frontier, ByteString summary) {
-        return strategy.concludeRound(state, parseHints(state), frontier, parseSummary(summary));
+        TaskSummary parsed = parseSummary(summary);
+        if (parsed.getAddsHosts() && !addsHosts(state)) {
+            // The LP of the added hosts says nothing about the fewest existing ones.
+            return new RoundConclusion(ByteString.EMPTY, List.of(), List.of());
+        }
+        return createStrategy(addsHosts(state)).concludeRound(state, parseHints(state), frontier, parsed);
+    }
+
+    /** Returns whether hosts of several types exist, and a placement with one host fewer would still add some. */
+    private boolean addsHosts(SearchState state) {
+        return addingRoot.hasHostTypes()
+                && state.incumbent().objective() - 1 > instance.getHostSupply().getExistingHostCount();
+    }
+
+    private PackingNode getRoot(boolean addsHosts) {
+        return addsHosts ? addingRoot : rootTypes.getNode();
+    }
+
+    private Strategy createStrategy(boolean addsHosts) {
+        return new Strategy(getRoot(addsHosts), record.getParameters(), Escalation.RULES);
     }
 
     /** @param hosts a feasible placement without an empty host */

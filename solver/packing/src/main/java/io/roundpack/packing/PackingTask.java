@@ -45,7 +45,7 @@ final class PackingTask implements SearchTask {
         this.context = context;
         incumbent = context.incumbent;
         initialHostCount = incumbent.getHostCount();
-        root = TreeNode.createRoot(rootTypes.getNode());
+        root = TreeNode.createRoot(context.root);
         treeSearch = new PackingTreeSearch(
                 root,
                 context::getRootStart,

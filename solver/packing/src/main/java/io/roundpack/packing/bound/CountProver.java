@@ -14,8 +14,8 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Turns LP prices into true ones by searching their count tree, and keeps those with the highest bound. */
-public final class CountProver {
+/** The prover for identical hosts, whose certificate has one count tree. */
+public final class CountProver implements PriceProver {
     /** The shares of the slack above an integer for a higher threshold and for discounts. The rest pays for repairs. */
     private static final double THRESHOLD_SHARE = 0.4;
 
@@ -44,19 +44,17 @@ public final class CountProver {
         bound = Math.max(1, lowerBound);
     }
 
-    /** Returns false if the last attempt found no size classes. */
+    @Override
     public boolean hasCatalogue() {
         return hasCatalogue;
     }
 
+    @Override
     public int getBound() {
         return bound;
     }
 
-    /**
-     * Aims at the rounded-up objective of {@code lp}, at most {@code maxBound}, and adds the patterns that its prices
-     * violate to it. Returns false if {@code budget} ran out in a tree.
-     */
+    @Override
     public boolean attemptProof(ColumnGeneration lp, int maxBound, WorkBudget budget) {
         PriceVector prices = PriceVector.roundPrices(root, lp.copyPrices());
         int target = Math.min(maxBound, prices.computeBound(RootProver.PRICING_THRESHOLD));
@@ -110,12 +108,12 @@ public final class CountProver {
         return true;
     }
 
-    /** Returns the claim of the highest pass that ran out of budget. Its tree may hold a counterexample. */
+    @Override
     public Optional<BoundCertificate> getUnfinishedCertificate() {
         return Optional.of(unfinishedCertificate).filter(certificate -> certificate.getBound() > bound);
     }
 
-    /** Returns the certificate of the highest bound, if that is above the initial one. */
+    @Override
     public Optional<Proposal> createProposal(WorkBudget budget) {
         return Optional.ofNullable(provenRepair)
                 .map(repair -> new Proposal(repair.createCertificate(bound, budget), (double) provenWork, false));

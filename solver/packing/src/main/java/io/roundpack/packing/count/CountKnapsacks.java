@@ -96,26 +96,7 @@ public final class CountKnapsacks {
          */
         public long computeUpperBound(
                 long minValue, long margin, long workPerMargin, WorkBudget budget, Consumer<Pattern> patterns) {
-            long bestValue = minValue;
-            long currentMargin = margin;
-            long nextDoublingWork = budget.getUsed() + workPerMargin;
-            search.moveToRoot(bestValue + currentMargin);
-            for (boolean isOpen = true; isOpen; ) {
-                CountSearch.Outcome outcome = search.evaluateNode();
-                search.chargeWork(budget);
-                if (outcome == CountSearch.Outcome.REFUTED) {
-                    patterns.accept(search.counterexample);
-                    bestValue = prices.computeDualValue(search.counterexample);
-                } else if (outcome == CountSearch.Outcome.BRANCHED
-                        && (budget.getUsed() >= nextDoublingWork || search.depth >= CountSearch.MAX_DESCENT)) {
-                    currentMargin *= 2;
-                    nextDoublingWork = budget.getUsed() + workPerMargin;
-                } else {
-                    isOpen = search.moveToNext(outcome, 0);
-                }
-                search.setThreshold(bestValue + currentMargin);
-            }
-            return bestValue + currentMargin;
+            return search.computeUpperBound(minValue, margin, workPerMargin, budget, patterns);
         }
 
         /** Writes the proof stream of the root. It ends early if a pattern exceeds {@code threshold}. */

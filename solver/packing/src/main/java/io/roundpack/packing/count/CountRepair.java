@@ -2,6 +2,7 @@ package io.roundpack.packing.count;
 
 import static io.roundpack.packing.pricing.PriceVector.HOST_DUAL_VALUE;
 
+import com.google.common.primitives.Ints;
 import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.packing.pricing.Knapsack;
@@ -29,6 +30,7 @@ public final class CountRepair {
     private final PriceVector prices;
     private final CountSearch search;
     private final SizeClasses classes;
+    private final long hostValue;
 
     /** Creates a repair that modifies {@code prices}, which must have a positive total. */
     public CountRepair(PriceVector prices, WorkBudget budget) {
@@ -37,8 +39,14 @@ public final class CountRepair {
 
     /** With {@code random}, the tree has a random subset of the rows. The sizes of such trees differ a hundredfold. */
     public CountRepair(PriceVector prices, @Nullable SeededRandom random, WorkBudget budget) {
+        this(prices, HOST_DUAL_VALUE, random, budget);
+    }
+
+    /** @param hostValue about the dual value of a full host; positive and not far above {@link PriceVector#HOST_DUAL_VALUE} */
+    public CountRepair(PriceVector prices, long hostValue, @Nullable SeededRandom random, WorkBudget budget) {
         this.prices = prices;
-        classes = new SizeClasses(prices, random, budget);
+        this.hostValue = hostValue;
+        classes = new SizeClasses(prices, hostValue, random, budget);
         search = new CountSearch(new CountModel(new Knapsack(prices, classes.order), classes.rows));
     }
 
@@ -54,7 +62,7 @@ public final class CountRepair {
         int maxDiscountCount = Math.max(MIN_DISCOUNT_COUNT, search.model.size() / TYPES_PER_DISCOUNT);
         int discountCount = 0;
         // A pattern left exactly at the threshold would keep the nodes of all similar ones open.
-        long repairedValue = threshold - Math.max(0, threshold - HOST_DUAL_VALUE) / 2;
+        long repairedValue = threshold - Math.max(0, threshold - hostValue) / 2;
         search.moveToRoot(threshold);
         boolean isOpen = true;
         while (isOpen && search.depth < CountSearch.MAX_DESCENT && !budget.isExhausted()) {
@@ -75,6 +83,17 @@ public final class CountRepair {
             search.chargeWork(budget);
         }
         return !isOpen;
+    }
+
+    /** Raises the threshold instead of lowering prices. See {@link CountKnapsacks.Tree#computeUpperBound}. */
+    public long computeUpperBound(
+            long minValue, long margin, long workPerMargin, WorkBudget budget, Consumer<Pattern> patterns) {
+        return search.computeUpperBound(minValue, margin, workPerMargin, budget, patterns);
+    }
+
+    /** Returns the order and the rows of this search, without prices. */
+    public PriceArgument describeTree() {
+        return describeTree(classes).build();
     }
 
     /** Returns whether the last pass stopped at the limit on its depth. */
@@ -114,12 +133,16 @@ public final class CountRepair {
     }
 
     private static BoundCertificate toCertificate(PriceVector prices, int bound, SizeClasses classes) {
-        PriceArgument.Builder argument = PriceArgument.newBuilder();
+        PriceArgument.Builder argument = describeTree(classes);
         for (int type = 0; type < prices.node.getTypeCount(); type++) {
             argument.addPrices(prices.getPrice(type));
         }
-        Arrays.stream(classes.order).forEach(argument::addOrder);
-        argument.getCountBranchingBuilder().addAllRows(classes.rows).setMaxGroupRowCount(CountTree.MAX_GROUP_ROW_COUNT);
         return BoundCertificate.newBuilder().setBound(bound).setPrices(argument).build();
+    }
+
+    private static PriceArgument.Builder describeTree(SizeClasses classes) {
+        PriceArgument.Builder argument = PriceArgument.newBuilder().addAllOrder(Ints.asList(classes.order));
+        argument.getCountBranchingBuilder().addAllRows(classes.rows).setMaxGroupRowCount(CountTree.MAX_GROUP_ROW_COUNT);
+        return argument;
     }
 }

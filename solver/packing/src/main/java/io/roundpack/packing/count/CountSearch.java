@@ -330,6 +330,30 @@ final class CountSearch {
         return Outcome.BRANCHED;
     }
 
+    /** See {@link CountKnapsacks.Tree#computeUpperBound}. */
+    long computeUpperBound(
+            long minValue, long margin, long workPerMargin, WorkBudget budget, Consumer<Pattern> patterns) {
+        long bestValue = minValue;
+        long currentMargin = margin;
+        long nextDoublingWork = budget.getUsed() + workPerMargin;
+        moveToRoot(bestValue + currentMargin);
+        for (boolean isOpen = true; isOpen; ) {
+            Outcome outcome = evaluateNode();
+            chargeWork(budget);
+            if (outcome == Outcome.REFUTED) {
+                patterns.accept(counterexample);
+                bestValue = model.knapsack.priceVector.computeDualValue(counterexample);
+            } else if (outcome == Outcome.BRANCHED && (budget.getUsed() >= nextDoublingWork || depth >= MAX_DESCENT)) {
+                currentMargin *= 2;
+                nextDoublingWork = budget.getUsed() + workPerMargin;
+            } else {
+                isOpen = moveToNext(outcome, 0);
+            }
+            setThreshold(bestValue + currentMargin);
+        }
+        return bestValue + currentMargin;
+    }
+
     void chargeWork(WorkBudget budget) {
         budget.charge(ratioTest.work + exactBound.work + propagator.work + selector.work);
         ratioTest.work = 0;

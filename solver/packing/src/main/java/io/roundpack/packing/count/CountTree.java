@@ -24,17 +24,23 @@ public final class CountTree {
      */
     public static final int MAX_GROUP_ROW_COUNT = 128;
 
-    private static final Step ROOT_STEP = new Step(0, 1, 0);
+    public static final Step ROOT_STEP = new Step(0, 1, 0);
     public static final Subtree ROOT_CHILDREN = Subtree.ofNode(List.of(ROOT_STEP));
 
     private final CountSearch search;
 
     /** Builds the search tables. Keep the tree between searches: the next subtree in depth-first order reuses its ancestors. */
     public CountTree(PackingNode root, BoundCertificate certificate) {
-        Knapsack knapsack = PriceCertificates.readKnapsack(root, certificate);
-        CountBranching branching = certificate.getPrices().getCountBranching();
+        this(
+                PriceCertificates.readKnapsack(root, certificate),
+                certificate.getPrices().getCountBranching(),
+                PriceCertificates.readPrices(root, certificate).computeThreshold(certificate.getBound()));
+    }
+
+    /** Creates the tree of the claim that no pattern of {@code knapsack} has a dual value above {@code threshold}. */
+    public CountTree(Knapsack knapsack, CountBranching branching, long threshold) {
         search = new CountSearch(new CountModel(knapsack, branching.getRowsList()), branching.getMaxGroupRowCount());
-        search.setThreshold(knapsack.priceVector.computeThreshold(certificate.getBound()));
+        search.setThreshold(threshold);
     }
 
     /**

@@ -59,18 +59,22 @@ final class SizeClasses {
     private record Cluster(double meanSize, int copyCount) {}
 
     SizeClasses(PriceVector prices, WorkBudget budget) {
-        this(prices, null, budget);
+        this(prices, PriceVector.HOST_DUAL_VALUE, null, budget);
     }
 
-    /** With {@code random}, each cluster but the smallest may be left without a row, which gives a different tree. */
-    SizeClasses(PriceVector prices, @Nullable SeededRandom random, WorkBudget budget) {
+    /**
+     * With {@code random}, each cluster but the smallest may be left without a row, which gives a different tree.
+     *
+     * @param hostValue about the dual value of a full host
+     */
+    SizeClasses(PriceVector prices, long hostValue, @Nullable SeededRandom random, WorkBudget budget) {
         this.random = random;
         node = prices.node;
         this.budget = budget;
         order = IntStream.range(0, node.getTypeCount())
                 .filter(type -> prices.getPrice(type) > 0 && node.getCount(type) > 0)
                 .toArray();
-        double hostCount = (double) prices.computeTotal() / PriceVector.HOST_DUAL_VALUE;
+        double hostCount = (double) prices.computeTotal() / (double) hostValue;
         double[] utilizations = new double[node.getDimensionCount()];
         for (int dimension = 0; dimension < utilizations.length; dimension++) {
             for (int type : order) {
@@ -92,7 +96,7 @@ final class SizeClasses {
                 hasCatalogue |= addUnitRows(listSizes(type -> node.getRelativeDemand(type, dimension)));
             }
         }
-        addUnitRows(listSizes(type -> (double) prices.getPrice(type) / PriceVector.HOST_DUAL_VALUE));
+        addUnitRows(listSizes(type -> (double) prices.getPrice(type) / (double) hostValue));
     }
 
     /** Lists a class and its subclasses. It is split where that removes the most variance of one dimension. */

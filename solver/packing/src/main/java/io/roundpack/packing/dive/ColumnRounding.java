@@ -1,6 +1,9 @@
 package io.roundpack.packing.dive;
 
+import static io.roundpack.model.HostSupply.UNLIMITED_TYPE;
+
 import io.roundpack.packing.lp.WarmStart;
+import io.roundpack.packing.node.AvailableHosts;
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.node.SeededRandom;
@@ -12,11 +15,22 @@ import java.util.List;
 /** Selects disjoint patterns from an LP solution, greedily by their values with random noise. */
 final class ColumnRounding {
     private static final double VALUE_NOISE = 0.1;
+    private static final double DEFICIT_WEIGHT = 0.1;
+
     /** Each pass takes the columns whose unselected items have at least this share of the column's total price. */
     private static final double[] MIN_PRICE_SHARES = {1, 0.8, 0.6, 0.4};
 
     private final int[] unselectedCounts;
     private final double[] prices;
+    private final WarmStart solution;
+    private final AvailableHosts hosts;
+
+    /** By host type. */
+    private final int[] selectedCounts;
+
+    /** How many more patterns may be selected on host types that have reached their minimum. */
+    private int optionalHostCount = Integer.MAX_VALUE;
+
     private final List<Pattern> selected = new ArrayList<>();
     /** By descending weighted value. A column occurs as often as its rounded-up value. */
     private List<WarmStart.Column> candidates = new ArrayList<>();
@@ -25,6 +39,9 @@ final class ColumnRounding {
     ColumnRounding(PackingNode node, WarmStart solution, boolean prefersLargeItems, SeededRandom random) {
         unselectedCounts = node.copyCounts();
         prices = solution.copyPrices();
+        this.solution = solution;
+        hosts = node.getHosts();
+        selectedCounts = new int[hosts.getTypeCount()];
         for (WarmStart.Column column : solution.getColumns()) {
             double weight = prefersLargeItems && column.value() > 0 ? computeWeight(node, column.pattern()) : 1;
             for (double value = column.value(); value > 0; value--) {
@@ -54,12 +71,48 @@ final class ColumnRounding {
         return selected;
     }
 
-    /** Returns up to {@code patternCount} patterns: whole columns, and then the unselected parts of other columns. */
-    List<Pattern> selectPartialColumns(int patternCount) {
+    /**
+     * Returns {@code hostCount} patterns, or as many as there are hosts: whole columns, the unselected parts of other columns,
+     * and then empty hosts. {@code hostCount} must be at least the sum of the host types' minimums.
+     */
+    List<Pattern> selectPartialColumns(int hostCount) {
+        optionalHostCount = hostCount - hosts.sumMinCounts();
         for (double minPriceShare : MIN_PRICE_SHARES) {
-            runPass(minPriceShare, patternCount);
+            runPass(minPriceShare, hostCount);
+        }
+        double[] lpCounts = solution.computeHostCounts();
+        double[] dualValues = solution.computeMaxDualValues();
+        while (selected.size() < Math.min(hostCount, hosts.sumMaxCounts())) {
+            selectPattern(Pattern.of().withHostType(selectEmptyHost(lpCounts, dualValues)));
         }
         return selected;
+    }
+
+    /** Prefers the host types that hold the most, and then those that lack the most hosts of their count in the LP. */
+    private int selectEmptyHost(double[] lpCounts, double[] dualValues) {
+        int bestType = UNLIMITED_TYPE;
+        double bestScore = Double.NEGATIVE_INFINITY;
+        for (int hostType = 0; hostType < selectedCounts.length; hostType++) {
+            double deficit = lpCounts[hostType] - selectedCounts[hostType];
+            double score = dualValues[hostType] + DEFICIT_WEIGHT * deficit / (1 + Math.abs(deficit));
+            if (hasHostLeft(hostType) && score > bestScore) {
+                bestScore = score;
+                bestType = hostType;
+            }
+        }
+        return bestType;
+    }
+
+    private boolean hasHostLeft(int hostType) {
+        return selectedCounts[hostType]
+                < (optionalHostCount > 0 ? hosts.getMaxCount(hostType) : hosts.getMinCount(hostType));
+    }
+
+    private void selectPattern(Pattern pattern) {
+        selected.add(pattern);
+        if (++selectedCounts[pattern.getHostType()] > hosts.getMinCount(pattern.getHostType())) {
+            optionalHostCount--;
+        }
     }
 
     private void runPass(double minPriceShare, int patternCount) {
@@ -73,6 +126,9 @@ final class ColumnRounding {
     }
 
     private boolean trySelect(Pattern pattern, double minPriceShare) {
+        if (!hasHostLeft(pattern.getHostType())) {
+            return false;
+        }
         int[] types = new int[pattern.size()];
         int size = 0;
         double totalPrice = 0;
@@ -87,7 +143,8 @@ final class ColumnRounding {
             }
         }
         if (size == types.length || (unselectedPrice > 0 && unselectedPrice >= minPriceShare * totalPrice)) {
-            return selected.add(Pattern.copyOf(types, size));
+            selectPattern(pattern.withEntries(types, size));
+            return true;
         }
         Arrays.stream(types, 0, size).forEach(type -> unselectedCounts[type]++);
         return false;

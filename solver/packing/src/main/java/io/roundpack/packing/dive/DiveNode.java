@@ -4,6 +4,7 @@ import io.roundpack.packing.local.FirstFitDecreasing;
 import io.roundpack.packing.local.LocalSearch;
 import io.roundpack.packing.lp.ColumnGeneration;
 import io.roundpack.packing.lp.WarmStart;
+import io.roundpack.packing.node.AvailableHosts;
 import io.roundpack.packing.node.Incumbent;
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
@@ -57,10 +58,11 @@ final class DiveNode {
                 .filter(type -> counts[type] > 0)
                 .toArray();
         int[] typeCounts = Arrays.stream(types).map(type -> counts[type]).toArray();
+        AvailableHosts hosts = residual.getHosts().removeHosts(patterns);
         return new DiveNode(
                 appendHosts(patterns),
-                residual.selectTypes(types, typeCounts),
-                solution.selectTypes(types, typeCounts),
+                residual.selectTypes(types, typeCounts).withHosts(hosts),
+                solution.selectTypes(types, typeCounts, hosts),
                 Arrays.stream(types).map(type -> rootTypes[type]).toArray());
     }
 
@@ -79,9 +81,12 @@ final class DiveNode {
     void completeByRounding(int hostCount, Incumbent incumbent, SeededRandom random, WorkBudget budget) {
         int freeHostCount = hostCount - fixedHosts.size();
         budget.charge((long) ROUNDING_WORK_PER_TYPE * residual.getTypeCount());
+        if (freeHostCount < residual.getHosts().sumMinCounts()) {
+            return;
+        }
         List<Pattern> rounded =
                 new ColumnRounding(residual, solution, true, random).selectPartialColumns(freeHostCount);
-        LocalSearch.repairPlacement(residual, solution.copyPrices(), rounded, freeHostCount, random, budget)
+        LocalSearch.repairPlacement(residual, solution.copyPrices(), solution.copyThresholds(), rounded, random, budget)
                 .ifPresent(patterns -> incumbent.offer(appendHosts(patterns)));
     }
 
@@ -94,9 +99,7 @@ final class DiveNode {
     private List<Pattern> appendHosts(List<Pattern> patterns) {
         List<Pattern> hosts = new ArrayList<>(fixedHosts);
         for (Pattern pattern : patterns) {
-            hosts.add(Pattern.of(Arrays.stream(pattern.toArray())
-                    .map(type -> rootTypes[type])
-                    .toArray()));
+            hosts.add(pattern.mapTypes(type -> rootTypes[type]));
         }
         return hosts;
     }
@@ -124,6 +127,11 @@ final class DiveNode {
     /** Returns the lowest host count that the LP estimate and the lower bound of {@code incumbent} allow. */
     int computeTarget(Incumbent incumbent) {
         return Math.max(incumbent.getLowerBound(), (int) Math.ceil(estimateHostCount() - TARGET_TOLERANCE));
+    }
+
+    /** Returns whether the LP needs more hosts than are left, so that fixing further ones is of no use. */
+    boolean lacksHosts() {
+        return solution.computeObjective(residual) > residual.getHosts().sumMaxCounts() + MAX_ESTIMATE_ERROR;
     }
 
     boolean mayImprove(Incumbent incumbent) {

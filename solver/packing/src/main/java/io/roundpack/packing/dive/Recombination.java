@@ -125,16 +125,16 @@ public final class Recombination {
             }
         }
         budget.charge((long) COLUMN_WORK * columns.size());
-        WarmStart mean = new WarmStart(columns, root.solution.copyPrices()).limitColumns(columns.size());
+        WarmStart mean = root.solution.withColumns(columns).limitColumns(columns.size());
         return root.withSolution(mean)
                 .fixBestColumns(INHERITED_SHARE, false, random)
                 .solveLp(MAX_STEP_SIZE, FIRST_ITERATION_COUNT, effort, random, budget);
     }
 
-    /** Dives until at most {@code itemCount} items remain or the budget is exhausted. */
+    /** Dives until at most {@code itemCount} items remain, the hosts run out or the budget is exhausted. */
     private DiveNode runDive(DiveNode start, int itemCount) {
         DiveNode node = start;
-        while (node.residual.countItems() > itemCount && !budget.isExhausted()) {
+        while (node.residual.countItems() > itemCount && !node.lacksHosts() && !budget.isExhausted()) {
             double share = Math.min(FIXED_SHARE / effort, 1 - (itemCount - 1.0) / node.residual.countItems());
             node = node.fixBestColumns(share, true, random)
                     .solveLp(MAX_STEP_SIZE, effort * ITERATION_COUNT, effort, random, budget);

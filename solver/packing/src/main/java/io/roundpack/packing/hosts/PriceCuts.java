@@ -1,16 +1,22 @@
 package io.roundpack.packing.hosts;
 
+import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.roundpack.packing.node.HostCut;
 import io.roundpack.packing.node.PackingNode;
+import io.roundpack.packing.node.Pattern;
+import io.roundpack.packing.pricing.Knapsack;
 import io.roundpack.packing.pricing.PriceVector;
 import io.roundpack.records.packing.HostTypeCut;
+import io.roundpack.records.packing.PriceArgument;
 import io.roundpack.records.packing.PriceCut;
 import io.roundpack.records.packing.ThresholdClaim;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Derives the inequalities of price cuts. Each holds only once the trees of its claims are closed. */
@@ -50,6 +56,24 @@ public final class PriceCuts {
                 IntStream.range(0, prices.length)
                         .mapToLong(type -> envelope.getCount(type) > 0 ? prices[type] : 0)
                         .toArray());
+    }
+
+    static Knapsack createKnapsack(PriceVector prices, PriceArgument tree) {
+        Set<Integer> ordered = Set.copyOf(tree.getOrderList());
+        if (IntStream.range(0, prices.node.getTypeCount())
+                .anyMatch(type -> prices.getPrice(type) > 0 && !ordered.contains(type))) {
+            throw new IllegalArgumentException("order (" + ordered.size()
+                    + " types) must list each priced type, or its tree would omit patterns.");
+        }
+        return new Knapsack(prices, Ints.toArray(tree.getOrderList()));
+    }
+
+    /** Returns a sink that passes a pattern of the envelope of {@code hostTypes} on for each of them that can hold it. */
+    static Consumer<Pattern> forwardPatterns(PackingNode node, List<Integer> hostTypes, Consumer<Pattern> sink) {
+        return pattern -> hostTypes.stream()
+                .map(pattern::withHostType)
+                .filter(node::isFeasible)
+                .forEachOrdered(sink);
     }
 
     /** Returns the cut, without claims, which shows that a host must be added if no existing one admits some item. */

@@ -20,20 +20,25 @@ final class Assignment {
     /** Scaled load minus capacity, by host and dimension. Positive if and only if the exact load is too high. */
     private final int[][] excesses;
 
+    private final int[] hostTypes;
+
+    /** By host: its conflicting pairs, and the items that its type does not admit. */
     private final int[] conflictCounts;
+
     private int hostCount;
 
-    /** Assigns the first {@code hostCount} of {@code patterns}. Copies beyond a type's count are skipped. */
-    Assignment(ScaledItems items, List<Pattern> patterns, int hostCount) {
+    /** Gives each of {@code patterns} a host of its type. Copies beyond a type's count are skipped. */
+    Assignment(ScaledItems items, List<Pattern> patterns) {
         this.items = items;
-        this.hostCount = hostCount;
+        hostCount = patterns.size();
+        hostTypes = patterns.stream().mapToInt(Pattern::getHostType).toArray();
         node = items.node;
         itemsByHost = IntList.createLists(hostCount);
         hostByItem = new int[items.itemCount];
         excesses = new int[hostCount][items.dimensionCount];
         conflictCounts = new int[hostCount];
 
-        int[] hosts = findHosts(items, patterns, hostCount);
+        int[] hosts = findHosts(items, patterns);
         for (int item = 0; item < hosts.length; item++) {
             addItem(item, hosts[item]);
         }
@@ -42,11 +47,11 @@ final class Assignment {
         }
     }
 
-    private static int[] findHosts(ScaledItems items, List<Pattern> patterns, int hostCount) {
+    private static int[] findHosts(ScaledItems items, List<Pattern> patterns) {
         int[] hosts = new int[items.itemCount];
         Arrays.fill(hosts, NO_HOST);
         int[] unplacedCounts = items.node.copyCounts();
-        for (int host = 0; host < Math.min(hostCount, patterns.size()); host++) {
+        for (int host = 0; host < patterns.size(); host++) {
             for (int type : patterns.get(host).toArray()) {
                 if (unplacedCounts[type] > 0) {
                     hosts[items.firstItemByType[type] + --unplacedCounts[type]] = host;
@@ -88,7 +93,7 @@ final class Assignment {
         int oldHost = hostByItem[item];
         getItems(oldHost).removeValue(item);
         if (oldHost != NO_HOST) {
-            conflictCounts[oldHost] -= items.countConflicts(item, itemsByHost[oldHost]);
+            conflictCounts[oldHost] -= countConflicts(item, oldHost);
         }
         addItem(item, host);
     }
@@ -97,8 +102,13 @@ final class Assignment {
         hostByItem[item] = host;
         getItems(host).add(item);
         if (host != NO_HOST) {
-            conflictCounts[host] += items.countConflicts(item, itemsByHost[host]);
+            conflictCounts[host] += countConflicts(item, host);
         }
+    }
+
+    /** Returns the conflicts of {@code item} with {@code host} and its other items. */
+    int countConflicts(int item, int host) {
+        return items.countConflicts(item, itemsByHost[host]) + items.countBarred(item, hostTypes[host]);
     }
 
     /** Moves {@code outgoing} from {@code host} to {@code otherHost}, and {@code incoming} back. */
@@ -113,7 +123,7 @@ final class Assignment {
         updateExcesses(otherHost);
     }
 
-    /** Returns the number of conflicting pairs on {@code host} once {@code incoming} has replaced {@code outgoing}. */
+    /** Returns the number of conflicts on {@code host} once {@code incoming} has replaced {@code outgoing}. */
     int countConflictsAfter(int host, IntList outgoing, IntList incoming) {
         IntList hostItems = itemsByHost[host];
         int removedCount = conflictCounts[host] == 0
@@ -122,13 +132,17 @@ final class Assignment {
         int addedCount = items.countConflicts(incoming, hostItems)
                 - items.countConflicts(incoming, outgoing)
                 + items.countConflicts(incoming, incoming) / 2;
-        return conflictCounts[host] - removedCount + addedCount;
+        return conflictCounts[host]
+                - removedCount
+                + addedCount
+                - items.countBarred(outgoing, hostTypes[host])
+                + items.countBarred(incoming, hostTypes[host]);
     }
 
     void updateExcesses(int host) {
         IntList hostItems = itemsByHost[host];
         if (items.dimensionCount > items.resourceCount) {
-            long excess = -ScaledItems.CAPACITY;
+            long excess = -items.priceCapacities[hostTypes[host]];
             for (int index = 0; index < hostItems.size(); index++) {
                 excess += items.demands[hostItems.get(index) * items.dimensionCount + items.resourceCount];
             }
@@ -136,8 +150,9 @@ final class Assignment {
         }
         for (int dimension = 0; dimension < items.resourceCount; dimension++) {
             // The exact excess is carryCount * 2^63 + remainder, with a non-negative remainder.
-            long remainder = -node.getCapacity(dimension) & Long.MAX_VALUE;
-            long carryCount = -1;
+            long capacity = node.getHostCapacity(hostTypes[host], dimension);
+            long remainder = -capacity & Long.MAX_VALUE;
+            long carryCount = -Long.signum(capacity);
             for (int index = 0; index < hostItems.size(); index++) {
                 remainder += node.getDemand(items.types[hostItems.get(index)], dimension);
                 carryCount += remainder >>> 63;
@@ -148,7 +163,7 @@ final class Assignment {
         }
     }
 
-    /** Unassigns the items of the host with the lowest sum of squared norms, and gives its index to the last host. */
+    /** Unassigns the items of the host with the lowest sum of squared norms, and gives its index to the last host. Needs identical hosts. */
     void removeSmallestHost() {
         int smallestHost = 0;
         double minSize = Double.POSITIVE_INFINITY;
@@ -181,7 +196,7 @@ final class Assignment {
                 types[index] = items.types[types[index]];
             }
             if (types.length > 0) {
-                patterns.add(Pattern.of(types));
+                patterns.add(Pattern.of(types).withHostType(hostTypes[host]));
             }
         }
         return patterns;

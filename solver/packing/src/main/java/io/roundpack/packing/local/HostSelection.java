@@ -1,14 +1,19 @@
 package io.roundpack.packing.local;
 
+import static io.roundpack.model.HostSupply.UNLIMITED_TYPE;
+
 import com.google.common.primitives.Ints;
 import io.roundpack.packing.node.AvailableHosts;
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
 import io.roundpack.search.WorkBudget;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +36,7 @@ final class HostSelection {
 
     private static final int ROW_WORK = 6;
 
+    private final PackingNode node;
     private final AvailableHosts hosts;
 
     /** By host type and row: the share of the row's demand that one host covers. */
@@ -42,6 +48,7 @@ final class HostSelection {
 
     /** Starts from the hosts of {@code patterns}, raised and lowered to the ranges of {@code node}. */
     HostSelection(PackingNode node, List<Pattern> patterns) {
+        this.node = node;
         hosts = node.getHosts();
         List<double[]> rows = node.hasHostTypes() ? createRows(node) : List.of();
         shares = new double[hosts.getTypeCount()][];
@@ -123,6 +130,39 @@ final class HostSelection {
                 rows.add(row);
             }
         }
+    }
+
+    /**
+     * Returns one pattern for each of the best {@code targetCount} hosts. The smallest of {@code patterns} on a type that loses hosts
+     * move to the types that gain some, or else are dropped. The result may be infeasible and omit items.
+     */
+    List<Pattern> assignPatterns(List<Pattern> patterns, int targetCount, WorkBudget budget) {
+        int[] freeCounts = selectCounts(targetCount, budget);
+        List<Pattern> assigned = new ArrayList<>();
+        Deque<Pattern> surplus = new ArrayDeque<>();
+        Map<Pattern, Double> sizes = new HashMap<>();
+        patterns.forEach(pattern -> sizes.put(pattern, computeSize(pattern)));
+        for (Pattern pattern : patterns.stream()
+                .sorted(Comparator.comparing(sizes::get, Comparator.reverseOrder()))
+                .toList()) {
+            (freeCounts[pattern.getHostType()]-- > 0 ? assigned : surplus).add(pattern);
+        }
+        for (int hostType : Ints.concat(new int[] {UNLIMITED_TYPE}, sortByDecreasingSize(node))) {
+            for (int count = 0; count < freeCounts[hostType]; count++) {
+                assigned.add((surplus.isEmpty() ? Pattern.of() : surplus.remove()).withHostType(hostType));
+            }
+        }
+        return assigned;
+    }
+
+    private double computeSize(Pattern pattern) {
+        double size = 0;
+        for (int type : pattern.toArray()) {
+            for (int dimension = 0; dimension < node.getDimensionCount(); dimension++) {
+                size += node.getRelativeDemand(type, dimension) * node.getRelativeDemand(type, dimension);
+            }
+        }
+        return size;
     }
 
     /** Returns the number of hosts of each type. Their sum is {@code targetCount}, if the ranges allow it. */

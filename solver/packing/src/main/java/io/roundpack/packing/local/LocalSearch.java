@@ -1,5 +1,7 @@
 package io.roundpack.packing.local;
 
+import com.google.common.primitives.Ints;
+import io.roundpack.packing.node.AvailableHosts;
 import io.roundpack.packing.node.Incumbent;
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
@@ -28,6 +30,9 @@ public final class LocalSearch {
     /** A step of the overload search removes one host, and this share of the distance to its start or to the bound. */
     private static final double REMOVED_SHARE = 0.25;
 
+    private static final double LARGE_HOST_QUANTILE = 0.9;
+    private static final long RESELECTION_WORK_PER_ITEM = 200;
+
     private LocalSearch() {}
 
     /**
@@ -38,12 +43,13 @@ public final class LocalSearch {
     public static Optional<List<Pattern>> reduceHosts(
             PackingNode node, List<Pattern> start, int lowerBound, long seed, WorkBudget budget) {
         SeededRandom random = new SeededRandom(seed);
-        Incumbent best = new Incumbent(start, lowerBound);
+        Incumbent best = new Incumbent(node.getHosts().getSupply(), start, lowerBound);
+        int startCount = best.getHostCount();
         for (double work = FIRST_WORK_PER_ITEM * node.countItems();
                 !best.isOptimal() && !budget.isExhausted();
                 work *= PASS_GROWTH) {
             best.offer(removeHosts(node, best.getHosts(), lowerBound, random, budget.createSlice((long) work)));
-            if (!best.isOptimal() && !budget.isExhausted()) {
+            if (!best.isOptimal() && !budget.isExhausted() && !node.hasHostTypes()) {
                 // The last fill also takes what would be too little for another pass.
                 boolean isLast = budget.getRemaining() < (FILL_WORK_RATIO + PASS_GROWTH / 2) * work;
                 best.offer(fillHosts(
@@ -53,26 +59,37 @@ public final class LocalSearch {
                         isLast ? budget : budget.createSlice((long) (FILL_WORK_RATIO * work))));
             }
         }
-        return best.getHostCount() < start.size() ? Optional.of(best.getHosts()) : Optional.empty();
+        return best.getHostCount() < startCount ? Optional.of(best.getHosts()) : Optional.empty();
     }
 
     /**
-     * Returns a feasible placement on at most {@code hostCount} hosts, if the overload search finds one within {@code budget}.
+     * Returns a feasible placement on some of the hosts of {@code partial}, if the overload search finds one within {@code budget}.
      *
      * @param prices by type, from the pattern LP of {@code node}
-     * @param partial at most {@code hostCount} patterns, all of which may change. Missing copies are added and surplus ones dropped.
+     * @param thresholds by host type, from the same LP
+     * @param partial one pattern for each host, all of which may change. Missing copies are added and surplus ones dropped.
      */
     public static Optional<List<Pattern>> repairPlacement(
             PackingNode node,
             double[] prices,
+            double[] thresholds,
             List<Pattern> partial,
-            int hostCount,
             SeededRandom random,
             WorkBudget budget) {
-        if (hostCount <= 0) {
-            return node.countItems() == 0 && hostCount == 0 ? Optional.of(List.of()) : Optional.empty();
+        if (partial.isEmpty()) {
+            return node.countItems() == 0 ? Optional.of(List.of()) : Optional.empty();
         }
-        Assignment assignment = new Assignment(new ScaledItems(node, prices), partial, hostCount);
+        // The price dimension is scaled to a large host, as the resources are.
+        double[] hostThresholds = partial.stream()
+                .mapToDouble(host -> thresholds[host.getHostType()])
+                .sorted()
+                .toArray();
+        double unit = Math.max(1, hostThresholds[(int) (LARGE_HOST_QUANTILE * hostThresholds.length)]);
+        ScaledItems items = new ScaledItems(
+                node,
+                Arrays.stream(prices).map(price -> price / unit).toArray(),
+                Arrays.stream(thresholds).map(threshold -> threshold / unit).toArray());
+        Assignment assignment = new Assignment(items, partial);
         return new OverloadSearch(assignment, random).findFeasible(budget)
                 ? Optional.of(assignment.toPatterns())
                 : Optional.empty();
@@ -99,7 +116,10 @@ public final class LocalSearch {
     private static List<Pattern> removeHosts(
             PackingNode node, List<Pattern> start, int minHostCount, SeededRandom random, WorkBudget budget) {
         ScaledItems items = new ScaledItems(node);
-        Assignment assignment = new Assignment(items, start, start.size());
+        if (node.hasHostTypes()) {
+            return reselectHosts(items, start, minHostCount, random, budget);
+        }
+        Assignment assignment = new Assignment(items, start);
         OverloadSearch search = new OverloadSearch(assignment, random);
         List<Pattern> hosts = start;
         while (hosts.size() > minHostCount) {
@@ -114,6 +134,27 @@ public final class LocalSearch {
             }
             hosts = assignment.toPatterns();
             budget.charge(30L * items.itemCount);
+        }
+        return hosts;
+    }
+
+    /** Like {@link #removeHosts}, but each step also chooses the types of its hosts, and so starts a new search. */
+    private static List<Pattern> reselectHosts(
+            ScaledItems items, List<Pattern> start, int minHostCount, SeededRandom random, WorkBudget budget) {
+        AvailableHosts available = items.node.getHosts();
+        int minCount = Ints.max(1, minHostCount, available.sumMinCounts());
+        int startCount = available.countHosts(start);
+        HostSelection selection = new HostSelection(items.node, start);
+        List<Pattern> hosts = start;
+        for (int hostCount = startCount; hostCount > minCount; hostCount = available.countHosts(hosts)) {
+            int distance = Math.min(startCount - hostCount, hostCount - minCount);
+            Assignment assignment = new Assignment(
+                    items, selection.assignPatterns(hosts, hostCount - 1 - (int) (REMOVED_SHARE * distance), budget));
+            budget.charge(RESELECTION_WORK_PER_ITEM * items.itemCount);
+            if (assignment.getHostCount() == 0 || !new OverloadSearch(assignment, random).findFeasible(budget)) {
+                break;
+            }
+            hosts = assignment.toPatterns();
         }
         return hosts;
     }

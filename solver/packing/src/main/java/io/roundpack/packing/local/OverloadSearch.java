@@ -112,7 +112,7 @@ final class OverloadSearch {
         float lowestIncrease = Float.POSITIVE_INFINITY;
         for (int host = 0; host < assignment.getHostCount() && lowestIncrease > 0; host++) {
             int[] excesses = assignment.getExcesses(host);
-            float increase = CONFLICT_PENALTY * items.countConflicts(item, assignment.getItems(host));
+            float increase = CONFLICT_PENALTY * assignment.countConflicts(item, host);
             for (int dimension = 0; dimension < dimensionCount; dimension++) {
                 increase += Math.max(0, excesses[dimension] + items.demands[item * dimensionCount + dimension]);
             }

@@ -2,13 +2,14 @@ package io.roundpack.packing.local;
 
 import io.roundpack.packing.node.PackingNode;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The copies of a node's types as items, numbered by decreasing size. Scaled demands are in units of which a host has
+ * The copies of a node's types as items, numbered by decreasing difficulty. Scaled demands are in units of which a host has
  * about {@link #CAPACITY} in every dimension. They guide the search and never decide feasibility.
  *
- * <p>The prices of a pattern LP can be one more dimension, after the resources. No feasible pattern costs more than 1,
+ * <p>The prices of a pattern LP can be one more dimension, after the resources. No feasible pattern costs more than its host type's threshold,
  * and the total price is within one host of the optimum. So this dimension is redundant, but tighter than any resource:
  * it shows which overloads need a different combination of sizes, and not only a close substitute for one item.
  */
@@ -17,6 +18,9 @@ final class ScaledItems {
     /** Slightly above 1, since heuristic pricing leaves some feasible patterns overpriced. */
     private static final double PRICE_CAPACITY = 1.005;
 
+    /** In multiples of {@link #CAPACITY}. It keeps every excess within an {@code int}. */
+    private static final double MAX_PRICE_CAPACITY = 16;
+
     final PackingNode node;
     final int itemCount;
 
@@ -24,7 +28,13 @@ final class ScaledItems {
     /** The resources, and the price dimension if there is one. */
     final int dimensionCount;
 
+    /** Whether some item conflicts with another, or with a host type. */
     final boolean hasConflicts;
+
+    private final boolean hasRestrictions;
+
+    /** By host type, in the price dimension. */
+    final int[] priceCapacities;
     /** Multiplies the work of conflict tests. */
     final int conflictSlowdown;
 
@@ -42,11 +52,19 @@ final class ScaledItems {
     private long conflictTestCount;
 
     ScaledItems(PackingNode node) {
-        this(node, null);
+        this(node, null, new double[0]);
     }
 
-    /** Adds the price dimension unless {@code prices}, which are by type, is null. */
-    ScaledItems(PackingNode node, double @Nullable [] prices) {
+    /**
+     * Adds the price dimension unless {@code prices}, which are by type, is null.
+     *
+     * @param thresholds by host type; about 1 for a large host
+     */
+    ScaledItems(PackingNode node, double @Nullable [] prices, double[] thresholds) {
+        priceCapacities = Arrays.stream(thresholds)
+                .mapToInt(threshold -> (int) (CAPACITY * Math.min(MAX_PRICE_CAPACITY, threshold)))
+                .toArray();
+        hasRestrictions = IntStream.range(0, node.getTypeCount()).anyMatch(node::isRestricted);
         this.node = node;
         itemCount = node.countItems();
         resourceCount = node.getDimensionCount();
@@ -55,13 +73,13 @@ final class ScaledItems {
         firstItemByType = new int[node.getTypeCount()];
         int nextItem = 0;
         boolean conflictFound = false;
-        for (int type : FirstFitDecreasing.sortTypesByDecreasingSize(node)) {
+        for (int type : FirstFitDecreasing.sortTypesByDifficulty(node)) {
             firstItemByType[type] = nextItem;
             nextItem += node.getCount(type);
             Arrays.fill(types, firstItemByType[type], nextItem, type);
             conflictFound |= node.hasAnyConflict(type);
         }
-        hasConflicts = conflictFound;
+        hasConflicts = conflictFound || hasRestrictions;
         conflictSlowdown = node.estimateConflictSlowdown();
         scales = new double[dimensionCount];
         demands = new int[itemCount * dimensionCount];
@@ -98,6 +116,19 @@ final class ScaledItems {
         for (int index = 0; index < others.size(); index++) {
             int other = others.get(index);
             count += other != item && node.hasConflict(types[item], types[other]) ? 1 : 0;
+        }
+        return count;
+    }
+
+    /** Returns 1 if {@code hostType} does not admit {@code item}, which counts as a conflict, and otherwise 0. */
+    int countBarred(int item, int hostType) {
+        return hasRestrictions && !node.admitsType(hostType, types[item]) ? 1 : 0;
+    }
+
+    int countBarred(IntList others, int hostType) {
+        int count = 0;
+        for (int index = 0; hasRestrictions && index < others.size(); index++) {
+            count += countBarred(others.get(index), hostType);
         }
         return count;
     }

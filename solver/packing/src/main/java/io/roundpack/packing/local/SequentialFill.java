@@ -1,5 +1,7 @@
 package io.roundpack.packing.local;
 
+import static io.roundpack.model.HostSupply.UNLIMITED_TYPE;
+
 import com.google.common.primitives.Doubles;
 import io.roundpack.packing.lp.HeuristicPricer;
 import io.roundpack.packing.node.PackingNode;
@@ -43,7 +45,7 @@ final class SequentialFill {
             for (int count = 0;
                     count < BATCH_SHARE * hostCount && index < anchors.length && !budget.isExhausted();
                     count++) {
-                Pattern host = pricer.takePattern(anchors[index], workPerHost, budget);
+                Pattern host = pricer.takePattern(anchors[index], UNLIMITED_TYPE, workPerHost, budget);
                 hosts.add(host);
                 Arrays.stream(host.toArray()).forEach(type -> counts[type]--);
                 index = findUnassigned(anchors, index, counts);

@@ -2,20 +2,27 @@ package io.roundpack.packing.lp;
 
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
+import org.jspecify.annotations.Nullable;
 
-/** Coordinate descent on the master's columns that have a positive value or a dual value above 1, copied contiguously. */
+/** Coordinate descent on the master's columns that have a positive value or a dual value above their threshold, copied contiguously. */
 final class ActiveColumns {
     private static final int MAX_SORTED_SIZE = 32;
 
     private final MasterColumns allColumns;
     private final double[] steps;
+
+    /** Null if hosts are identical, and every threshold is 1. */
+    private final @Nullable HostRows hostRows;
+
+    private int[] hostTypes = new int[0];
     private int[] columns = new int[0];
     private int[] offsets = new int[1];
     private int[] entries = new int[0];
     private double[] values = new double[0];
     private double[] inverseCurvatures = new double[0];
 
-    ActiveColumns(MasterColumns allColumns, double[] steps) {
+    ActiveColumns(MasterColumns allColumns, double[] steps, @Nullable HostRows hostRows) {
+        this.hostRows = hostRows;
         this.allColumns = allColumns;
         this.steps = steps;
     }
@@ -33,7 +40,7 @@ final class ActiveColumns {
                                     allColumns.entries,
                                     allColumns.offsets[column],
                                     allColumns.offsets[column + 1])
-                            > 1) {
+                            > (hostRows == null ? 1 : hostRows.computeThreshold(allColumns.hostTypes[column]))) {
                 selected[count++] = column;
                 entryCount += getSize(column);
                 sizeOffsets[Math.min(MAX_SORTED_SIZE, getSize(column)) + 1]++;
@@ -58,14 +65,16 @@ final class ActiveColumns {
     private void copyColumns(int entryCount) {
         offsets = new int[columns.length + 1];
         entries = new int[entryCount];
+        hostTypes = new int[columns.length];
         values = new double[columns.length];
         inverseCurvatures = new double[columns.length];
         for (int index = 0; index < columns.length; index++) {
             int column = columns[index];
             offsets[index + 1] = offsets[index] + getSize(column);
             values[index] = allColumns.values[column];
+            hostTypes[index] = allColumns.hostTypes[column];
             // The k-th copy of a type adds 2k - 1, so that the copies add up to the square of their number.
-            double curvature = 0;
+            double curvature = hostRows == null ? 0 : hostRows.steps[hostTypes[index]];
             int weight = 1;
             for (int entry = offsets[index]; entry < offsets[index + 1]; entry++) {
                 entries[entry] = allColumns.entries[allColumns.offsets[column] + entry - offsets[index]];
@@ -80,7 +89,7 @@ final class ActiveColumns {
         return entries.length;
     }
 
-    /** Moves each column's value until its dual value is 1 or its value 0, {@code passCount} times. */
+    /** Moves each column's value until its dual value is its threshold or its value 0, {@code passCount} times. */
     void updateValues(double[] prices, int passCount, WorkBudget budget) {
         for (int pass = 0; pass < passCount; pass++) {
             runPass(prices);
@@ -88,18 +97,23 @@ final class ActiveColumns {
         for (int index = 0; index < columns.length; index++) {
             allColumns.values[columns[index]] = values[index];
         }
-        budget.charge(passCount * (5L * columns.length + entries.length));
+        budget.charge(passCount * ((hostRows == null ? 5L : 12L) * columns.length + entries.length));
     }
 
     private void runPass(double[] prices) {
+        HostRows rows = hostRows;
         for (int index = 0; index < values.length; index++) {
             int start = offsets[index];
             int end = offsets[index + 1];
-            double value =
-                    values[index] + (computeDualValue(prices, entries, start, end) - 1) * inverseCurvatures[index];
+            double threshold = rows == null ? 1 : rows.computeThreshold(hostTypes[index]);
+            double value = values[index]
+                    + (computeDualValue(prices, entries, start, end) - threshold) * inverseCurvatures[index];
             value = 0.5 * (value + Math.abs(value));
             double change = value - values[index];
             values[index] = value;
+            if (rows != null) {
+                rows.addHosts(hostTypes[index], change);
+            }
             for (int entry = start; entry < end; entry++) {
                 prices[entries[entry]] -= steps[entries[entry]] * change;
             }

@@ -1,9 +1,12 @@
 package io.roundpack.packing.lp;
 
+import static io.roundpack.model.HostSupply.UNLIMITED_TYPE;
+
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Alternates heuristic pricing and the proximal master on one node. */
@@ -15,10 +18,26 @@ public final class ColumnGeneration {
     private static final int COLUMN_COPY_WORK = 100;
     private static final long MAX_OVERRUN_WORK_PER_MOVE = 25_000;
 
+    /** One in this many walks moves its start to a random host type. */
+    private static final int TRANSFER_PERIOD = 4;
+
+    /** With few item types, each walks several times, so that a pass has about this many walks for each host type. */
+    private static final int WALKS_PER_HOST_TYPE = 8;
+
+    private static final int MAX_WALKS_PER_TYPE = 16;
+
     private final PackingNode node;
     private final SeededRandom random;
     private final MasterColumns columns = new MasterColumns();
     private final double[] prices;
+    private final double[] thresholds;
+
+    /** The host types of which the node has a host left. */
+    private final int[] availableHostTypes;
+
+    /** One for each item type and each existing host type. */
+    private final int rowCount;
+
     private final ProximalMaster master;
     private @Nullable SimplexMaster simplex;
     private double maxDualValue = Double.POSITIVE_INFINITY;
@@ -28,8 +47,14 @@ public final class ColumnGeneration {
         this.node = node;
         this.random = random;
         prices = start.copyPrices();
+        thresholds = start.copyThresholds();
+        thresholds[UNLIMITED_TYPE] = node.getHosts().getAddedHostCost();
+        availableHostTypes = IntStream.range(0, thresholds.length)
+                .filter(hostType -> node.getHosts().getMaxCount(hostType) > 0)
+                .toArray();
+        rowCount = prices.length + thresholds.length - 1;
         columns.replaceColumns(start.getColumns());
-        master = new ProximalMaster(node, columns, prices, random);
+        master = new ProximalMaster(node, columns, prices, thresholds, random);
     }
 
     /** Adds a feasible pattern and returns whether it is new. */
@@ -64,50 +89,75 @@ public final class ColumnGeneration {
         }
         HeuristicPricer pricer = new HeuristicPricer(node, prices, random);
         maxDualValue = 0;
-        long overrunWork = MAX_OVERRUN_WORK_PER_MOVE * moveCount * prices.length;
+        int walkCount = node.hasHostTypes()
+                ? Math.min(MAX_WALKS_PER_TYPE, 1 + WALKS_PER_HOST_TYPE * availableHostTypes.length / prices.length)
+                : 1;
+        long overrunWork = MAX_OVERRUN_WORK_PER_MOVE * moveCount * walkCount * prices.length;
         long initialWork = budget.getUsed();
         long remainingWork = budget.getRemaining();
         for (int type = 0; type < prices.length; type++) {
             WorkBudget.checkInterrupt();
-            if (node.getCount(type) > 0) {
+            for (int walk = 0; walk < walkCount && node.getCount(type) > 0; walk++) {
                 boolean isCovered = coverage[type] > 0;
                 Pattern start = isCovered ? columns.getPattern(startColumns[type]) : Pattern.of(type);
+                int hostType = node.hasHostTypes() ? selectHostType(type, start, isCovered) : UNLIMITED_TYPE;
+                if (hostType < 0) {
+                    break;
+                }
                 if (!isCovered) {
+                    start = start.withHostType(hostType);
                     addColumn(start);
                 }
                 if (budget.getUsed() - initialWork - overrunWork <= remainingWork) {
-                    double minDualValue = isCovered ? MIN_COLUMN_DUAL_VALUE : 0;
-                    maxDualValue = Math.max(
-                            maxDualValue, pricer.walk(start, type, moveCount, minDualValue, budget, this::addColumn));
+                    double threshold = thresholds[hostType];
+                    double minDualValue = isCovered ? MIN_COLUMN_DUAL_VALUE * threshold : 0;
+                    double dualValue = pricer.walk(
+                            start, hostType, threshold, type, moveCount, minDualValue, budget, this::addColumn);
+                    maxDualValue = Math.max(maxDualValue, dualValue - (threshold - 1));
                 }
             }
         }
+    }
+
+    /** Returns an available host type that admits {@code type}, or -1 if there is none. */
+    private int selectHostType(int type, Pattern start, boolean isCovered) {
+        if (isCovered && node.getHosts().getMaxCount(start.getHostType()) > 0 && random.nextInt(TRANSFER_PERIOD) > 0) {
+            return start.getHostType();
+        }
+        int offset = random.nextInt(availableHostTypes.length);
+        for (int count = 0; count < availableHostTypes.length; count++) {
+            int hostType = availableHostTypes[(offset + count) % availableHostTypes.length];
+            if (node.admitsType(hostType, type)) {
+                return hostType;
+            }
+        }
+        return -1;
     }
 
     /** Runs {@code updateCount} center updates of the master on the columns so far. */
     public void solveMaster(double stepSize, int updateCount, WorkBudget budget) {
         simplex = null;
         master.solveLp(stepSize, updateCount, budget);
-        if (columns.size() > MAX_COLUMNS_PER_TYPE * prices.length) {
+        if (columns.size() > MAX_COLUMNS_PER_TYPE * rowCount) {
             budget.charge((long) COLUMN_COPY_WORK * columns.size());
-            columns.replaceColumns(columns.selectBest(prices, KEPT_COLUMNS_PER_TYPE * prices.length));
+            columns.replaceColumns(columns.selectBest(prices, thresholds, KEPT_COLUMNS_PER_TYPE * rowCount));
         }
     }
 
     /** Solves the master on the columns so far to a vertex. The work grows with the cube of the type count. */
     public void solveMasterExactly(WorkBudget budget) {
         if (simplex == null) {
-            simplex = new SimplexMaster(node, columns, prices, random);
+            simplex = new SimplexMaster(node, columns, prices, thresholds, random);
         }
         simplex.solveLp(budget);
     }
 
-    /** Returns the total price of the node's items: an estimate of the LP value, not a bound. */
+    /** Returns the dual objective: an estimate of the LP value, not a bound. */
     public double getObjective() {
-        return WarmStart.computeObjective(node, prices);
+        return WarmStart.computeObjective(node, prices, thresholds);
     }
 
-    /** Returns the highest dual value that the last pricing pass found. */
+    /** Returns the highest dual value that the last pricing pass found, as if every threshold were 1. */
     public double getMaxDualValue() {
         return maxDualValue;
     }
@@ -116,8 +166,8 @@ public final class ColumnGeneration {
         return prices.clone();
     }
 
-    /** Returns the prices and the best columns, at most {@code columnsPerType} times the type count. */
+    /** Returns the prices and the best columns, at most {@code columnsPerType} times the row count. */
     public WarmStart createSnapshot(int columnsPerType) {
-        return new WarmStart(columns.selectBest(prices, columnsPerType * prices.length), prices);
+        return new WarmStart(columns.selectBest(prices, thresholds, columnsPerType * rowCount), prices, thresholds);
     }
 }

@@ -20,7 +20,7 @@ public final class HeuristicPricer {
     private static final int GREEDY_RANDOM_ENTRY_PERCENT = 40;
 
     private static final int MAX_CANDIDATE_COUNT = 512;
-    /** How far above 1 the dual value of a pattern is expected to reach. */
+    /** How far above the threshold the dual value of a pattern is expected to reach. */
     private static final double MAX_EXPECTED_EXCESS = 0.008;
 
     private static final double MAX_REPORTED_EXCESS_SHARE = 0.5;
@@ -44,6 +44,9 @@ public final class HeuristicPricer {
     /** For each type, how much more excess dual value the reported patterns that hold it may have. */
     private final double[] excessAllowances;
 
+    /** The dual value of a full host in the current walk. */
+    private double threshold = 1;
+
     public HeuristicPricer(PackingNode node, double[] prices, SeededRandom random) {
         this.random = random;
 
@@ -58,10 +61,14 @@ public final class HeuristicPricer {
      * Walks from {@code start}, keeping one copy of {@code anchorType} so that different walks cover different rows.
      * Reports the best other pattern that it visits, if that has a dual value above {@code minDualValue}.
      *
+     * @param hostType admits {@code anchorType}. If it is not that of {@code start}, the walk starts from the entries that fit
+     * @param hostThreshold that of {@code hostType}
      * @return the dual value of that pattern, or {@code minDualValue}
      */
     double walk(
             Pattern start,
+            int hostType,
+            double hostThreshold,
             int anchorType,
             int moveCount,
             double minDualValue,
@@ -71,14 +78,20 @@ public final class HeuristicPricer {
         while (start.getType(anchorPosition) != anchorType) {
             anchorPosition++;
         }
+        threshold = hostThreshold;
+        pattern.setHostType(hostType);
+        boolean isTransferred = hostType != start.getHostType();
         for (int count = 0; count < start.size(); count++) {
-            pattern.addEntry(ranked.ranks[start.getType((anchorPosition + count) % start.size())]);
+            int rank = ranked.ranks[start.getType((anchorPosition + count) % start.size())];
+            if (!isTransferred || pattern.canAdd(rank)) {
+                pattern.addEntry(rank);
+            }
         }
-        double startDualValue = pattern.getDualValue();
+        double startDualValue = isTransferred ? -1 : pattern.getDualValue();
         double bestDualValue = minDualValue;
         Pattern bestPattern = null;
         for (int move = 0; move < moveCount; move++) {
-            if (applyMove(WALK_TOLERANCE, RANDOM_ENTRY_PERCENT)
+            if (applyMove(WALK_TOLERANCE * threshold, RANDOM_ENTRY_PERCENT)
                     && pattern.getDualValue() > bestDualValue
                     && Math.abs(pattern.getDualValue() - startDualValue) > 1e-12) {
                 bestDualValue = pattern.getDualValue() + 1e-12;
@@ -88,8 +101,8 @@ public final class HeuristicPricer {
         pattern.clear();
         if (bestPattern != null) {
             sink.accept(bestPattern);
-            if (bestDualValue > 1) {
-                recordExcess(bestPattern, anchorType, bestDualValue - 1);
+            if (bestDualValue > threshold) {
+                recordExcess(bestPattern, anchorType, bestDualValue - threshold);
             }
         }
         budget.charge(pattern.work + (long) MOVE_WORK * moveCount);
@@ -98,10 +111,11 @@ public final class HeuristicPricer {
     }
 
     /**
-     * Completes {@code anchorType} with random types, improves that pattern for about {@code work}, and returns it. Its copies
+     * Completes {@code anchorType} with random types on a host of {@code hostType}, improves that pattern for about {@code work}, and returns it. Its copies
      * are not available to later calls.
      */
-    public Pattern takePattern(int anchorType, long work, WorkBudget budget) {
+    public Pattern takePattern(int anchorType, int hostType, long work, WorkBudget budget) {
+        pattern.setHostType(hostType);
         for (int rank = ranked.ranks[anchorType]; rank != NONE; rank = findRandomFit()) {
             pattern.addEntry(rank);
         }
@@ -202,7 +216,7 @@ public final class HeuristicPricer {
     /** Returns how many windows of partners span the plausible gains for the 64 ranks from {@code firstRank} on. */
     private int countWindows(int firstRank, double minGain) {
         double price = ranked.prices[Math.min(firstRank + 32, ranked.types.length - 1)];
-        double maxGain = Math.max(minGain, 1 - pattern.getDualValue()) + MAX_EXPECTED_EXCESS;
+        double maxGain = Math.max(minGain, threshold - pattern.getDualValue()) + MAX_EXPECTED_EXCESS;
         int span =
                 ranked.countRanksAbove(minGain - price) - Math.max(firstRank, ranked.countRanksAbove(maxGain - price));
         return Math.max(2, Math.min(MAX_WINDOW_COUNT, (span + 112) / 64));

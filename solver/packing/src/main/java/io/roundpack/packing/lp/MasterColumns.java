@@ -19,6 +19,7 @@ final class MasterColumns {
 
     int[] entries = new int[256];
     double[] values = new double[64];
+    int[] hostTypes = new int[64];
 
     int size() {
         return patterns.size();
@@ -51,6 +52,7 @@ final class MasterColumns {
 
     private void growColumns() {
         values = Arrays.copyOf(values, 2 * values.length);
+        hostTypes = Arrays.copyOf(hostTypes, values.length);
         offsets = Arrays.copyOf(offsets, values.length + 1);
         slots = new long[2 * values.length];
         for (int column = 0; column < size(); column++) {
@@ -79,6 +81,7 @@ final class MasterColumns {
         }
         offsets[column + 1] = end;
         values[column] = value;
+        hostTypes[column] = pattern.getHostType();
         patterns.add(pattern);
         return true;
     }
@@ -91,11 +94,11 @@ final class MasterColumns {
         return dualValue;
     }
 
-    /** Returns the {@code count} columns with the highest value plus dual value. */
-    List<WarmStart.Column> selectBest(double[] prices, int count) {
+    /** Returns the {@code count} columns with the highest value plus dual value, less their threshold. */
+    List<WarmStart.Column> selectBest(double[] prices, double[] thresholds, int count) {
         double[] scores = new double[size()];
         for (int column = 0; column < scores.length; column++) {
-            scores[column] = values[column] + computeDualValue(column, prices);
+            scores[column] = values[column] + computeDualValue(column, prices) - (thresholds[hostTypes[column]] - 1);
         }
         BitSet selected = TopScores.selectIndexes(scores, count);
         List<WarmStart.Column> columns = new ArrayList<>(selected.cardinality());

@@ -1,8 +1,11 @@
 package io.roundpack.packing.lp;
 
+import static io.roundpack.model.HostSupply.UNLIMITED_TYPE;
+
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** A feasible pattern under construction, over the ranks of {@link RankedTypes}. Feasibility is exact. */
 final class MutablePattern {
@@ -22,6 +25,14 @@ final class MutablePattern {
     private final GroupMasks groupMasks;
     private final int exactConflictWork;
     private final long[] residual;
+
+    /** By host type, one bit for each rank that it admits. Null until a walk needs it. */
+    private final long[] @Nullable [] admittedMasks;
+
+    /** The mask of {@link #hostType}. Null if no item has a restriction. */
+    private long @Nullable [] admittedMask;
+
+    private int hostType = UNLIMITED_TYPE;
     private int size;
     private double dualValue;
 
@@ -49,6 +60,25 @@ final class MutablePattern {
         work = groupMasks.setupWork;
         exactConflictWork = CONFLICT_WORK * node.estimateConflictSlowdown();
         entries = new int[node.countItems()];
+        admittedMasks = new long[node.getHosts().getTypeCount()][];
+    }
+
+    /** Moves the empty pattern to a host of {@code newHostType}. */
+    void setHostType(int newHostType) {
+        if (newHostType == hostType) {
+            return;
+        }
+        hostType = newHostType;
+        Arrays.setAll(residual, dimension -> node.getHostCapacity(hostType, dimension));
+        if (admittedMasks[hostType] == null && node.getHosts().getSupply().getRestrictionCount() > 1) {
+            long[] mask = new long[ranked.types.length / 64 + 1];
+            for (int rank = 0; rank < ranked.types.length; rank++) {
+                mask[rank / 64] |= node.admitsType(hostType, ranked.types[rank]) ? 1L << rank : 0;
+            }
+            admittedMasks[hostType] = mask;
+            work += 3L * ranked.types.length;
+        }
+        admittedMask = admittedMasks[hostType];
     }
 
     int size() {
@@ -68,12 +98,15 @@ final class MutablePattern {
         for (int position = 0; position < size; position++) {
             types[position] = ranked.types[entries[position]];
         }
-        return Pattern.of(types);
+        return Pattern.of(types).withHostType(hostType);
     }
 
-    /** Like {@link FitIndex#findCandidates}, without the members of the large conflict groups of the entries. */
+    /** Like {@link FitIndex#findCandidates}, without barred types and the members of the large conflict groups of the entries. */
     long findCandidates(long packedResidual, int firstRank) {
         long candidates = ranked.index.findCandidates(packedResidual, firstRank);
+        if (admittedMask != null) {
+            candidates &= admittedMask[firstRank >> 6];
+        }
         if (candidates == 0 || groupMasks.isEmpty()) {
             return candidates;
         }
@@ -104,7 +137,9 @@ final class MutablePattern {
 
     boolean canAdd(int rank) {
         work += EXACT_CHECK_WORK;
-        if (freeCounts[rank] == 0 || rank == tabuRank) {
+        if (freeCounts[rank] == 0
+                || rank == tabuRank
+                || (admittedMask != null && (admittedMask[rank >> 6] >>> rank & 1) == 0)) {
             return false;
         }
         for (int dimension = 0; dimension < residual.length; dimension++) {

@@ -3,11 +3,13 @@ package io.roundpack.packing.lp;
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Solves the covering LP inexactly by the augmented Lagrangian method. With prices centered at {@code c}, the price of
  * a type is {@code max(0, c + step * (count - coverage))}; coordinate descent moves each column's value until its dual value
- * is 1, and then the center moves to the prices. The proximal term also stabilizes column generation.
+ * is 1, and then the center moves to the prices. The proximal term also stabilizes column generation. With host types, the
+ * thresholds of {@link HostRows} replace the 1.
  */
 final class ProximalMaster {
     private static final int INNER_PASS_COUNT = 6;
@@ -21,8 +23,18 @@ final class ProximalMaster {
     private final double[] steps;
     private final double[] unclippedPrices;
 
-    /** Creates a master that updates {@code prices} and the values of {@code columns} in place. */
-    ProximalMaster(PackingNode node, MasterColumns columns, double[] prices, SeededRandom random) {
+    /** Null if hosts are identical. */
+    private final @Nullable HostRows hostRows;
+
+    private final double maxPrice;
+
+    /** Creates a master that updates {@code prices}, {@code thresholds} and the values of {@code columns} in place. */
+    ProximalMaster(PackingNode node, MasterColumns columns, double[] prices, double[] thresholds, SeededRandom random) {
+        hostRows = node.hasHostTypes() ? new HostRows(node.getHosts(), thresholds) : null;
+        // A column of one item on an added host would have the same effect.
+        maxPrice = node.getHosts().mayAddHosts()
+                ? Double.POSITIVE_INFINITY
+                : node.getHosts().getAddedHostCost();
         this.counts = node.copyCounts();
         this.columns = columns;
         this.random = random;
@@ -34,7 +46,7 @@ final class ProximalMaster {
     /** Moves the center {@code updateCount} times. An uncovered type's price grows by about {@code stepSize} of itself. */
     void solveLp(double stepSize, int updateCount, WorkBudget budget) {
         initializeSteps(stepSize);
-        ActiveColumns active = new ActiveColumns(columns, steps);
+        ActiveColumns active = new ActiveColumns(columns, steps, hostRows);
         for (int update = 0; update < updateCount; update++) {
             WorkBudget.checkInterrupt();
             if (update % FULL_SWEEP_PERIOD == 0) {
@@ -43,8 +55,12 @@ final class ProximalMaster {
             active.updateValues(unclippedPrices, INNER_PASS_COUNT, budget);
             for (int type = 0; type < counts.length; type++) {
                 double price = Math.max(0, unclippedPrices[type]);
+                price = price < maxPrice ? price : maxPrice;
                 unclippedPrices[type] += price - center[type];
                 center[type] = price;
+            }
+            if (hostRows != null) {
+                hostRows.moveCenter();
             }
         }
     }
@@ -66,6 +82,12 @@ final class ProximalMaster {
                     columns.values[column] > 0 && entry < columns.offsets[column + 1];
                     entry++) {
                 unclippedPrices[columns.entries[entry]] -= steps[columns.entries[entry]] * columns.values[column];
+            }
+        }
+        if (hostRows != null) {
+            hostRows.initializeSteps(stepSize);
+            for (int column = 0; column < columns.size(); column++) {
+                hostRows.addHosts(columns.hostTypes[column], columns.values[column]);
             }
         }
     }

@@ -1,5 +1,8 @@
 package io.roundpack.packing.lp;
 
+import static io.roundpack.model.HostSupply.UNLIMITED_TYPE;
+
+import io.roundpack.packing.node.AvailableHosts;
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.node.SeededRandom;
@@ -10,6 +13,9 @@ import java.util.stream.IntStream;
 /**
  * Solves the covering LP to a vertex by the primal simplex method with a dense basis inverse. A pivot is quadratic in
  * the row count, so it suits nodes of a few hundred types. Columns may be added between solves but not removed.
+ *
+ * <p>The rows of the item types come first. Each existing host type has two more: its negated count is at least its negated
+ * maximum, and its count is at least its minimum.
  */
 final class SimplexMaster {
     private static final double TOLERANCE = 1e-9;
@@ -21,6 +27,11 @@ final class SimplexMaster {
 
     private final MasterColumns columns;
     private final double[] prices;
+    private final double[] thresholds;
+
+    /** The duals of the rows of the host types. */
+    private final double[] hostDuals;
+
     private final int[] rowTypes;
     private final int[] rowByType;
     private final double[][] inverse;
@@ -33,17 +44,19 @@ final class SimplexMaster {
     private long work;
 
     /** Starts from the basis of single-copy hosts and pivots toward the current values of {@code columns}. */
-    SimplexMaster(PackingNode node, MasterColumns columns, double[] prices, SeededRandom random) {
+    SimplexMaster(PackingNode node, MasterColumns columns, double[] prices, double[] thresholds, SeededRandom random) {
+        this.thresholds = thresholds;
+        hostDuals = new double[2 * (thresholds.length - 1)];
         this.columns = columns;
         this.prices = prices;
         rowTypes = IntStream.range(0, prices.length)
                 .filter(type -> node.getCount(type) > 0)
                 .toArray();
         rowByType = new int[prices.length];
-        inverse = new double[rowTypes.length][rowTypes.length];
-        basis = new int[rowTypes.length];
-        basicValues = new double[rowTypes.length];
-        direction = new double[rowTypes.length];
+        basis = new int[rowTypes.length + hostDuals.length];
+        inverse = new double[basis.length][basis.length];
+        basicValues = new double[basis.length];
+        direction = new double[basis.length];
         Arrays.fill(prices, 0);
         for (int row = 0; row < rowTypes.length; row++) {
             Pattern single = Pattern.of(rowTypes[row]);
@@ -52,7 +65,10 @@ final class SimplexMaster {
             inverse[row][row] = 1;
             basis[row] = columns.getIndex(single);
             basicValues[row] = node.getCount(rowTypes[row]) - PERTURBATION * random.nextDouble();
-            prices[rowTypes[row]] = 1;
+            prices[rowTypes[row]] = thresholds[UNLIMITED_TYPE];
+        }
+        for (int hostType = 1; hostType < thresholds.length; hostType++) {
+            addHostRows(hostType, node.getHosts(), random);
         }
         int[] support = IntStream.range(0, columns.size())
                 .filter(column -> columns.values[column] > 0)
@@ -73,10 +89,33 @@ final class SimplexMaster {
         }
     }
 
-    /** Updates the prices and the values of the columns in place. */
+    /** Empty hosts meet the minimum, and the surplus of the maximum is basic. */
+    private void addHostRows(int hostType, AvailableHosts hosts, SeededRandom random) {
+        int maxRow = getMaxRow(hostType);
+        int minRow = maxRow + 1;
+        Pattern empty = Pattern.of().withHostType(hostType);
+        columns.add(empty, 0);
+        basis[minRow] = columns.getIndex(empty);
+        basis[maxRow] = ~maxRow;
+        inverse[minRow][minRow] = 1;
+        inverse[maxRow][maxRow] = -1;
+        inverse[maxRow][minRow] = -1;
+        basicValues[minRow] = hosts.getMinCount(hostType) + PERTURBATION * random.nextDouble();
+        basicValues[maxRow] =
+                hosts.getMaxCount(hostType) - hosts.getMinCount(hostType) + PERTURBATION * random.nextDouble();
+        hostDuals[minRow - rowTypes.length] = 1;
+        thresholds[hostType] = 0;
+    }
+
+    /** Returns the row of the maximum of an existing host type. That of its minimum follows. */
+    private int getMaxRow(int hostType) {
+        return rowTypes.length + 2 * (hostType - 1);
+    }
+
+    /** Updates the prices, the thresholds and the values of the columns in place. */
     void solveLp(WorkBudget budget) {
         int pivotCount = 0;
-        while (pivotCount < MAX_PIVOTS_PER_ROW * rowTypes.length && improveBasis()) {
+        while (pivotCount < MAX_PIVOTS_PER_ROW * basis.length && improveBasis()) {
             pivotCount++;
         }
         Arrays.fill(columns.values, 0);
@@ -91,13 +130,13 @@ final class SimplexMaster {
 
     /** Pivots on the best variable of the next block that has an improving one. Returns false at the optimum. */
     private boolean improveBasis() {
-        int variableCount = rowTypes.length + columns.size();
+        int variableCount = basis.length + columns.size();
         int entering = 0;
         double bestGain = TOLERANCE;
         for (int scanned = 0;
-                scanned < variableCount && (scanned < 8 * rowTypes.length || bestGain == TOLERANCE);
+                scanned < variableCount && (scanned < 8 * basis.length || bestGain == TOLERANCE);
                 scanned++) {
-            cursor = cursor + 1 < columns.size() ? cursor + 1 : -rowTypes.length;
+            cursor = cursor + 1 < columns.size() ? cursor + 1 : -basis.length;
             double gain = computeGain(cursor);
             if (gain > bestGain) {
                 bestGain = gain;
@@ -110,7 +149,10 @@ final class SimplexMaster {
     /** Returns the negated reduced cost. */
     private double computeGain(int variable) {
         work += 5;
-        return variable < 0 ? -prices[rowTypes[~variable]] : columns.computeDualValue(variable, prices) - 1;
+        if (variable >= 0) {
+            return columns.computeDualValue(variable, prices) - thresholds[columns.hostTypes[variable]];
+        }
+        return ~variable < rowTypes.length ? -prices[rowTypes[~variable]] : -hostDuals[~variable - rowTypes.length];
     }
 
     private boolean applyPivot(int entering, double gain) {
@@ -128,9 +170,16 @@ final class SimplexMaster {
         }
         double[] pivotRow = inverse[leavingRow];
         double scale = 1 / direction[leavingRow];
-        for (int index = 0; index < pivotRow.length; index++) {
+        for (int index = 0; index < rowTypes.length; index++) {
             pivotRow[index] *= scale;
             prices[rowTypes[index]] -= gain * pivotRow[index];
+        }
+        for (int index = 0; index < hostDuals.length; index++) {
+            pivotRow[rowTypes.length + index] *= scale;
+            hostDuals[index] -= gain * pivotRow[rowTypes.length + index];
+        }
+        for (int hostType = 1; hostType < thresholds.length; hostType++) {
+            thresholds[hostType] = 1 + hostDuals[2 * hostType - 2] - hostDuals[2 * hostType - 1];
         }
         for (int row = 0; row < basis.length; row++) {
             if (row != leavingRow && Math.abs(direction[row]) > 1e-13) {
@@ -149,7 +198,9 @@ final class SimplexMaster {
         if (variable < 0) {
             return -inverseRow[~variable];
         }
-        double sum = 0;
+        int hostType = columns.hostTypes[variable];
+        double sum =
+                hostType == UNLIMITED_TYPE ? 0 : inverseRow[getMaxRow(hostType) + 1] - inverseRow[getMaxRow(hostType)];
         for (int entry = columns.offsets[variable]; entry < columns.offsets[variable + 1]; entry++) {
             sum += inverseRow[rowByType[columns.entries[entry]]];
         }

@@ -1,5 +1,6 @@
 package io.roundpack.packing.lp;
 
+import io.roundpack.packing.node.AvailableHosts;
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
 import java.util.ArrayList;
@@ -8,15 +9,23 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 
-/** An immutable snapshot of a pattern LP: its columns and the price of each type. */
+/** An immutable snapshot of a pattern LP: its columns, the price of each type and the threshold of each host type. */
 public final class WarmStart {
     /** A pattern and the fractional number of hosts that hold it. */
     public record Column(Pattern pattern, double value) {}
 
     private final List<Column> columns;
     private final double[] prices;
+    private final double[] thresholds;
 
+    /** Creates a snapshot for identical hosts. */
     public WarmStart(List<Column> columns, double[] prices) {
+        this(columns, prices, new double[] {1});
+    }
+
+    /** @param thresholds by host type, the dual value from which a pattern is worth a host */
+    public WarmStart(List<Column> columns, double[] prices, double[] thresholds) {
+        this.thresholds = thresholds.clone();
         this.columns = List.copyOf(columns);
         this.prices = prices.clone();
     }
@@ -29,7 +38,39 @@ public final class WarmStart {
                 prices[type] += node.getRelativeDemand(type, dimension) / node.getDimensionCount();
             }
         }
-        return new WarmStart(List.of(), prices);
+        double[] thresholds = new double[node.getHosts().getTypeCount()];
+        Arrays.fill(thresholds, 1);
+        return new WarmStart(List.of(), prices, thresholds);
+    }
+
+    /** Returns a snapshot with the same prices and thresholds. */
+    public WarmStart withColumns(List<Column> newColumns) {
+        return new WarmStart(newColumns, prices, thresholds);
+    }
+
+    public double[] copyThresholds() {
+        return thresholds.clone();
+    }
+
+    /** Returns the fractional number of hosts of each host type. */
+    public double[] computeHostCounts() {
+        double[] counts = new double[thresholds.length];
+        columns.forEach(column -> counts[column.pattern().getHostType()] += column.value());
+        return counts;
+    }
+
+    /** Returns the highest dual value of a column on each host type, or 0. */
+    public double[] computeMaxDualValues() {
+        double[] maxValues = new double[thresholds.length];
+        for (Column column : columns) {
+            Pattern pattern = column.pattern();
+            double dualValue = 0;
+            for (int index = 0; index < pattern.size(); index++) {
+                dualValue += prices[pattern.getType(index)];
+            }
+            maxValues[pattern.getHostType()] = Math.max(maxValues[pattern.getHostType()], dualValue);
+        }
+        return maxValues;
     }
 
     public List<Column> getColumns() {
@@ -40,15 +81,20 @@ public final class WarmStart {
         return prices.clone();
     }
 
-    /** Returns the total price of the items of {@code node}: an estimate of its LP value, not a bound. */
+    /** Returns the dual objective at {@code node}: an estimate of its LP value, not a bound. */
     public double computeObjective(PackingNode node) {
-        return computeObjective(node, prices);
+        return computeObjective(node, prices, thresholds);
     }
 
-    static double computeObjective(PackingNode node, double[] prices) {
+    static double computeObjective(PackingNode node, double[] prices, double[] thresholds) {
         double objective = 0;
         for (int type = 0; type < prices.length; type++) {
             objective += prices[type] * node.getCount(type);
+        }
+        AvailableHosts hosts = node.getHosts();
+        for (int hostType = 1; hostType < thresholds.length; hostType++) {
+            objective += (1 - thresholds[hostType])
+                    * (thresholds[hostType] > 1 ? hosts.getMaxCount(hostType) : hosts.getMinCount(hostType));
         }
         return objective;
     }
@@ -66,14 +112,14 @@ public final class WarmStart {
     public WarmStart limitColumns(int count) {
         MasterColumns distinct = new MasterColumns();
         distinct.replaceColumns(columns);
-        return new WarmStart(distinct.selectBest(prices, count), prices);
+        return withColumns(distinct.selectBest(prices, thresholds, count));
     }
 
     /**
      * Returns the start for {@link PackingNode#selectTypes}; {@code types} must be ascending. A column that loses
-     * entries is kept only if its value is positive.
+     * entries is kept only if its value is positive, and one whose host type has none of {@code hosts} is dropped.
      */
-    public WarmStart selectTypes(int[] types, int[] typeCounts) {
+    public WarmStart selectTypes(int[] types, int[] typeCounts, AvailableHosts hosts) {
         int[] selectedIds = new int[prices.length];
         Arrays.fill(selectedIds, -1);
         double[] selectedPrices = new double[types.length];
@@ -83,6 +129,9 @@ public final class WarmStart {
         }
         List<Column> selectedColumns = new ArrayList<>();
         for (Column column : columns) {
+            if (hosts.getMaxCount(column.pattern().getHostType()) == 0) {
+                continue;
+            }
             int[] entries = column.pattern().toArray();
             int size = 0;
             for (int index = 0; index < entries.length; index++) {
@@ -92,9 +141,9 @@ public final class WarmStart {
                 }
             }
             if (size == entries.length || (size > 0 && column.value() > 0)) {
-                selectedColumns.add(new Column(Pattern.copyOf(entries, size), column.value()));
+                selectedColumns.add(new Column(column.pattern().withEntries(entries, size), column.value()));
             }
         }
-        return new WarmStart(selectedColumns, selectedPrices);
+        return new WarmStart(selectedColumns, selectedPrices, thresholds);
     }
 }

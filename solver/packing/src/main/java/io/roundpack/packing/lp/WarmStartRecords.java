@@ -1,5 +1,7 @@
 package io.roundpack.packing.lp;
 
+import static io.roundpack.model.HostSupply.UNLIMITED_TYPE;
+
 import io.roundpack.packing.hints.PatternList;
 import io.roundpack.packing.hints.WarmStartRecord;
 import io.roundpack.packing.node.Pattern;
@@ -20,6 +22,9 @@ public final class WarmStartRecords {
                 list.addTypes(pattern.getType(index));
             }
         }
+        if (patterns.stream().anyMatch(pattern -> pattern.getHostType() != UNLIMITED_TYPE)) {
+            patterns.forEach(pattern -> list.addHostTypes(pattern.getHostType()));
+        }
         return list.build();
     }
 
@@ -31,7 +36,8 @@ public final class WarmStartRecords {
             for (int index = 0; index < types.length; index++) {
                 types[index] = list.getTypes(offset++);
             }
-            patterns.add(Pattern.of(types));
+            patterns.add(Pattern.of(types)
+                    .withHostType(list.getHostTypesCount() == 0 ? UNLIMITED_TYPE : list.getHostTypes(patternIndex)));
         }
         return patterns;
     }
@@ -52,14 +58,18 @@ public final class WarmStartRecords {
         for (double price : start.copyPrices()) {
             record.addPrices((float) price);
         }
+        double[] thresholds = start.copyThresholds();
+        Arrays.stream(thresholds).skip(1).forEach(threshold -> record.addThresholds((float) threshold));
         return record.setColumns(toPatternList(patterns)).build();
     }
 
-    /** Returns the weighted mean of the prices and values of {@code records}, with their best {@code columnCount} columns. */
+    /** Returns the weighted mean of the prices, thresholds and values of {@code records}, with their best {@code columnCount} columns. */
     public static WarmStartRecord averageRecords(
             List<WarmStartRecord> records, List<Integer> weights, int columnCount) {
         double totalWeight = weights.stream().mapToInt(Integer::intValue).sum();
         double[] prices = new double[records.get(0).getPricesCount()];
+        double[] thresholds = new double[1 + records.get(0).getThresholdsCount()];
+        thresholds[UNLIMITED_TYPE] = 1;
         List<WarmStart.Column> columns = new ArrayList<>();
         for (int index = 0; index < records.size(); index++) {
             double share = weights.get(index) / totalWeight;
@@ -69,8 +79,11 @@ public final class WarmStartRecords {
             for (int type = 0; type < prices.length; type++) {
                 prices[type] += share * records.get(index).getPrices(type);
             }
+            for (int hostType = 1; hostType < thresholds.length; hostType++) {
+                thresholds[hostType] += share * records.get(index).getThresholds(hostType - 1);
+            }
         }
-        return toRecord(new WarmStart(columns, prices).limitColumns(columnCount));
+        return toRecord(new WarmStart(columns, prices, thresholds).limitColumns(columnCount));
     }
 
     public static WarmStart toWarmStart(WarmStartRecord record) {
@@ -81,6 +94,8 @@ public final class WarmStartRecords {
         }
         double[] prices = new double[record.getPricesCount()];
         Arrays.setAll(prices, record::getPrices);
-        return new WarmStart(columns, prices);
+        double[] thresholds = new double[1 + record.getThresholdsCount()];
+        Arrays.setAll(thresholds, hostType -> hostType == UNLIMITED_TYPE ? 1 : record.getThresholds(hostType - 1));
+        return new WarmStart(columns, prices, thresholds);
     }
 }

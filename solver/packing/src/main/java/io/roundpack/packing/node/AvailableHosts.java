@@ -21,6 +21,9 @@ public final class AvailableHosts {
     /** The maximum count of {@link HostSupply#UNLIMITED_TYPE} while hosts may be added. */
     private static final int UNLIMITED_COUNT = 1 << 30;
 
+    /** In multiples of the cost of all existing hosts. */
+    private static final double ADDED_HOST_PENALTY = 4;
+
     /** For a node whose hosts all have the node's own capacities. */
     static final AvailableHosts IDENTICAL =
             new AvailableHosts(HostSupply.IDENTICAL, new long[1][0], List::of, new int[1], new int[] {UNLIMITED_COUNT});
@@ -101,6 +104,23 @@ public final class AvailableHosts {
         Arrays.setAll(newMinCounts, hostType -> Math.max(0, minCounts[hostType] - usedCounts[hostType]));
         Arrays.setAll(newMaxCounts, hostType -> Math.max(0, maxCounts[hostType] - usedCounts[hostType]));
         return withCounts(newMinCounts, newMaxCounts);
+    }
+
+    /** Returns the hosts that are on beside {@code patterns}, none of which is empty. An added host counts after all others. */
+    public int countHosts(List<Pattern> patterns) {
+        int[] usedCounts = countByType(patterns);
+        int hostCount = usedCounts[UNLIMITED_TYPE];
+        for (int hostType = 1; hostType < usedCounts.length; hostType++) {
+            hostCount += usedCounts[UNLIMITED_TYPE] > 0
+                    ? maxCounts[hostType]
+                    : Math.max(minCounts[hostType], usedCounts[hostType]);
+        }
+        return hostCount;
+    }
+
+    /** Returns the cost in an LP of an added host. If none may be added, it is a penalty that keeps the LP feasible. */
+    public double getAddedHostCost() {
+        return mayAddHosts() ? 1 : ADDED_HOST_PENALTY * (1 + supply.getExistingHostCount());
     }
 
     /** Returns the number of {@code patterns} on each host type. */

@@ -45,7 +45,8 @@ public final class PoolEnumerator {
         BoundCertificate certificate =
                 BoundCertificate.newBuilder().setPrices(prices).build();
         Knapsack knapsack = PriceCertificates.readKnapsack(node, certificate);
-        PatternStack stack = new PatternStack(knapsack, PriceCertificates.readBounds(knapsack, certificate));
+        PatternStack stack =
+                new PatternStack(knapsack, PriceCertificates.readBounds(knapsack, certificate.getPrices()));
         long threshold = minDualValue - 1;
         stack.reset(threshold);
         List<Entry> entries = new ArrayList<>();

@@ -32,6 +32,14 @@ public final class PriceCertificates {
                 knapsack, MultiplierSelector.selectInitial(knapsack, new WorkBudget(Long.MAX_VALUE)), bound));
     }
 
+    /** Returns the order and the multipliers of a pricing tree for {@code prices}, whose total must be positive. */
+    public static PriceArgument describeTree(PriceVector prices, WorkBudget budget) {
+        Knapsack knapsack = Knapsack.sortByPrice(prices, 1);
+        return toCertificate(knapsack, MultiplierSelector.selectInitial(knapsack, budget), 0).getPrices().toBuilder()
+                .clearPrices()
+                .build();
+    }
+
     /** Returns the prices of {@code certificate}. Its cuts are for the caller to apply. */
     public static PriceVector readPrices(PackingNode node, BoundCertificate certificate) {
         return new PriceVector(node, Longs.toArray(certificate.getPrices().getPricesList()));
@@ -50,8 +58,8 @@ public final class PriceCertificates {
         return new Knapsack(prices, order);
     }
 
-    static List<LagrangianBound> readBounds(Knapsack knapsack, BoundCertificate certificate) {
-        return certificate.getPrices().getMultipliersList().stream()
+    static List<LagrangianBound> readBounds(Knapsack knapsack, PriceArgument argument) {
+        return argument.getMultipliersList().stream()
                 .map(vector -> new LagrangianBound(knapsack, Longs.toArray(vector.getValuesList())))
                 .toList();
     }

@@ -43,7 +43,8 @@ public final class PriceRepair {
             Consumer<Pattern> violatedPatterns) {
         Knapsack knapsack = PriceCertificates.readKnapsack(node, certificate);
         long threshold = computeRepairThreshold(node, certificate);
-        PatternStack stack = new PatternStack(knapsack, PriceCertificates.readBounds(knapsack, certificate));
+        PatternStack stack =
+                new PatternStack(knapsack, PriceCertificates.readBounds(knapsack, certificate.getPrices()));
         int first = part.getFirstPosition();
         while (first < knapsack.size()
                 && repairRootChild(stack, threshold, first, knapsack.size(), part, budget, violatedPatterns)) {

@@ -3,6 +3,7 @@ package io.roundpack.packing.pricing;
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
 import io.roundpack.records.packing.BoundCertificate;
+import io.roundpack.records.packing.PriceArgument;
 import io.roundpack.search.BoundTreeResult;
 import io.roundpack.search.Step;
 import io.roundpack.search.Subtree;
@@ -22,10 +23,17 @@ public final class PricingTree {
 
     /** Builds the search tables. Their cost is charged to the first search, so keep the tree between searches. */
     public PricingTree(PackingNode node, BoundCertificate certificate) {
-        Knapsack knapsack = PriceCertificates.readKnapsack(node, certificate);
+        this(
+                PriceCertificates.readKnapsack(node, certificate),
+                certificate.getPrices(),
+                PriceCertificates.readPrices(node, certificate).computeThreshold(certificate.getBound()));
+    }
+
+    /** Creates the tree of the claim that no pattern of {@code knapsack} exceeds {@code threshold}, with the multipliers of {@code argument}. */
+    public PricingTree(Knapsack knapsack, PriceArgument argument, long threshold) {
         childCount = knapsack.size();
-        threshold = knapsack.priceVector.computeThreshold(certificate.getBound());
-        stack = new PatternStack(knapsack, PriceCertificates.readBounds(knapsack, certificate));
+        this.threshold = threshold;
+        stack = new PatternStack(knapsack, PriceCertificates.readBounds(knapsack, argument));
     }
 
     public Subtree getRootChildren() {

@@ -1,6 +1,6 @@
 package io.roundpack.packing.tasks;
 
-import io.roundpack.packing.bound.CountProver;
+import io.roundpack.packing.bound.PriceProver;
 import io.roundpack.packing.hints.CountProverRecord;
 import io.roundpack.packing.hints.ProofGoal;
 import io.roundpack.packing.hints.RootProof;
@@ -69,7 +69,7 @@ final class CountProverTasks implements TaskKind {
     public void runTask(TaskInput input, TaskContext task, WorkBudget budget) {
         ProofGoal goal = input.getCountProver();
         double work = (double) budget.getRemaining();
-        CountProver prover =
+        PriceProver prover =
                 new RootLpSolver(task).proveBound(goal.getMinBound(), FIRST_LP_SHARE * work, PROOF_WORK_RATIO, budget);
         if (goal.getMaxRoundCount() > 0 && !task.summary.hasProposal()) {
             prover.getUnfinishedCertificate()

@@ -8,6 +8,7 @@ import io.roundpack.packing.strategy.PlanningContext;
 import io.roundpack.packing.strategy.Rule;
 import io.roundpack.packing.strategy.TaskKind;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * The one table of when each kind of task runs, and with which weight. Cheap kinds come first in a run, and each further
@@ -33,11 +34,11 @@ public final class Escalation {
      */
     public static final List<Rule> RULES = List.of(
             new Rule(COUNT_PROVER, Escalation::needsCountProver, 1),
-            new Rule(PRICING_PROVER, Escalation::needsPricingProver, 1),
-            new Rule(PRICING_PROVER, PricingProverTasks::mayReplaceTree, 1),
+            new Rule(PRICING_PROVER, requireIdenticalHosts(Escalation::needsPricingProver), 1),
+            new Rule(PRICING_PROVER, requireIdenticalHosts(PricingProverTasks::mayReplaceTree), 1),
             new Rule(REPAIR, context -> context.hints().getProof().hasRepair(), 1),
             new Rule(ROOT_TREE, PlanningContext::hasOpenRootTree, 1),
-            new Rule(POOL_TREE, PoolTreeTasks::needsRoot, 1),
+            new Rule(POOL_TREE, requireIdenticalHosts(PoolTreeTasks::needsRoot), 1),
             new Rule(POOL_TREE, Escalation::mayBranchOnPools, PoolTreeTasks::computeWeight),
             new Rule(PACKING_TREE, Escalation::isTinyBeforeSearch, 1),
             new Rule(PACKING_TREE, Escalation::mayBranchWithPricing, Escalation::computePackingTreeWeight),
@@ -77,6 +78,11 @@ public final class Escalation {
 
     public static List<String> getKindNames() {
         return RULES.stream().map(rule -> rule.kind().getName()).distinct().toList();
+    }
+
+    /** For a kind whose certificates have one threshold for all hosts. */
+    private static Predicate<PlanningContext> requireIdenticalHosts(Predicate<PlanningContext> condition) {
+        return context -> !context.root().hasHostTypes() && condition.test(context);
     }
 
     private static boolean isLateSearch(PlanningContext context) {

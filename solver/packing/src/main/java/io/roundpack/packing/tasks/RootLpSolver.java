@@ -1,6 +1,6 @@
 package io.roundpack.packing.tasks;
 
-import io.roundpack.packing.bound.CountProver;
+import io.roundpack.packing.bound.PriceProver;
 import io.roundpack.packing.bound.Proposal;
 import io.roundpack.packing.bound.RootProver;
 import io.roundpack.packing.dive.LpRounding;
@@ -71,8 +71,8 @@ final class RootLpSolver {
      * trees, so an attempt gets only {@code proofWorkRatio} times the work of the LP before it. Without size classes, a small
      * pricing tree is tried instead. Returns the prover of the count trees.
      */
-    CountProver proveBound(int minBound, double firstLpWork, double proofWorkRatio, WorkBudget budget) {
-        CountProver prover = new CountProver(task.root, minBound - 1, task.random);
+    PriceProver proveBound(int minBound, double firstLpWork, double proofWorkRatio, WorkBudget budget) {
+        PriceProver prover = PriceProver.createProver(task.root, minBound - 1, task.random);
         boolean isFinished;
         boolean isLast;
         boolean lacksCatalogue;

@@ -15,6 +15,7 @@ import io.roundpack.packing.strategy.TaskContext;
 import io.roundpack.packing.strategy.TaskKind;
 import io.roundpack.search.WorkBudget;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Column generation at the root, spread over tasks and rounds. Each task continues from the shared warm start with its
@@ -99,7 +100,11 @@ final class RootLpTasks implements TaskKind {
             conclusion
                     .hints
                     .getRootLpBuilder()
-                    .setWarmStart(WarmStartRecords.toRecord(start).toBuilder().mergeColumns(summary.getColumns()));
+                    .setWarmStart(WarmStartRecords.toRecord(start.withColumns(Stream.concat(
+                                    start.getColumns().stream(),
+                                    WarmStartRecords.toPatterns(summary.getColumns()).stream()
+                                            .map(pattern -> new WarmStart.Column(pattern, 0)))
+                            .toList())));
         }
     }
 }

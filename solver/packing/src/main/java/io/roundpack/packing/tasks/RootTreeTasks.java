@@ -108,7 +108,7 @@ final class RootTreeTasks implements TaskKind {
     private static RootProof selectProof(RootProof proof, RootProof proposal, int lowerBound) {
         if (!proof.hasOpenRoundCount()
                 || proof.getCertificate().getBound() <= lowerBound
-                || !proof.getCertificate().getPrices().hasCountBranching()) {
+                || !CertificateTrees.hasCountTrees(proof.getCertificate())) {
             return proposal;
         }
         return proof.getOpenRoundCount() > 0 && proof.getUsedWork() < proof.getWork()
@@ -130,8 +130,7 @@ final class RootTreeTasks implements TaskKind {
     /** Only pricing trees are repaired. A count tree's counterexample goes to the LP of the next provers. */
     private static void handleRefutation(Conclusion conclusion) {
         RootProof proof = conclusion.hints.getProof();
-        if (proof.getRepairCount() >= MAX_REPAIR_COUNT
-                || proof.getCertificate().getPrices().hasCountBranching()) {
+        if (proof.getRepairCount() >= MAX_REPAIR_COUNT || CertificateTrees.hasCountTrees(proof.getCertificate())) {
             conclusion.hints.clearProof();
         } else {
             conclusion.hints.getProofBuilder().getRepairBuilder().setRepaired(proof.getCertificate());

@@ -1,5 +1,6 @@
 package io.roundpack.packing.tree;
 
+import io.roundpack.packing.hosts.NodeCuts;
 import io.roundpack.packing.lp.ColumnGeneration;
 import io.roundpack.packing.lp.WarmStart;
 import io.roundpack.packing.node.PackingNode;
@@ -45,7 +46,8 @@ final class NodeSolver {
     }
 
     private static long countRows(PackingNode problem) {
-        return Arrays.stream(problem.copyCounts()).filter(count -> count > 0).count();
+        return Arrays.stream(problem.copyCounts()).filter(count -> count > 0).count()
+                + 2L * (problem.getHosts().getTypeCount() - 1);
     }
 
     static Outcome solveNode(
@@ -66,6 +68,17 @@ final class NodeSolver {
                         .forEach(stepSize -> lp.runIteration(stepSize, PROXIMAL_MOVE_COUNT, lpBudget));
             }
             if (lp.getObjective() <= minObjective || lpBudget.isExhausted()) {
+                break;
+            }
+            if (problem.hasHostTypes()) {
+                NodeCuts cuts = new NodeCuts(problem, proofBudget);
+                Optional<BoundCertificate> proven = cuts.proveBound(lp, cutoff);
+                if (proven.isPresent()) {
+                    return new Proven(proven.get());
+                }
+                if (cuts.isRefuted()) {
+                    continue;
+                }
                 break;
             }
             Optional<BoundCertificate> certificate =

@@ -1,6 +1,8 @@
 package io.roundpack.packing.tree;
 
 import io.roundpack.packing.hints.PoolTreeRecord;
+import io.roundpack.packing.hosts.HostCountSearch;
+import io.roundpack.packing.hosts.SingleItemHosts;
 import io.roundpack.packing.local.FirstFitDecreasing;
 import io.roundpack.packing.lp.WarmStart;
 import io.roundpack.packing.node.Incumbent;
@@ -195,7 +197,9 @@ public final class PackingTreeSearch {
                 return;
             }
             long minWork = NodeSolver.estimateWork(problem);
-            long nodeWork = Math.max(budget.getRemaining(), Math.min(minWork, budget.getUsed()));
+            // A node with host types cannot leave its trees to the frontier, so it needs its own budget for them.
+            long nodeWork = Math.max(
+                    budget.getRemaining(), problem.hasHostTypes() ? minWork : Math.min(minWork, budget.getUsed()));
             WorkBudget lpBudget = new WorkBudget(Math.max(minWork, nodeWork / 2));
             WorkBudget proofBudget = new WorkBudget(nodeWork / 2);
             lpBudget.charge((long) COLUMN_ADAPTATION_WORK
@@ -225,7 +229,22 @@ public final class PackingTreeSearch {
         /** Closes a node in which no two copies can share a host, so that each needs its own. */
         private void closeLeaf(TreeNode node) {
             PackingNode problem = node.getProblem();
+            if (problem.hasHostTypes()) {
+                SingleItemHosts optimum = new SingleItemHosts(problem);
+                offerPlacement(node, optimum.getHosts());
+                closeNode(node.getPath(), optimum.createCertificate(budget));
+                return;
+            }
             offerPlacement(node, FirstFitDecreasing.packItems(problem));
+            if (problem.countItems() < incumbent.getHostCount()) {
+                // Only the minimum host count keeps the incumbent above this placement.
+                closeNode(
+                        node.getPath(),
+                        new HostCountSearch(problem, List.of(), budget)
+                                .proveBound(incumbent.getHostCount())
+                                .orElseThrow());
+                return;
+            }
             double[] prices = new double[problem.getTypeCount()];
             Arrays.fill(prices, 1);
             closeNode(

@@ -70,7 +70,7 @@ public final class TreeNode {
                 pending.add(getMembers(type).second());
             }
         }
-        return Pattern.of(rootTypes.build().toArray());
+        return Pattern.of(rootTypes.build().toArray()).withHostType(pattern.getHostType());
     }
 
     /** Converts the warm start of any ancestor: merges the members of newer composites and drops infeasible columns. */
@@ -95,7 +95,7 @@ public final class TreeNode {
                 columns.add(new WarmStart.Column(merged, keepsOriginal ? 0 : column.value()));
             }
         }
-        return new WarmStart(columns, prices);
+        return new WarmStart(columns, prices, ancestorStart.copyThresholds());
     }
 
     private TypePair getMembers(int composite) {
@@ -110,7 +110,7 @@ public final class TreeNode {
                 int[] types = pattern.toArray();
                 types[firstIndex] = composite;
                 types[index] = types[types.length - 1];
-                return Pattern.copyOf(types, types.length - 1);
+                return pattern.withEntries(types, types.length - 1);
             }
             if (pattern.getType(index) == members.first()) {
                 firstIndex = index;

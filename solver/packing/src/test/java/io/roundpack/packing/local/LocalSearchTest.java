@@ -78,11 +78,12 @@ class LocalSearchTest {
         List<Pattern> partial =
                 new ArrayList<>(planted.rootTypes.groupItems(planted.hosts).subList(0, 20));
         partial.add(partial.get(0));
+        partial.addAll(Collections.nCopies(9, Pattern.of()));
         List<Pattern> patterns = LocalSearch.repairPlacement(
                         planted.node,
                         new double[planted.node.getTypeCount()],
+                        new double[] {1},
                         partial,
-                        30,
                         new SeededRandom(1),
                         new WorkBudget(AMPLE_WORK))
                 .orElseThrow();

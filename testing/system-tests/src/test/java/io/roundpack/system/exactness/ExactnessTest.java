@@ -16,7 +16,9 @@ import io.roundpack.verifier.ledger.LedgerAudit;
 import io.roundpack.verifier.ledger.ProofChecker;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,6 +38,23 @@ class ExactnessTest {
     @ParameterizedTest
     @MethodSource("listCombinations")
     void provesTheOptimumThatBruteForceFinds(InstanceFamily family, SolverMode mode) {
+        checkRuns(family, mode, family::generateInstance);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listHostTypeCombinations")
+    void provesTheOptimumForHostTypes(InstanceFamily family, SolverMode mode) {
+        checkRuns(family, mode, random -> RandomSupplies.addHostSupply(family.generateInstance(random), random));
+    }
+
+    /** Pools and deferred pricing trees need identical hosts. */
+    static Stream<Arguments> listHostTypeCombinations() {
+        return listCombinations()
+                .filter(arguments -> !Set.of(SolverMode.POOL_TREE, SolverMode.DEFERRED_PRICING)
+                        .contains(arguments.get()[1]));
+    }
+
+    private static void checkRuns(InstanceFamily family, SolverMode mode, Function<Random, Instance> generator) {
         // Heuristic rounds use their whole budgets, which makes those runs ten times as slow.
         IntStream.range(0, mode.usesHeuristics() ? SEED_COUNT / 10 : SEED_COUNT)
                 .parallel()
@@ -44,7 +63,7 @@ class ExactnessTest {
                     Random random = new Random(
                             new SplittableRandom(seed).nextLong() + mode.name().hashCode());
                     try {
-                        checkRun(generateInstance(family, random), mode, random);
+                        checkRun(generateInstance(generator, random), mode, random);
                     } catch (Exception | AssertionError e) {
                         throw new AssertionError(family + ", " + mode + ", seed " + seed + ": " + e, e);
                     }
@@ -52,9 +71,9 @@ class ExactnessTest {
     }
 
     /** Prefers instances that round 0 leaves open, since the others exercise no search. */
-    private static Instance generateInstance(InstanceFamily family, Random random) {
+    private static Instance generateInstance(Function<Random, Instance> generator, Random random) {
         while (true) {
-            Instance instance = family.generateInstance(random);
+            Instance instance = generator.apply(random);
             SearchState initial = new PackingProblem(PackingRecords.toRecord(instance))
                     .createInitialState()
                     .state();
