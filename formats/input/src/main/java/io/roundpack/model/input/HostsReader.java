@@ -88,6 +88,8 @@ final class HostsReader {
                 .findFirst()
                 .orElseThrow(() -> table.match().createError("Use --column name=HEADER to select the hosts' names."));
         errors.setRowNames(nameCells);
+        table.checkTexts();
+        rows.findExportedTable().ifPresent(HostsTable::checkTexts);
         List<Optional<String>> names = new LabelReader(reading, errors).parseNames(nameCells);
         checkNames(table, nameCells, names);
         List<Clusters.Location> locations = readLocations(rows, names);
@@ -356,7 +358,7 @@ final class HostsReader {
     }
 
     private void addVmColumn(String resource, String unit, IntFunction<String> formatter) {
-        String header = "(" + resource + ")";
+        String header = resource + " (derived)";
         vmResources.add(new BoundColumn(
                 vmTable.listHeaders().size(),
                 header,

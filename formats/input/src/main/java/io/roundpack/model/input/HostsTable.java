@@ -100,8 +100,13 @@ record HostsTable(InputFile file, HeaderMatch match, Table table, Binding bindin
                 .toList();
     }
 
-    boolean hasField(Field field) {
-        return !binding.listColumns(field).isEmpty();
+    /** Refuses the cells without a value, such as a failed formula, in the columns that take any text. */
+    void checkTexts() {
+        binding.columns().stream()
+                .filter(column -> column.field().values().isEmpty())
+                .flatMap(column -> column.readCells(table).stream())
+                .filter(cell -> cell.isUnreadable() || RowFilter.isFormulaError(cell.text()))
+                .forEach(cell -> errors.addError(cell.createError("is the error of a formula.")));
     }
 
     /** Returns the canonical cells of each column of {@code field}. */
@@ -146,13 +151,16 @@ record HostsTable(InputFile file, HeaderMatch match, Table table, Binding bindin
                 }
             });
             for (BoundColumn column : listFilterColumns(filter, vmIndex, vmBinding)) {
-                removeRows(row -> {
-                    String name = row.getField(nameIndex);
-                    String text = row.getField(column.index());
-                    // A standalone host has its own name as its cluster, whatever the VM table calls that.
-                    boolean followsVms = selectedHosts.contains(name) && (text.isEmpty() || text.equals(name));
-                    return filter.marksRow(text) && !followsVms;
-                });
+                // A standalone host has its own name as its cluster, whatever the VM table calls those.
+                Predicate<Row> isStandalone = row -> column.field().equals(HostFields.CLUSTER)
+                        && row.getField(column.index()).equals(row.getField(nameIndex));
+                Predicate<Row> hasSelectedVm = row -> selectedHosts.contains(row.getField(nameIndex));
+                boolean selectsStandaloneHosts = table.getRows().stream()
+                        .filter(row -> filter.marksRow(row.getField(column.index())))
+                        .anyMatch(isStandalone.and(hasSelectedVm));
+                removeRows(row -> filter.marksRow(row.getField(column.index()))
+                        && !(selectsStandaloneHosts && isStandalone.test(row))
+                        && !(row.getField(column.index()).isEmpty() && hasSelectedVm.test(row)));
             }
         }
         return allNames;

@@ -209,9 +209,18 @@ public final class NextHostsCsv {
                             : entry.host.location().get(0)));
             for (int level = 0; level < QUALIFIER_HEADERS.size(); level++) {
                 int index = level + 1;
+                String ownHeader = findHeader.apply(List.of(HostFields.DATACENTER, HostFields.VCENTER)
+                        .get(level)
+                        .name());
+                boolean isListed = !hasInferredColumns(workload)
+                        && entries.stream()
+                                .anyMatch(entry -> OptionValues.containsName(
+                                        List.copyOf(entry.host.sites().keySet()), ownHeader));
                 addFilledColumn(
                         columns,
-                        new Column(QUALIFIER_HEADERS.get(level), entry -> getCell(entry.host.location(), index)),
+                        new Column(
+                                isListed ? ownHeader : QUALIFIER_HEADERS.get(level),
+                                entry -> getCell(entry.host.location(), index)),
                         entries);
             }
         }

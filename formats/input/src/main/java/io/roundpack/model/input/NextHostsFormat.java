@@ -73,10 +73,8 @@ final class NextHostsFormat {
         List<ColumnSchema> columns = new ArrayList<>();
         for (ColumnSchema column : declared.columns()) {
             String key = normalizeName(column.field().isEmpty() ? column.header() : column.field());
-            boolean isWrittenField =
-                    List.of(HostFields.NAME.name(), HostFields.STATE.name()).contains(normalizeName(column.header()))
-                            && declared.listHeaders(column.header()).isEmpty();
-            if (!header.hasColumn(column.header()) || (isWrittenField && column.isIgnored())) {
+            if (!header.hasColumn(column.header())
+                    || (column.isIgnored() && isWrittenField(column, declared, header))) {
                 continue;
             }
             List<String> writtenValues = STATE_FIELDS.stream()
@@ -91,5 +89,13 @@ final class NextHostsFormat {
                             column.values(), text -> !writtenValues.contains(BoundColumn.computeValueKey(text)))));
         }
         return new TableSchema(columns);
+    }
+
+    /** A field has its canonical header unless a mapping gives it another. That header may be one that the inventory used otherwise. */
+    private static boolean isWrittenField(ColumnSchema column, TableSchema declared, Row header) {
+        List<String> mappedHeaders = declared.listHeaders(column.header());
+        return mappedHeaders.isEmpty()
+                ? OptionValues.containsName(List.of(HostFields.NAME.name(), HostFields.STATE.name()), column.header())
+                : mappedHeaders.stream().noneMatch(header::hasColumn);
     }
 }

@@ -17,6 +17,12 @@ record SourceRules(Binding binding, VSphereVms vms, VSphereHosts hosts, ClusterR
 
     /** Returns the groups and the pin of a row, and reports its invalid rules. So call it only for the rows that matter. */
     Rules getRules(int row) {
+        vms.findNeeds(row).stream()
+                .flatMap(needs -> VSphereFields.VM_FIELDS.stream()
+                        .flatMap(field -> binding.listColumns(field).stream())
+                        .map(column -> needs.row.getCell(column.index(), column.header())))
+                .filter(cell -> cell.isUnreadable() || RowFilter.isFormulaError(cell.text()))
+                .forEach(cell -> errors.addError(cell.createError("is the error of a formula.")));
         ClusterRules.Groups groups = clusterRules.getGroups(row, errors);
         return new Rules(
                 groups.affinity(),

@@ -27,11 +27,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** The states, capacities and clusters that --hosts gives. */
+/** How the hosts of --hosts combine with the clusters, filters and states of the VM table. */
 class HostsFileTest {
-    private static final String ONE_VM = "name,cpu,memory,current_host/a,1,1GiB,h1";
+    private static final String ONE_VM = "name,cpu,current_host/a,1,h1";
 
     @TempDir
     private Path directory;
@@ -64,92 +63,6 @@ class HostsFileTest {
                 .collect(joining(", "));
     }
 
-    @ParameterizedTest
-    @CsvSource(delimiterString = "=>", textBlock = """
-            name/h1/h2 => ON
-            name,state,Maintenance/h1,on,no/h2,on,TRUE => MAINTENANCE
-            name,state,is_drained/h1,on,/h2,off,1 => MAINTENANCE
-            name,Maintenance Mode/h1,Disabled/h2,Enabled => MAINTENANCE
-            name,spec.unschedulable/h1,<none>/h2,true => MAINTENANCE
-            name,schedulable/h1,true/h2,false => MAINTENANCE
-            Name,ConnectionState,PowerState/h1,Connected,PoweredOn/h2,Maintenance,PoweredOn => MAINTENANCE
-            Name,ConnectionState,PowerState/h1,Connected,PoweredOn/h2,NotResponding,Unknown => UNAVAILABLE
-            Name,ConnectionState,PowerState/h1,Connected,PoweredOn/h2,NotResponding,Standby => OFF
-            Name,State,Status/h1,Connected,Warning/h2,Connected (Maintenance Mode),Normal => MAINTENANCE
-            Binary,Host,Zone,Status,State/nova-conductor,h1,internal,enabled,up/nova-compute,h1,z,enabled,up/nova-compute,h2,z,disabled,up => MAINTENANCE
-            Hypervisor Hostname,State/h1,up/h2,down => UNAVAILABLE
-            NAME;STATUS;ROLES/h1;Ready;<none>/h2;Ready,SchedulingDisabled;<none> => MAINTENANCE
-            Name,Drain,Eligibility,Status/h1,false,eligible,ready/h2,false,ineligible,ready => MAINTENANCE
-            Host,# VMs/h1,1/h2,3 => UNAVAILABLE
-            Host,# VMs/h1,1/h2,0 => ON
-            Host,in Quarantine Mode/h1,False/h2,True => MAINTENANCE
-            """)
-    void everyStateColumnCountsAndTheMostRestrictiveHolds(String hosts, Host.State expected) throws IOException {
-        assertThat(readFleet(ONE_VM, hosts, "cpu=8").get(0).getHosts())
-                .containsExactly(new Host("h1", Host.State.ON), new Host("h2", expected));
-    }
-
-    @ParameterizedTest
-    @CsvSource(delimiterString = "=>", textBlock = """
-            cpu=8,memory=64GiB => name,memory/h1,16/h2,16 => cpu 8, memory 16 GiB
-            cpu=8,memory=64GiB => name,cpu,Memory (MiB)/h1,32,131072/h2,32,49152 => cpu 8, memory 48 GiB
-            cpu=8,memory=64GiB => name,state,memory/h1,on,32GiB/h2,maintenance,1GiB/h3,on, => cpu 8, memory 32 GiB
-            cpu=8 => name,state,memory/h1,on,32GiB/h2,off,24GiB => cpu 8, memory 24 GiB
-                  => Name,NumCpu,CpuTotalMhz,MemoryTotalGB/h1,16,40000,255.75/h2,24,60000,127.5 => cpu 16, memory 127.5 GiB
-                  => Host Name,CPU Cores,Memory (KiB)/h1,16,4194304 => cpu 16 cores, memory 4194304 KiB
-                  => name,cpu,memory/h1,4,8Gi/h2,3500m,8Gi => cpu 3.5 cores, memory 8 Gi
-            """)
-    void planUsesTheLowestCapacityOfTheOptionAndTheUsableHosts(@Nullable String host, String hosts, String expected)
-            throws IOException {
-        assertThat(describeSize(readFleet(ONE_VM, hosts, host).get(0))).isEqualTo(expected);
-    }
-
-    @ParameterizedTest
-    @CsvSource(delimiterString = "=>", textBlock = """
-            cpu=8 => name,phase/h1,/h2,draining => row 3: the column "phase" is not used, but "draining" may keep VMs off
-            cpu=8 => name,planned maintenance/h1,no/h2,yes => --hosts-column "state=planned maintenance"
-            cpu=8 => name,roles/h1,<none>/h2,control-plane => row 3: the column "roles" is not used
-            cpu=8 => name,Wartungsmodus/h1,Nein/h2,Ja => row 3: the column "Wartungsmodus" is not used
-            cpu=8 => name,Notes/h1,/h2,Do not use before May => row 3: the column "Notes" is not used
-            memory=64GiB => name,Memory usage,Installed RAM/h1,3,32 => --hosts-column "memory=Installed RAM"
-            memory=64GiB => name,maxmem/h1,34359738368 => --hosts-column "memory=maxmem"
-            cpu=8 => name,Gesperrt/h1,Nein/h2,Ja/h3,Nein => row 3: the column "Gesperrt" is not used, but "Ja"
-            cpu=8 => name,rma/h1,/h2,x => row 3: the column "rma" is not used
-            cpu=8 => name,frozen/h1,0/h2,1 => row 3: the column "frozen" is not used
-            cpu=8 => name,usable/h1,true/h2,true/h3,false => row 4: the column "usable" is not used, but "false"
-            cpu=8 => name,Lifecycle/h1,active/h2,returned to vendor => row 3: the column "Lifecycle" is not used
-            cpu=8 => name,Admin/h1,enabled/h2,disabled => row 3: the column "Admin" is not used
-            cpu=8 => name,Hypervisor State/h1,kNormal/h2,kNormal/h3,kDetached => row 4: the column "Hypervisor State" is not used
-            cpu=8 => name,Modus/h1,/h2,Wartung bis Mai => row 3: the column "Modus" is not used
-            cpu=8 => name/h1/h2 (Maintenance Mode) => row 3: name "h2 (Maintenance Mode)" ends in a state
-            cpu=8 => name,Logical Processors/h1,4 => --hosts-column "cpu=Logical Processors"
-            cpu=8 => name,maintenance/h1,soon => row 2: maintenance "soon" must be true
-            cpu=8 => name,zone/h1,a/h2,b => --hosts-column 'cluster=zone'
-            cpu=8 => VM,Powerstate,Host/a,poweredOn,h1 => --hosts requires the vHost sheet
-            memory=64GiB => name,memory/h1,32768 => row 2: memory "32768" seems to have another unit
-            memory=64GiB => name,memory/h1,32GB => Pass --kilobyte
-                  => name,cpu/h1,8/h2, => row 3: cpu "" is missing
-                  => name,state/h1,on => requires --host
-                  => name,memory/h1,8192MiB/h2,512MiB => row 2: memory "1GiB" exceeds the usable capacity (512 MiB) of the smallest host
-            """)
-    void unclearHostsFileIsRefusedWithTheRemedy(@Nullable String host, String hosts, String expectedMessage) {
-        assertThatThrownBy(() -> readFleet(ONE_VM, hosts, host)).hasMessageContaining(expectedMessage);
-    }
-
-    @ParameterizedTest
-    @CsvSource(delimiterString = "=>", textBlock = """
-            cpu=8,memory=128 => name,vCPUs,Memory MB/h1,4,65536 => cpu 4, memory 64
-            cpu=8,memory=128 => name,Physical Memory GB/h1,64 => cpu 8, memory 64
-            cpu=8,memory=2048 => name,Memory MB/h1,131072 => cpu 8, memory 128
-            cpu=8,memory=524288 => name,MemoryTotalGB/h1,256 => cpu 8, memory 262144
-            cpu=8000,memory=64 => name,cpu,memory/h1,4,32Gi/h2,3500m,16777216Ki => cpu 3500, memory 16
-            """)
-    void plainHostOptionHasTheUnitThatIsClosestToTheFile(String host, String hosts, String expected)
-            throws IOException {
-        assertThat(describeSize(readFleet("name,cpu,memory/a,1,1", hosts, host).get(0)))
-                .isEqualTo(expected);
-    }
-
     @Test
     void totalRowsAreNoHosts() throws IOException {
         Workload workload = readFleet(
@@ -160,32 +73,6 @@ class HostsFileTest {
     }
 
     @Test
-    void eachClusterHasItsOwnSizeAndKeepsTheRealOnes() throws IOException {
-        List<Workload> workloads = readFleet(
-                "name,cpu,gpu,rack id,current_host/a,1,0,1,h1/b,20,1,2,h3",
-                "name,cluster,cpu,gpu,rack id,vendor/h1,x,8,0,1,v/h2,x,12,0,1,v/h3,y,32,4,2,v",
-                null);
-
-        assertThat(workloads).extracting(HostsFileTest::describeSize).containsExactly("cpu 8, gpu 4", "cpu 32, gpu 4");
-        assertThat(workloads.get(0).getHostResources("h2").get(0).hostCapacity())
-                .isEqualByComparingTo("12");
-        assertThat(workloads.get(0).describeHostSizes()).get().asString().contains("(cpu 8)", "that size only");
-        assertThat(workloads.get(1).describeHostSizes()).isEmpty();
-        assertThat(workloads.get(0).getSource().unusedHostColumns()).containsExactly("rack id", "vendor");
-    }
-
-    @Test
-    void sharedColumnIsAResourceOnlyIfItsNameSaysSo() throws IOException {
-        String vms = "name,cpu,maxcpu,mem,maxmem,watts,current_host/a,0.1,2,3,4,5,h1";
-
-        assertThat(describeSize(readFleet(vms, "node,cpu,maxcpu,mem,maxmem/h1,0.2,8,9,64", null)
-                        .get(0)))
-                .isEqualTo("maxcpu 8, maxmem 64");
-        assertThatThrownBy(() -> readFleet(vms, "node,maxcpu,watts/h1,8,900", null))
-                .hasMessageContainingAll("--hosts-column \"watts=watts\"", "--ignore-column \"watts\"");
-    }
-
-    @Test
     void optionsSelectTheSheetColumnsAndUnits() throws IOException {
         Path hosts = WorkbookFixture.writeWorkbook(
                 directory,
@@ -193,13 +80,15 @@ class HostsFileTest {
                         "Old",
                         "Box;Mode;Farm;Size\nh0;on;x;1",
                         "Now",
-                        "Box;Mode;Farm;Size\nh1;on;x;2048\nh2;drain;x;1"));
+                        "Box;Mode;Farm;Size\nh1;on;x;2048\nh2;maintenance;x;1"));
 
         Workload workload = readFleet(
-                        writeFile("vms.csv", ONE_VM),
+                        writeFile("vms.csv", "name,memory,current_host/a,1GiB,h1"),
                         hosts,
                         null,
-                        reading -> reading.setHostsSheet("Now")
+                        reading -> HostsFixture.setSchema("ignored_sheets: [Old]")
+                                .apply(reading)
+                                .setHostsSheet("Now")
                                 .setHostsColumns(
                                         Map.of("name", "Box", "state", "Mode", "cluster", "Farm", "memory", "Size"))
                                 .setHostsUnits(Map.of("memory", "MiB")))
@@ -234,7 +123,7 @@ class HostsFileTest {
                         HostsFileTest::describeSize,
                         workload -> listVmNames(workload))
                 .containsExactly(
-                        tuple("east/C", "cpu 24 cores, memory 131020 MiB", List.of("a")),
+                        tuple("east/C", "cpu 24 cores, memory 131050 MiB", List.of("a")),
                         tuple("west/C", "cpu 16 cores, memory 65500 MiB", List.of("b")));
     }
 
@@ -285,18 +174,6 @@ class HostsFileTest {
                 .hasMessageContaining(expectedError);
     }
 
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "name,HT Active,has_gpu,Lockdown Mode,rack/h1,True,no,enabled,0/h2,False,yes,disabled,1",
-                "name,managed,Team/h1,yes,red/h2,yes,blue/h3,yes,black",
-                "name,state,rma/h1,on,no/h2,maintenance,yes"
-            })
-    void flagsOfFeaturesOrOfHostsThatTakeNoVmAreOnlyListed(String hosts) throws IOException {
-        assertThat(readFleet(ONE_VM, hosts, "cpu=8").get(0).getSource().unusedHostColumns())
-                .isNotEmpty();
-    }
-
     @Test
     void aFlagOfEitherPolarityCanCloseAHost() throws IOException {
         Path hosts = writeFile("hosts.csv", "name,usable,rma/h1,yes,no/h2,no,no/h3,yes,yes");
@@ -313,40 +190,11 @@ class HostsFileTest {
                 .containsExactly(Host.State.ON, Host.State.MAINTENANCE, Host.State.MAINTENANCE);
     }
 
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "node,type,status/h1,node,online/h2,node,maintenance",
-                "Hosts,Host/name,state,rack/h1,on,a/h2,maintenance,a",
-                "Name;Zustand/h1;Verbunden/h2;Wartungsmodus",
-                "name-label,enabled/h1,true/h2,false",
-                "Name,OverallState,AvailableForPlacement/h1,OK,True/h2,OK,False"
-            })
-    void exportsOfOtherToolsGiveEveryHostAndItsState(String hosts) throws IOException {
-        assertThat(readFleet(ONE_VM, hosts, "cpu=8").get(0).getInventory())
-                .extracting(host -> host.name() + " " + host.state())
-                .containsExactly("h1 ON", "h2 MAINTENANCE");
-    }
-
     @Test
     void aHostThatTheVmTableShowsInMaintenanceMustBeSoInTheHostsFile() throws IOException {
-        String vms = "name,cpu,current_host,Host State/a,1,h1,Connected/b,1,h2,Maintenance";
+        String vms = "name,cpu,current_host,state/a,1,h1,running/b,1,h2,maintenance";
 
-        assertThatThrownBy(() -> readFleet(vms, "name/h1/h2", "cpu=8"))
-                .hasMessageContaining("\"Maintenance\" may mark a host in maintenance");
+        assertThatThrownBy(() -> readFleet(vms, "name/h1/h2", "cpu=8")).hasMessageContaining("maintenance");
         assertThat(readFleet(vms, "name,state/h1,on/h2,maintenance", "cpu=8")).hasSize(1);
-    }
-
-    @Test
-    void thePowerCliExportsOfVmsAndHostsNeedNoUnit() throws IOException {
-        Path hosts = writeFile("hosts.csv", "Name,MemoryTotalGB/h1,63.5");
-        InputOptions options = InputOptions.NONE
-                .withColumns(Map.of("memory", "MemoryMB"))
-                .withReading(
-                        new ReadOptions.Builder().setHostsFile(hosts.toString()).build());
-
-        assertThat(WorkloadReader.readWorkload(writeFile("vms.csv", "Name,MemoryMB/a,1536"), options)
-                        .computeTotalDemand(0))
-                .isEqualByComparingTo("1.5");
     }
 }

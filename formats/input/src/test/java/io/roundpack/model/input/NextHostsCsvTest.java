@@ -1,87 +1,157 @@
 package io.roundpack.model.input;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roundpack.model.InputOptions;
-import io.roundpack.model.Plan;
 import io.roundpack.model.ReadOptions;
 import io.roundpack.model.Workload;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
+import java.util.Random;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
+/** next-hosts.csv repeats what was declared, and the same options read it back. */
 class NextHostsCsvTest {
-    @TempDir
-    private Path directory;
+    private HostsFixture fixture;
 
-    /** After plans that change nothing, the same options must read the same clusters from the written file. */
-    private void assertRoundTrip(String vms, String hosts, ReadOptions.Builder reading) throws IOException {
-        Path vmFile = Files.writeString(directory.resolve("vms.csv"), vms);
-        Path hostsFile = Files.writeString(directory.resolve("hosts.csv"), hosts);
-        InputOptions options = InputOptions.NONE.withReading(
-                reading.setHostsFile(hostsFile.toString()).build());
-        List<Workload> expected = WorkloadReader.readFleet(vmFile, options);
+    @BeforeEach
+    void createFixture(@TempDir Path directory) {
+        fixture = new HostsFixture(directory);
+    }
 
-        Files.write(
-                hostsFile,
-                NextHostsCsv.formatHosts(expected.stream()
-                        .map(workload -> Plan.fromItemHosts(workload, workload.computeCurrentItemHosts()))
-                        .toList()));
+    /** Checks that the file of plans which change nothing gives the same clusters as the inventory, and returns it. */
+    private String assertRoundTrip(String vms, String hosts, UnaryOperator<ReadOptions.Builder> settings)
+            throws IOException {
+        InputOptions options = fixture.createOptions(hosts, null, settings);
+        List<Workload> expected = fixture.readFleet(vms, options);
+        String text = fixture.writeNextHosts(expected);
 
-        assertThat(WorkloadReader.readFleet(vmFile, options)).zipSatisfy(expected, (actual, original) -> {
+        assertThat(fixture.readFleet(vms, options)).as(text).zipSatisfy(expected, (actual, original) -> {
             assertThat(actual.getSource().cluster())
                     .isEqualTo(original.getSource().cluster());
             assertThat(actual.getSource().skippedClusters())
                     .isEqualTo(original.getSource().skippedClusters());
             assertThat(actual.getResources()).isEqualTo(original.getResources());
-            assertThat(actual.getHosts()).isEqualTo(original.getHosts());
+            assertThat(actual.getHosts()).containsExactlyInAnyOrderElementsOf(original.getHosts());
+            assertThat(actual.getVms()).isEqualTo(original.getVms());
         });
+        return text;
     }
 
     @Test
-    void rvToolsSizesAndClustersOfOneNameSurvive() throws IOException {
-        assertRoundTrip("""
-                VM,Powerstate,CPUs,Memory,Datacenter,Cluster,Host
-                a,poweredOn,2,4096,north,prod,n1
-                b,poweredOn,2,4096,north,prod,n2
-                c,poweredOn,2,4096,south,prod,s1
-                """, """
-                Host,Datacenter,Cluster,# Cores,# Memory,in Maintenance Mode
-                n1,north,prod,8,"16,384",False
-                n2,north,prod,16,"32,767",False
-                s1,south,prod,8,"16,384",False
-                s2,south,prod,8,"16,384",True
-                """, new ReadOptions.Builder().setRvtools(true));
-    }
-
-    @Test
-    void selectedColumnsFractionsAndARefusedClusterSurvive() throws IOException {
+    void rvToolsSizesRestrictionsAndClustersOfOneNameSurvive() throws IOException {
         assertRoundTrip(
-                "name,memory (GiB),licences,cluster,current_host\na,4,1,east,=e1\nb,400,1,west,w1\n",
+                "VM,CPUs,Memory,Datacenter,Cluster,Host / a,2,4096,north,prod,n1 / b,2,4096,north,prod,n2 / c,2,4096,south,prod,s1",
                 """
-                Server,Mode,Frozen,cluster,memory (GiB),Seats
-                =e1,on,no,east,255.875,4
-                e2,standby,no,east,256,4
-                e3,disconnected,no,east,256,4
-                w1,on,no,west,128,4
-                w2,on,yes,west,128,4
+                Host,Datacenter,Cluster,# Cores,# Memory,in Maintenance Mode,Max EVC,Model
+                n1,north,prod,8,"16,384",False,intel-haswell,x
+                n2,north,prod,16,"32,767",False,intel-icelake,x
+                s1,south,prod,8,"16,384",False,,x
+                s2,south,prod,8,"16,384",True,,x
                 """,
-                new ReadOptions.Builder()
-                        .setHostsColumns(Map.of(
-                                "name", "Server", "state", "Mode", "maintenance", "Frozen", "licences", "Seats")));
+                reading -> reading.setRvtools(true));
     }
 
     @Test
-    void aSelectedFlagOfSchedulableHostsSurvivesBesideAnIgnoredOne() throws IOException {
+    void mappedColumnsFractionsAndARefusedClusterSurvive() throws IOException {
         assertRoundTrip(
-                "name,cpu,current_host\na,4,h1\n",
-                "name,state,usable,rma,cpu\nh1,on,yes,no,8\nh2,on,no,no,8\nh3,off,yes,yes,8\nh4,disconnected,yes,no,8\n",
-                new ReadOptions.Builder()
-                        .setHostsColumns(Map.of("schedulable", "usable"))
-                        .setIgnoredColumns(List.of("rma")));
+                "name,memory (GiB),licences,cluster,current_host / a,4,1,east,=e1 / b,400,1,west,w1",
+                "Server,Mode,Thawed,cluster,memory (GiB),Seats / =e1,up,yes,east,255.875,4 / e2,standby,yes,east,256,4"
+                        + " / e3,off,yes,east,256,4 / w1,up,yes,west,128,4 / w2,up,no,west,128,4",
+                HostsFixture.setSchema("""
+                        resources: {licences: runtime}
+                        hosts:
+                          Server: name
+                          Mode: {field: state, values: {up: on, standby: off, off: disconnected}}
+                          Thawed: {field: maintenance, values: {true: false, false: true}}
+                          Seats: licences
+                        """));
+    }
+
+    @Test
+    void columnOfTwoResourcesIsWrittenOnce() throws IOException {
+        assertThat(assertRoundTrip(
+                        "name,cpu_day,cpu_night,current_host / a,20,2,h1",
+                        "name,cpu / h1,32",
+                        HostsFixture.setSchema(
+                                "{hosts: {cpu: [cpu_day, cpu_night]}, resources: {cpu_day: cpu, cpu_night: cpu}}")))
+                .startsWith("name,state,cpu,plan_action\n");
+    }
+
+    @Test
+    void ignoredAndUnplannedColumnsAreRepeated() throws IOException {
+        assertThat(assertRoundTrip(
+                                "name,cpu,current_host / a,4,h1",
+                                "name,cpu,gpu,rack,vm_count / h1,8,2,=r1,1",
+                                HostsFixture.setSchema("hosts: {rack: ignore}"))
+                        .lines())
+                .containsExactly("name,state,cpu,gpu,rack,plan_action", "h1,on,8,2,'=r1,keep");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            name,state,cpu,cpu,plan_action / h1,on,32,32,keep => {hosts: {cpu: [cpu, cpu_night]}, resources: {cpu_night: cpu}}
+            name,state,cpu,plan_action / h1,on,32,keep => hosts: {Host Name: name, Cores: cpu, CPU: ignore}
+            name,state,cluster,Datacenter,VI SDK Server,cpu,VM Count,system_vm_memory_mib,unchecked_cells,plan_action / h1,on,A,dc,vc,32,,,,keep / h2,maintenance,A,dc,vc,8,3,512,arch=arm64,unchanged => {}
+            """)
+    void fileOfAnEarlierReleaseIsRead(String hosts, String schema) throws IOException {
+        Workload workload =
+                fixture.readWorkload("name,cpu,current_host / a,4,h1", hosts, "cpu=64", HostsFixture.setSchema(schema));
+
+        assertThat(HostsFixture.describeHosts(workload)).isEqualTo("h1 32");
+    }
+
+    @Test
+    void uncheckedCellOfAnEarlierReleaseIsRefusedOnceItsHostReturns() {
+        assertThatThrownBy(() -> fixture.readWorkload(
+                        "name,cpu / a,4", "name,state,unchecked_cells,plan_action / h1,on,arch=arm64,keep", "cpu=8"))
+                .hasMessageContaining("arch=arm64");
+    }
+
+    @Test
+    void randomInventorySurvives() throws IOException {
+        Random random = new Random(3);
+        List<String> states = List.of("up", "sleeping", "draining", "lost");
+        for (int trial = 0; trial < 60; trial++) {
+            StringBuilder vms = new StringBuilder("name,cpu,memory,current_host,required_labels");
+            StringBuilder hosts = new StringBuilder("Node,Health,cluster,cpu,RAM,labels,disk type,keep_on,Zone,Note");
+            for (int index = 0; index < 6; index++) {
+                String state = index < 2 ? "up" : states.get(random.nextInt(states.size()));
+                String name = List.of("h", "=h", "'h", "-h", "h\u00F6st ").get(random.nextInt(5)) + index;
+                hosts.append(" / %s,%s,c%d,%d,%d,licence=l%d,%s,%s,z%d,@%d"
+                        .formatted(
+                                name,
+                                state,
+                                index % 2,
+                                4 + random.nextInt(60),
+                                1024 + random.nextInt(9000),
+                                index < 2 ? 0 : random.nextInt(2),
+                                random.nextBoolean() ? "nvme" : "",
+                                state.equals("up") && random.nextBoolean() ? "yes" : "",
+                                index % 2,
+                                random.nextInt(9)));
+                if (state.equals("up")) {
+                    vms.append(" / vm%d,1,512MiB,%s,%s".formatted(index, name, index < 2 ? "licence=l0" : ""));
+                }
+            }
+
+            assertRoundTrip(vms.toString(), hosts.toString(), HostsFixture.setSchema("""
+                    ignored_labels: [disk type]
+                    hosts:
+                      Node: name
+                      Health: {field: state, values: {up: on, sleeping: off, draining: maintenance, lost: disconnected}}
+                      RAM: {field: memory, unit: MiB}
+                      disk type: label
+                      Zone: uniform
+                      Note: ignore
+                    """));
+        }
     }
 }

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.InputOptions;
+import io.roundpack.model.ReadOptions;
 import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
 import java.io.IOException;
@@ -19,6 +20,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,7 +47,9 @@ class WorkbookTest {
     }
 
     private static List<Vm> readVms(Path file) {
-        return WorkloadReader.readWorkload(file, createOptions("cpu=100000")).getVms();
+        return WorkloadReader.readWorkload(
+                        file, createOptions("cpu=100000", reading -> reading.setIgnoredColumns(List.of("created"))))
+                .getVms();
     }
 
     @Test
@@ -191,7 +195,10 @@ class WorkbookTest {
     void headingQualifiesTheColumnsBelowItAndIsNeverTakenForOneOfThem() throws IOException {
         Path file = writeSheet("name;cpu;\n^;Used;Allocated\na;1;4");
 
-        assertThat(WorkloadReader.readWorkload(file, createOptions("cpu=8").withColumns(Map.of("cpu", "cpu Allocated")))
+        assertThat(WorkloadReader.readWorkload(
+                                file,
+                                createOptions("cpu=8", reading -> reading.setIgnoredColumns(List.of("Used")))
+                                        .withColumns(Map.of("cpu", "cpu Allocated")))
                         .computeTotalDemand(0))
                 .isEqualByComparingTo("4");
         assertThatThrownBy(() -> readVms(file)).isInstanceOf(BadInputException.class);
@@ -206,15 +213,20 @@ class WorkbookTest {
                         "today", "Title\n\nname;cpu;note\n1001;1.024\nb;0.30000000000000004;x",
                         "draft", "name;cpu\nc;=1+1"));
 
-        Workload workload =
-                WorkloadReader.readWorkload(file, createOptions("cpu=8", reading -> reading.setSheet("Today")));
+        UnaryOperator<ReadOptions.Builder> ignoreOthers =
+                HostsFixture.setSchema("{vms: {note: ignore}, ignored_sheets: [notes, today, draft]}");
+        Workload workload = WorkloadReader.readWorkload(
+                file,
+                createOptions("cpu=8", reading -> ignoreOthers.apply(reading).setSheet("Today")));
 
         assertThat(workload.getVms()).extracting(Vm::name, Vm::row).containsExactly(tuple("1001", 4), tuple("b", 5));
         assertThat(workload.computeTotalDemand(0)).isEqualByComparingTo("1.324");
         assertThatThrownBy(() -> WorkloadReader.readWorkload(file, createOptions("cpu=8")))
                 .hasMessageContainingAll("\"today\"", "\"draft\"", "--sheet");
-        assertThatThrownBy(() ->
-                        WorkloadReader.readWorkload(file, createOptions("cpu=8", reading -> reading.setSheet("draft"))))
+        assertThatThrownBy(() -> WorkloadReader.readWorkload(
+                        file,
+                        createOptions(
+                                "cpu=8", reading -> ignoreOthers.apply(reading).setSheet("draft"))))
                 .hasMessageContaining("row 2: cpu is a formula that was not calculated");
         byte[] content = Files.readAllBytes(file);
         Files.write(file, Arrays.copyOf(content, content.length / 2));
