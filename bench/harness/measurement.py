@@ -1,5 +1,7 @@
 """Runs `roundpack solve` and `roundpack verify` on one instance."""
 
+from __future__ import annotations
+
 import json
 import subprocess
 import sys

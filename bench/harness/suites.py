@@ -1,5 +1,7 @@
 """Reads benchmark suites: instance files with their reference values."""
 
+from __future__ import annotations
+
 import csv
 from dataclasses import dataclass, field
 from pathlib import Path

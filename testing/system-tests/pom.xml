@@ -20,6 +20,12 @@
       <artifactId>roundpack-simulation</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.roundpack</groupId>
+      <artifactId>roundpack-bench</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
       <scope>test</scope>

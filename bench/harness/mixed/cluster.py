@@ -1,5 +1,7 @@
 """The VMs and hosts of a generated cluster, its current placement and its two tables."""
 
+from __future__ import annotations
+
 import csv
 import random
 from collections.abc import Callable, Iterable
@@ -25,12 +27,12 @@ class Host:
         """Returns the greatest share of a capacity that is used once `demands` are added."""
         return max((load + demand) / limit for load, demand, limit in zip(self.loads, demands, self.capacities))
 
-    def can_receive(self, vm: "Vm") -> bool:
+    def can_receive(self, vm: Vm) -> bool:
         return self.anti_affinity_groups.isdisjoint(vm.anti_affinity_groups) and all(
             load + demand <= limit for load, demand, limit in zip(self.loads, vm.demands, self.capacities)
         )
 
-    def add_vm(self, vm: "Vm") -> None:
+    def add_vm(self, vm: Vm) -> None:
         self.loads = [load + demand for load, demand in zip(self.loads, vm.demands)]
         self.anti_affinity_groups.update(vm.anti_affinity_groups)
         vm.current_host = self

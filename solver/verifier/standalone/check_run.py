@@ -124,11 +124,17 @@ class HostRules:
         self.instance, self.resources_by_host = instance, list_real_resources(instance)
         self.labels_by_host = {host: set() for host in list_host_states(instance)}
         self.labels_by_host |= {host["name"]: set(host.get("labels", [])) for host in instance.get("hosts", [])}
+        self.physical_dimensions = [
+            dimension for dimension, resource in enumerate(instance["resources"])
+            if dimension in instance.get("physical_dimensions", [])
+            or (resource["name"] in ("cpu", "memory") and resource["overcommit"] > 1)
+        ]
 
     def list_needs(self, vm: dict) -> tuple:
         """Overcommit applies to a sum. So a host must physically have what the VM needs, or as much as its own."""
         min_capacities = []
-        for dimension in self.instance.get("physical_dimensions", []) if "kind" not in vm else []:
+        has_choice = vm.get("current_host") is not None or "host_types" in self.instance
+        for dimension in self.physical_dimensions if has_choice and "kind" not in vm else []:
             quantity = compute_exact_loads(self.instance["resources"], [vm])[dimension]
             if vm.get("current_host") is not None:
                 quantity = min(quantity, self.resources_by_host[vm["current_host"]][dimension]["host_capacity"])

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * come from these rounds only. The file is rebuilt when it is opened, so appends need no fsync.
  */
 public final class RoundLog {
-    static final String FILE_NAME = "rounds.jsonl";
+    public static final String FILE_NAME = "rounds.jsonl";
 
     private final Path file;
     private final DirectoryLock lock;
@@ -139,7 +139,8 @@ public final class RoundLog {
         return run.readReports(reports.size()).subList(0, newCount);
     }
 
-    private static String formatLines(List<RoundReport> reports) throws IOException {
+    /** Returns the lines of rounds.jsonl for {@code reports}. */
+    public static String formatLines(List<RoundReport> reports) throws IOException {
         StringBuilder text = new StringBuilder();
         for (RoundReport report : reports) {
             text.append(Json.formatLine(describeRound(report)));

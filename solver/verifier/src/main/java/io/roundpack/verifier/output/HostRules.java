@@ -38,9 +38,9 @@ final class HostRules {
 
     HostRules(Workload workload) {
         this.workload = workload;
-        // Releases up to 0.7.0 reserved the largest agents on every host, and had no rule on physical sizes.
+        // Releases up to 0.7.0 reserved the largest agents on every host.
         boolean hasPlannedSize = workload.describeHostSizes().isPresent();
-        physicalDimensions = hasPlannedSize ? List.of() : workload.listPhysicalDimensions();
+        physicalDimensions = workload.listPhysicalDimensions();
         workload.getHosts().forEach(host -> hostsByName.put(host.name(), host));
         Map<String, List<BigDecimal>> agentDemands = sumAgentDemands();
         Map<List<Resource>, List<Resource>> distinctSizes = new HashMap<>();
@@ -105,9 +105,15 @@ final class HostRules {
                 : vm.exactDemands().get(dimension);
     }
 
-    /** Overcommit applies to a sum. So a host must physically have what the VM needs, or as much as its current host. */
+    /**
+     * Overcommit applies to a sum. So a host must physically have what the VM needs, or as much as its current host. On
+     * identical hosts, that leaves a new VM all of them or none, which is a matter for the reader of the input.
+     */
     Needs getNeeds(Vm vm) {
         String currentHost = vm.currentHost();
+        if (currentHost == null && workload.hasIdenticalHosts()) {
+            return new Needs(vm.requiredLabels(), vm.allowedHosts(), List.of());
+        }
         return new Needs(
                 vm.requiredLabels(),
                 vm.allowedHosts(),

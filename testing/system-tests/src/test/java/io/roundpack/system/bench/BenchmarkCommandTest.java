@@ -73,6 +73,24 @@ class BenchmarkCommandTest {
         }
     }
 
+    /** The runner fails if a bound exceeds the planted optimum, or if any of three checkers rejects the plan. */
+    @Test
+    void provesPlantedOptimaOnMixedHostsWithRules() throws IOException {
+        try (ProcessHarness harness = new ProcessHarness(directory)) {
+            harness.startProcess(locateScript("generate"), "nights", "--suite=planted", "--vms=40")
+                    .expectExit(0);
+
+            String report = harness.startProcess(
+                            locateScript("run"),
+                            List.of("nights", "--name=k0[35]-t.-rules", "--workers=1", "--full", "--output=runs"),
+                            List.of("--deadline=600", "--launcher=" + writeLauncher()))
+                    .expectExit(0)
+                    .readStdout();
+
+            assertThat(report).contains("2 of 2 proven optimal, 0 failed", "hosts 21, bound 21");
+        }
+    }
+
     private static List<String> locateScript(String name) {
         return List.of(Path.of("../../bench", name).toAbsolutePath().toString());
     }
