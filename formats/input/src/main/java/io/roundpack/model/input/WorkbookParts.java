@@ -15,7 +15,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32;
@@ -40,6 +42,7 @@ final class WorkbookParts {
     private static final String STRICT_RELATIONSHIPS = "http://purl.oclc.org/ooxml/officeDocument/relationships";
     private static final String TRANSITIONAL_RELATIONSHIPS =
             "http://schemas.openxmlformats.org/officeDocument/2006/relationships";
+    private static final String CONTENT_TYPE_PREFIX = "application/vnd.openxmlformats-officedocument.spreadsheetml.";
     private static final String STYLES_PART = "xl/styles.xml";
     private static final Pattern ISO_DATE_TYPE = Pattern.compile("\\st=[\"']d[\"'](?=[^<>]*>)");
 
@@ -131,12 +134,18 @@ final class WorkbookParts {
     SheetScanner scanSheet(Sheet sheet) throws IOException, XMLStreamException {
         if (sharedParts == null) {
             sharedParts = new SheetScanner.SharedParts();
-            for (Relationship relationship : listRelationships("xl/workbook.xml")) {
-                switch (relationship.type) {
-                    case "styles" -> visitElements(relationship.part, sharedParts::visitStyleElement);
-                    case "sharedStrings" -> visitElements(relationship.part, sharedParts::visitStringElement);
-                    default -> {}
-                }
+            Map<String, String> partsByType = new HashMap<>();
+            // The library finds these parts by their content types, and not by their relationships.
+            visitElements(
+                    "[Content_Types].xml",
+                    element -> partsByType.put(
+                            readAttribute(element, "ContentType").replace(CONTENT_TYPE_PREFIX, ""),
+                            readAttribute(element, "PartName").replaceFirst("^/", "")));
+            if (partsByType.containsKey("styles+xml")) {
+                visitElements(partsByType.get("styles+xml"), sharedParts::visitStyleElement);
+            }
+            if (partsByType.containsKey("sharedStrings+xml")) {
+                visitElements(partsByType.get("sharedStrings+xml"), sharedParts::visitStringElement);
             }
         }
         SheetScanner scanner = new SheetScanner(sharedParts);

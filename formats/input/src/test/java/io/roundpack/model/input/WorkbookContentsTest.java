@@ -152,6 +152,14 @@ class WorkbookContentsTest {
     }
 
     @Test
+    void sharedStringsNeedNoRelationship() throws IOException {
+        Path file = WorkbookFixture.writeWorkbook(directory, Map.of("VMs", VMS));
+        WorkbookFixture.editPart(file, "xl/_rels/workbook.xml.rels", "<Relationship [^>]*sharedStrings[^>]*>", "");
+
+        assertThat(readWorkbook(file, "").getVms()).hasSize(2);
+    }
+
+    @Test
     void flippedBitIsRefusedOrChangesNothing() throws IOException {
         Path file = WorkbookFixture.writeWorkbook(directory, Map.of("VMs", VMS));
         List<Vm> expectedVms = readWorkbook(file, "").getVms();
