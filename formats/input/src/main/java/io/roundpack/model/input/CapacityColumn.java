@@ -53,7 +53,7 @@ final class CapacityColumn {
                     + quoteText(column.header()) + " is unknown. " + Unit.EXAMPLES);
         }
         isUnitDeclared = !declaredUnit.isNone();
-        columnUnit = declaredUnit.orElse(Header.parseHeader(column.header()).unit());
+        columnUnit = declaredUnit.orElse(Header.findUnit(column.header()));
         FormatUnits.checkColumn(hosts.table(), column.index(), columnUnit, hosts.errors());
         shownMark = NumberParser.inferDecimalMark(
                 cells.stream().filter(cell -> !cell.isNumeric()).toList(),

@@ -135,19 +135,21 @@ record HostCapacities(String name, String hostOption, List<BigDecimal> capacitie
      *
      * @throws BadInputException if the hosts are so much larger than all VMs that the units must differ
      */
-    static void checkPlainCapacities(List<Workload> workloads) {
+    static void checkPlainCapacities(List<Workload> workloads, InputOptions completedOptions) {
         InputOptions options = workloads.get(0).getSource().options();
         List<Resource> resources = workloads.get(0).getResources();
         for (int dimension = 0; dimension < resources.size(); dimension++) {
             Resource resource = resources.get(dimension);
-            Optional<ResourceKind> kind = options.reading().schema().findResourceKind(resource.name());
+            Optional<ResourceKind> kind = Declarations.findResourceKind(resource.name(), options.reading());
             boolean isCompute =
                     kind.equals(Optional.of(ResourceKind.CPU)) || kind.equals(Optional.of(ResourceKind.MEMORY));
             // A host may really have 1,000 times a VM's demand of these, so their units matter only if the next prefix
             // would make them bind.
             boolean isPrefixed = kind.equals(Optional.of(ResourceKind.STORAGE))
                     || resource.name().equalsIgnoreCase("network");
-            if (!resource.unit().isEmpty()
+            if (!CapacityPolicy.parseCapacity(new OptionValues("--host", completedOptions.host()), resource.name())
+                            .unit()
+                            .isNone()
                     || new OptionValues("--host", options.host()).findValue(resource.name()) != null
                     || !(isCompute || isPrefixed)) {
                 continue;

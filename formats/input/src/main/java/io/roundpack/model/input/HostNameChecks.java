@@ -3,6 +3,7 @@ package io.roundpack.model.input;
 import static io.roundpack.model.BadInputException.quoteText;
 import static io.roundpack.model.ShellArguments.quoteArgument;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.net.InetAddresses;
 import io.roundpack.model.ReadOptions;
 import java.util.ArrayList;
@@ -13,12 +14,15 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** Refuses the rows that name a planned host in another spelling, or only by their position. */
+/** Refuses the rows that name a planned host in another spelling or only by their position, and the names that are no hosts. */
 final class HostNameChecks {
     private static final Pattern DOMAIN_START = Pattern.compile("\\.\\p{L}");
+    private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
+    private static final CharMatcher UPPER_CASE = CharMatcher.forPredicate(Character::isUpperCase);
     private static final Pattern STATE_SUFFIX = Pattern.compile(
             "(?i)[(\\[][^(\\[]{0,20}(maint|wartung|responding|disconnected|standby|off|down|drain|disabled|quarantine)[^(\\[]{0,20}[)\\]]$");
 
@@ -70,6 +74,34 @@ final class HostNameChecks {
                 .forEach(name -> errors.addColumnError("the host " + quoteText(name)
                         + " ends in a state. Move that to the column state of a --hosts file, or pass --literal-value "
                         + quoteArgument(name) + " if the host is usable."));
+    }
+
+    /** Returns the test, by index, for a comment, and for a row that has nothing but a name which is unlike those of most hosts. */
+    static IntPredicate createCaptionTest(List<Row> rows, List<String> names) {
+        List<Long> valueCounts = rows.stream()
+                .map(row -> row.fields().stream()
+                        .filter(field -> !field.isEmpty() && !field.equals(Cell.MERGED))
+                        .count())
+                .toList();
+        boolean mostHaveValues =
+                2 * valueCounts.stream().filter(count -> count > 1).count() >= rows.size();
+        boolean mostAreNumbered =
+                2 * names.stream().filter(DIGITS::matchesAnyOf).count() >= Math.max(4, names.size());
+        boolean mostAreLowerCase =
+                2 * names.stream().filter(UPPER_CASE::matchesNoneOf).count() >= names.size();
+        return index -> {
+            String name = names.get(index);
+            // The first host of a series often has no number, as in pve, pve2 and pve3.
+            return name.matches("(?s)(#|//).*")
+                    || (valueCounts.get(index) == 1
+                            && (!name.matches("[\\p{L}\\d_.-]+")
+                                    || (mostAreLowerCase && UPPER_CASE.matchesAnyOf(name))
+                                    || ((mostHaveValues || mostAreNumbered)
+                                            && DIGITS.matchesNoneOf(name)
+                                            && names.stream()
+                                                    .noneMatch(
+                                                            other -> other.matches(Pattern.quote(name) + "-?\\d+")))));
+        };
     }
 
     /** The cluster of a standalone host has that host's name, in either spelling. */

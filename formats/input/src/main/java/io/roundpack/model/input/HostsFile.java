@@ -64,7 +64,7 @@ record HostsFile(
      * @throws BadInputException if the hosts of a cluster differ in a site column, or the units of the two tables seem to
      */
     void checkWorkloads(List<Workload> workloads) {
-        HostCapacities.checkPlainCapacities(workloads);
+        HostCapacities.checkPlainCapacities(workloads, options);
         Map<String, HostRecord> recordsByName = Maps.uniqueIndex(records, HostRecord::name);
         for (Workload workload : workloads) {
             List<HostRecord> hosts = workload.getInventory().stream()

@@ -1,6 +1,5 @@
 package io.roundpack.model.input;
 
-import static io.roundpack.model.Names.normalizeName;
 import static io.roundpack.model.ShellArguments.quoteArgument;
 
 import com.google.common.collect.Comparators;
@@ -10,37 +9,29 @@ import io.roundpack.model.Host;
 import io.roundpack.model.HostRecord;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.ReadOptions;
-import io.roundpack.model.Unit;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** Parses the rows of a hosts table whose columns are all declared, and settles which resources are planned. */
+/** Parses the rows of a hosts table whose columns are all declared. */
 final class HostsReader {
-    private static final String PODS = "pods";
-
     private final Optional<HostRows> hosts;
     private final Table vmTable;
     private final InputOptions options;
     private final ReadOptions reading;
     private final Predicate<String> isEmpty;
     private final Set<String> currentHosts;
-    private final List<BoundColumn> vmResources;
-    private final Binding vmBinding;
-    private final List<HostCapacities> resources = new ArrayList<>();
+    private final PlannedResources resources;
 
     HostsReader(Optional<HostRows> hosts, Table vmTable, Binding vmBinding, InputOptions options) {
         this.hosts = hosts;
         this.vmTable = vmTable;
-        this.vmBinding = vmBinding;
         this.options = options;
         reading = options.reading();
         List<String> emptyValues = hosts.isPresent() ? HostsFile.listEmptyValues(vmTable, reading) : List.of();
@@ -51,7 +42,7 @@ final class HostsReader {
         currentHosts = hosts.isPresent()
                 ? Set.copyOf(HostsTable.readTexts(vmTable, vmBinding, VmFields.CURRENT_HOST))
                 : Set.of();
-        vmResources = new ArrayList<>(vmBinding.resourceColumns());
+        resources = new PlannedResources(vmTable, vmBinding, options);
     }
 
     HostsFile readHosts(VSphereVms vms, List<String> allNames, InputErrors vmErrors) {
@@ -60,21 +51,20 @@ final class HostsReader {
         if (hosts.isPresent()) {
             readRows(hosts.get(), vms, entries, records);
         } else {
-            options.host().forEach((name, text) -> resources.add(new HostCapacities(name, text, List.of(), List.of())));
-            addDerivedResources(vms);
+            resources.readOption();
+            resources.addDerivedResources(vms, hosts);
         }
-        Map<String, String> host = new LinkedHashMap<>();
-        resources.forEach(resource -> host.put(resource.name(), resource.hostOption()));
-        Binding binding = new Binding(vmBinding.kind(), vmBinding.columns(), vmResources, vmBinding.ignoredHeaders());
+        Binding binding = resources.completeBinding();
         return new HostsFile(
                 entries,
-                options.withHost(host),
+                resources.completeOptions(),
                 binding,
                 new SourceRules(
                         binding,
                         vms,
                         new VSphereHosts(hosts, vms),
                         new ClusterRules(vmTable, binding, reading),
+                        reading,
                         vmErrors),
                 hosts.map(rows -> rows.getTable().binding().ignoredHeaders()).orElse(List.of()),
                 allNames,
@@ -97,36 +87,30 @@ final class HostsReader {
         List<Host.State> states = readStates(rows);
         List<HostVmCount> counts = HostVmCount.readCounts(rows, states, isEmpty);
         List<Integer> systemVmSizes = SystemVms.readSizes(rows, states, counts, vms);
-        readResources(rows, states);
-        resources.replaceAll(resource -> normalizeName(resource.name()).equals("memory")
-                ? SystemVms.reserveMemory(resource, systemVmSizes, clusters, reading.kilobyte())
-                : resource);
+        resources.readColumns(rows, states, isEmpty);
+        resources.replaceResource(
+                "memory", memory -> SystemVms.reserveMemory(memory, systemVmSizes, clusters, reading.kilobyte()));
         AddedHosts.checkHosts(rows, clusters, options.spareHosts(), currentHosts);
-        SurplusFields.checkRows(
-                table.table(),
-                List.of(
-                        nameCells.isEmpty()
-                                ? ""
-                                : table.binding()
-                                        .listColumns(HostFields.NAME)
-                                        .get(0)
-                                        .header()),
-                errors);
+        SurplusFields.checkRows(table.table(), listHeaders(table, List.of(HostFields.NAME)), errors);
         errors.throwIfAny();
         rows.findExportedTable().ifPresent(sheet -> sheet.errors().throwIfAny());
         if (names.isEmpty()) {
             throw new BadInputException("the file has no hosts.");
         }
-        addDerivedResources(vms);
+        resources.addDerivedResources(vms, hosts);
         List<Set<String>> labels =
                 HostLabelKeys.readLabels(table.table(), table.binding(), HostFields.LABELS, HostFields.LABEL);
         List<Boolean> keepOn = rows.matchValue(HostFields.KEEP_ON, "true");
         List<String> siteHeaders = listHeaders(table, HostFields.SITE_FIELDS);
+        // On the next night, a canonical header would give an ignored column a meaning.
+        List<String> canonicalHeaders = Stream.concat(
+                        HostFields.PLAN_FIELDS.stream().map(Field::name),
+                        Declarations.listResourceNames(options).stream())
+                .toList();
         List<String> otherHeaders = Stream.concat(
                         listHeaders(table, HostFields.ATTRIBUTE_FIELDS).stream(),
                         table.binding().ignoredHeaders().stream()
-                                .filter(header -> !OptionValues.containsName(
-                                        Lists.transform(HostFields.PLAN_FIELDS, Field::name), header)))
+                                .filter(header -> !OptionValues.containsName(canonicalHeaders, header)))
                 .toList();
         for (Row row : table.table().getRows()) {
             int index = entries.size();
@@ -138,7 +122,8 @@ final class HostsReader {
                             name,
                             states.get(index),
                             Lists.transform(
-                                    resources, resource -> resource.capacities().get(index)),
+                                    resources.listResources(),
+                                    resource -> resource.capacities().get(index)),
                             labels.get(index),
                             keepOn.get(index)),
                     locations.get(index),
@@ -147,13 +132,16 @@ final class HostsReader {
             Map<String, String> cells = copyCells(table, row, otherHeaders);
             // A capacity that no VM needs today may be needed the next night.
             table.binding().resourceColumns().stream()
-                    .filter(column -> findResource(column.field().name()).isEmpty())
+                    .filter(column ->
+                            resources.findResource(column.field().name()).isEmpty())
                     .forEach(column -> cells.put(column.header(), row.getField(column.index())));
             records.add(new HostRecord(
                     name,
                     states.get(index),
                     List.of(),
-                    Lists.transform(resources, resource -> resource.cells().get(index)),
+                    Lists.transform(
+                            resources.listResources(),
+                            resource -> resource.cells().get(index)),
                     count.count() > 0 ? Integer.toString(count.count()) : "",
                     copyCells(table, row, siteHeaders),
                     systemVmSizes.get(index),
@@ -178,17 +166,13 @@ final class HostsReader {
     }
 
     private void checkNames(HostsTable table, List<Cell> cells, List<Optional<String>> names) {
-        List<Row> rows = table.table().getRows();
-        boolean hostsHaveValues =
-                2 * rows.stream().filter(row -> countValues(row) > 1).count() >= rows.size();
+        IntPredicate mayBeCaption =
+                HostNameChecks.createCaptionTest(table.table().getRows(), Lists.transform(cells, Cell::text));
         Map<Optional<String>, Cell> firstUses = new HashMap<>();
         for (int index = 0; index < cells.size(); index++) {
             Cell cell = cells.get(index);
             String name = cell.text();
             Cell firstUse = firstUses.putIfAbsent(names.get(index), cell);
-            boolean mayBeCaption = name.matches("(?s)(#|//).*")
-                    || (countValues(rows.get(index)) == 1
-                            && !name.matches(hostsHaveValues ? "[\\p{Ll}_.-]*\\d[\\w.-]*" : "[\\p{L}\\d_.-]+"));
             if (LabelChecker.isEmpty(name, reading) || cell.isUnreadable()) {
                 table.errors().addError(cell.createError("is missing."));
             } else if (HostNameChecks.endsInState(name)
@@ -197,7 +181,7 @@ final class HostsReader {
             } else if (firstUse != null && names.get(index).isPresent()) {
                 table.errors()
                         .addError(cell.createError("is a duplicate", ", first used in row " + firstUse.row() + "."));
-            } else if (mayBeCaption
+            } else if (mayBeCaption.test(index)
                     && !currentHosts.contains(name)
                     && !reading.literalValues().contains(name)) {
                 table.errors()
@@ -207,12 +191,6 @@ final class HostsReader {
                                         + " Pass --literal-value=" + quoteArgument(name) + " if it is a host."));
             }
         }
-    }
-
-    private static long countValues(Row row) {
-        return row.fields().stream()
-                .filter(field -> !field.isEmpty() && !field.equals(Cell.MERGED))
-                .count();
     }
 
     /** A standalone host is a cluster of its own. */
@@ -269,103 +247,5 @@ final class HostsReader {
             }
         }
         return states;
-    }
-
-    /** A resource is planned if --host names it, or both tables have a column for it. Each VM is one pod. */
-    private void readResources(HostRows rows, List<Host.State> states) {
-        List<String> hostResources = Stream.concat(Stream.of(rows.getTable()), rows.findExportedTable().stream())
-                .flatMap(table -> table.binding().listResourceNames().stream())
-                .toList();
-        if (OptionValues.containsName(hostResources, PODS)
-                && vmBinding.findResourceColumn(PODS).isEmpty()) {
-            addVmColumn(PODS, "", row -> "1");
-        }
-        List<String> names = new ArrayList<>(options.host().keySet());
-        Stream.concat(
-                        Declarations.listResourceNames(options).stream(),
-                        vmResources.stream().map(column -> column.field().name()))
-                .filter(name -> OptionValues.containsName(hostResources, name)
-                        && findVmColumn(name).isPresent())
-                .forEach(name -> {
-                    if (!OptionValues.containsName(names, name)) {
-                        names.add(name);
-                    }
-                });
-        new OptionValues(CapacityColumn.UNIT_OPTION, reading.hostsUnits())
-                .checkNames(Stream.concat(names.stream(), hostResources.stream())
-                        .distinct()
-                        .toList());
-        for (String name : names) {
-            Unit demandUnit = findDemandUnit(name);
-            HostCapacities resource = HostCapacities.readResource(name, rows, states, demandUnit, isEmpty, options);
-            resources.add(resource);
-            // Beside hosts with cores, a plain demand is a number of cores.
-            if (demandUnit.isNone()
-                    && !options.host().containsKey(name)
-                    && resource.parseLargest().unit().equals(Unit.CORES)) {
-                vmResources.replaceAll(
-                        column -> column.equals(findVmColumn(name).orElse(null))
-                                ? new BoundColumn(
-                                        column.index(),
-                                        column.header(),
-                                        column.field(),
-                                        Unit.CORES.symbol(),
-                                        column.values(),
-                                        column.origin())
-                                : column);
-            }
-        }
-    }
-
-    private Optional<BoundColumn> findVmColumn(String resource) {
-        return vmResources.stream()
-                .filter(column -> normalizeName(column.field().name()).equals(normalizeName(resource)))
-                .findFirst();
-    }
-
-    private Optional<HostCapacities> findResource(String name) {
-        return resources.stream()
-                .filter(resource -> normalizeName(resource.name()).equals(normalizeName(name)))
-                .findFirst();
-    }
-
-    /** Returns the unit of the plain numbers in the VM table, which a plain --host has too. */
-    private Unit findDemandUnit(String resource) {
-        return Stream.concat(
-                        Stream.ofNullable(new OptionValues("--unit", options.units()).findValue(resource)),
-                        findVmColumn(resource).stream()
-                                .flatMap(column -> Stream.of(
-                                        column.unit(),
-                                        Header.parseHeader(column.header())
-                                                .unit()
-                                                .symbol())))
-                .flatMap(text -> Stream.ofNullable(Unit.findUnit(text)))
-                .reduce(Unit.NONE, Unit::orElse);
-    }
-
-    private void addDerivedResources(VSphereVms vms) {
-        for (VSphereResources.Derived derived :
-                VSphereResources.deriveResources(vms, hosts, findResource("cpu"), findResource("memory"), options)) {
-            resources.add(derived.capacities());
-            addVmColumn(
-                    derived.capacities().name(),
-                    derived.demandUnit(),
-                    row -> vms.findNeeds(row)
-                            .map(derived.demands())
-                            .orElse(BigDecimal.ZERO)
-                            .toPlainString());
-        }
-    }
-
-    private void addVmColumn(String resource, String unit, IntFunction<String> formatter) {
-        String header = resource + " (derived)";
-        vmResources.add(new BoundColumn(
-                vmTable.listHeaders().size(),
-                header,
-                Field.createText(resource),
-                unit,
-                Map.of(),
-                BoundColumn.Origin.SOURCE_FORMAT));
-        vmTable.addColumn(header, formatter);
     }
 }

@@ -48,7 +48,8 @@ record HostsTable(InputFile file, HeaderMatch match, Table table, Binding bindin
         if (match.header().hasColumn(HostFields.PLAN_ACTION.name())) {
             match = NextHostsFormat.decodeTable(match);
             format = format.addColumns(NextHostsFormat.COLUMNS.columns());
-            declared = NextHostsFormat.adaptDeclarations(declared, match.header());
+            declared = NextHostsFormat.adaptDeclarations(
+                    declared, match.header(), Declarations.listResourceNames(options));
         }
         InputErrors errors = new InputErrors();
         Table table = new Table(match, errors);

@@ -69,12 +69,12 @@ final class NextHostsFormat {
      * Returns the declarations for the original inventory as they apply to the file. It lacks the columns that a plan outdates, and its
      * names and states are canonical, whatever the inventory had under their headers.
      */
-    static TableSchema adaptDeclarations(TableSchema declared, Row header) {
+    static TableSchema adaptDeclarations(TableSchema declared, Row header, List<String> resourceNames) {
         List<ColumnSchema> columns = new ArrayList<>();
         for (ColumnSchema column : declared.columns()) {
             String key = normalizeName(column.field().isEmpty() ? column.header() : column.field());
             if (!header.hasColumn(column.header())
-                    || (column.isIgnored() && isWrittenField(column, declared, header))) {
+                    || (column.isIgnored() && isWrittenField(column, declared, header, resourceNames))) {
                 continue;
             }
             List<String> writtenValues = STATE_FIELDS.stream()
@@ -92,10 +92,12 @@ final class NextHostsFormat {
     }
 
     /** A field has its canonical header unless a mapping gives it another. That header may be one that the inventory used otherwise. */
-    private static boolean isWrittenField(ColumnSchema column, TableSchema declared, Row header) {
+    private static boolean isWrittenField(
+            ColumnSchema column, TableSchema declared, Row header, List<String> resourceNames) {
         List<String> mappedHeaders = declared.listHeaders(column.header());
         return mappedHeaders.isEmpty()
                 ? OptionValues.containsName(List.of(HostFields.NAME.name(), HostFields.STATE.name()), column.header())
+                        || OptionValues.containsName(resourceNames, column.header())
                 : mappedHeaders.stream().noneMatch(header::hasColumn);
     }
 }

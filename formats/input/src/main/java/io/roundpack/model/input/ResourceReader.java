@@ -3,7 +3,6 @@ package io.roundpack.model.input;
 import static io.roundpack.model.BadInputException.quoteText;
 import static io.roundpack.model.Names.normalizeName;
 import static io.roundpack.model.ShellArguments.formatArgument;
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.roundpack.model.BadInputException;
@@ -14,7 +13,6 @@ import io.roundpack.model.Unit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 final class ResourceReader {
     private static final Pattern CORE_FRACTION = Pattern.compile("\\d ?[mun](,|$)");
     private static final Pattern LOWER_CASE_RATE = Pattern.compile("[\\W_][kmgt]bps\\W?$");
-    private static final Pattern POWER_CLI_SIZE = Pattern.compile("(?:Memory|ProvisionedSpace|UsedSpace)([MG])B");
 
     private final InputOptions options;
     private final Binding binding;
@@ -182,9 +179,8 @@ final class ResourceReader {
                     + " its unit, as in --unit " + formatArgument(name) + "=MB/s or --unit " + formatArgument(name)
                     + "=Mbit/s.");
         }
-        Matcher powerCliSize = POWER_CLI_SIZE.matcher(headerText);
-        if (hostUnit.kind() == Unit.Kind.SIZE && powerCliSize.matches()) {
-            columnUnit = columnUnit.orElse(requireNonNull(Unit.findUnit(powerCliSize.group(1) + "iB")));
+        if (hostUnit.kind() == Unit.Kind.SIZE) {
+            columnUnit = columnUnit.orElse(Header.findUnit(headerText));
         }
         // Kubernetes writes whole cores as plain numbers beside fractions of a core.
         if (hostUnit.kind() == Unit.Kind.CORES

@@ -3,6 +3,7 @@ package io.roundpack.model.input;
 import static java.util.stream.Collectors.toSet;
 
 import io.roundpack.model.BadInputException;
+import io.roundpack.model.ReadOptions;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -12,17 +13,18 @@ import java.util.Set;
  *
  * @param errors those of the VM table
  */
-record SourceRules(Binding binding, VSphereVms vms, VSphereHosts hosts, ClusterRules clusterRules, InputErrors errors) {
+record SourceRules(
+        Binding binding,
+        VSphereVms vms,
+        VSphereHosts hosts,
+        ClusterRules clusterRules,
+        ReadOptions options,
+        InputErrors errors) {
     record Rules(List<String> affinityGroups, List<String> antiAffinityGroups, boolean pinned) {}
 
     /** Returns the groups and the pin of a row, and reports its invalid rules. So call it only for the rows that matter. */
     Rules getRules(int row) {
-        vms.findNeeds(row).stream()
-                .flatMap(needs -> VSphereFields.VM_FIELDS.stream()
-                        .flatMap(field -> binding.listColumns(field).stream())
-                        .map(column -> needs.row.getCell(column.index(), column.header())))
-                .filter(cell -> cell.isUnreadable() || RowFilter.isFormulaError(cell.text()))
-                .forEach(cell -> errors.addError(cell.createError("is the error of a formula.")));
+        vms.findNeeds(row).ifPresent(needs -> checkRow(needs.row));
         ClusterRules.Groups groups = clusterRules.getGroups(row, errors);
         return new Rules(
                 groups.affinity(),
@@ -30,6 +32,30 @@ record SourceRules(Binding binding, VSphereVms vms, VSphereHosts hosts, ClusterR
                 vms.findNeeds(row)
                         .filter(needs -> needs.isPinned && !needs.host.isEmpty())
                         .isPresent());
+    }
+
+    private void checkRow(Row row) {
+        VSphereFields.VM_FIELDS.stream()
+                .flatMap(field -> binding.listColumns(field).stream())
+                .map(column -> row.getCell(column.index(), column.header()))
+                .filter(cell -> cell.isUnreadable() || RowFilter.isFormulaError(cell.text()))
+                .forEach(cell -> errors.addError(cell.createError("is the error of a formula.")));
+        if (!DetailSheet.getText(binding, row, VSphereFields.POWER_STATE).equalsIgnoreCase("poweredOn")) {
+            return;
+        }
+        if (Flags.isTrue(DetailSheet.getText(binding, row, VSphereFields.TEMPLATE))) {
+            errors.addError(
+                    new RowException(row.number(), "running template", "the row is a template, but is powered on."));
+        }
+        if (binding.findColumn(VmFields.CURRENT_HOST).isPresent()
+                && DetailSheet.getText(binding, row, VmFields.CURRENT_HOST).isEmpty()
+                && !options.emptyValues().contains("")) {
+            errors.addError(new RowException(
+                    row.number(),
+                    "running without host",
+                    "the VM is powered on, but has no host, which a plan could then power off. Fill in the host, or pass"
+                            + " --empty-value= if the VM is new."));
+        }
     }
 
     /** vSphere keeps the VMs that it runs on each host in and below the resource pool ESX Agents. */

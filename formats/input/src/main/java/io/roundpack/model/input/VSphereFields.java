@@ -11,11 +11,22 @@ final class VSphereFields {
     static final Field HARDWARE_VERSION = createText("hardware_version");
     static final Field DEDICATED_CORES = createFlag("dedicated_cores");
 
+    static final Field POWER_STATE = createText("vsphere_power_state");
+    static final Field TEMPLATE = createText("vsphere_template");
+
     /** The path of a file of the VM, which starts with its datastore in brackets. */
     static final Field PATH = createText("datastore_path");
 
-    static final List<Field> VM_FIELDS =
-            List.of(RULE_KINDS, RULE_NAMES, RESOURCE_POOL, EVC_MODE, HARDWARE_VERSION, DEDICATED_CORES, PATH);
+    static final List<Field> VM_FIELDS = List.of(
+            RULE_KINDS,
+            RULE_NAMES,
+            RESOURCE_POOL,
+            EVC_MODE,
+            HARDWARE_VERSION,
+            DEDICATED_CORES,
+            POWER_STATE,
+            TEMPLATE,
+            PATH);
 
     static final Field NAME = createText("name");
     static final Field ID = createText("id");

@@ -16,8 +16,8 @@ vms:
   Memory: {field: memory, unit: MiB}
   # The header ends in MB or MiB. Both mean MiB.
   Provisioned: {field: disk, unit: MiB}
-  Powerstate: {field: state, values: {poweredOn: running, poweredOff: stopped, suspended: stopped}}
-  Template: &stopped {field: state, values: {true: stopped, false: running}}
+  Powerstate: [{field: state, values: {poweredOn: running, poweredOff: stopped, suspended: stopped}}, vsphere_power_state]
+  Template: [&stopped {field: state, values: {true: stopped, false: ignore}}, vsphere_template]
   SRM Placeholder: *stopped
   Connection state:
     field: state

@@ -73,6 +73,27 @@ class HostCapacitiesTest {
     }
 
     @Test
+    void headersOfPowerCliStateBinaryUnits() throws IOException {
+        assertThat(fixture.readWorkload(
+                                "name,MemoryMB / a,1536",
+                                "name,MemoryTotalGB / h1,63.5",
+                                null,
+                                HostsFixture.setSchema("{vms: {MemoryMB: memory}, hosts: {MemoryTotalGB: memory}}"))
+                        .computeTotalDemand(0))
+                .isEqualByComparingTo("1.5");
+    }
+
+    @Test
+    void unitOfTheDemandsDoesNotExcusePlainCapacitiesOfAnotherMagnitude() {
+        assertThatThrownBy(() -> fixture.readWorkload(
+                        "name,RAM (GB) / a,48",
+                        "name,memory / h1,65536",
+                        null,
+                        HostsFixture.setSchema("vms: {RAM (GB): memory}")))
+                .hasMessageContaining("--hosts-unit memory=UNIT");
+    }
+
+    @Test
     void decimalMarkOfTheVmTableDoesNotEnlargeAHost() throws IOException {
         InputOptions options = fixture.createOptions("name,disk / h1,1.920 / h2,3.5", "disk=4000", reading -> reading)
                 .withDecimalMark(InputOptions.DecimalMark.COMMA);

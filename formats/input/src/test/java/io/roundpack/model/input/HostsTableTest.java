@@ -111,6 +111,8 @@ class HostsTableTest {
             name,state / h1,on / ,on => is missing
             name / h1 / h2 (Not responding) => ends in a state
             name,cpu / h1,8 / Spares, => may be a caption
+            name / tokyo / h1 / osaka / h2 => may be a caption
+            name / Rack1 / h1 / h2 => may be a caption
             name / h1 / Rack 2 => may be a caption
             name,cpu / h1,8 / #h2,8 => may be a caption
             name,labels / h1,#REF! => error of a formula
@@ -121,6 +123,12 @@ class HostsTableTest {
             """)
     void invalidRowIsRefused(String hosts, String expectedMessage) {
         assertThatThrownBy(() -> readHosts(VMS, hosts, "")).hasMessageContaining(expectedMessage);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"name / h / h1 / h2", "name / h1 / zeus / hera", "name,cpu / h1,8 / h2,8 / h3,"})
+    void idleHostWithOnlyANameIsNoCaption(String hosts) throws IOException {
+        assertThat(readHosts(VMS, hosts, "")).hasSize(3);
     }
 
     @Test

@@ -99,6 +99,7 @@ class NextHostsCsvTest {
     @CsvSource(delimiterString = "=>", textBlock = """
             name,state,cpu,cpu,plan_action / h1,on,32,32,keep => {hosts: {cpu: [cpu, cpu_night]}, resources: {cpu_night: cpu}}
             name,state,cpu,plan_action / h1,on,32,keep => hosts: {Host Name: name, Cores: cpu, CPU: ignore}
+            name,state,cpu,plan_action / h1,on,32,keep => hosts: {CPU: ignore}
             name,state,cluster,Datacenter,VI SDK Server,cpu,VM Count,system_vm_memory_mib,unchecked_cells,plan_action / h1,on,A,dc,vc,32,,,,keep / h2,maintenance,A,dc,vc,8,3,512,arch=arm64,unchanged => {}
             """)
     void fileOfAnEarlierReleaseIsRead(String hosts, String schema) throws IOException {

@@ -11,6 +11,7 @@ import io.roundpack.model.Resource;
 import io.roundpack.model.UnplannedVm;
 import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
+import io.roundpack.model.WorkloadFixture;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -205,6 +206,7 @@ class RvToolsTest {
     @ParameterizedTest
     @CsvSource(delimiterString = "=>", textBlock = """
             Powerstate / hibernating / / => vTools: VM => hibernating
+            Powerstate;Template / poweredOn;True / / => vTools: VM => is a template, but is powered on
             Latency Sensitivity / extreme / / => vTools: VM => extreme
             Cluster rule(s);Cluster rule name(s) / VM-Host;licence / / => vTools: VM => neither Affinity nor Anti Affinity
             Cluster rule name(s) / db / / => vTools: VM => both the kinds and the names
@@ -215,6 +217,14 @@ class RvToolsTest {
             """)
     void unknownValueIsRefused(@Nullable String vmColumns, String sheet, String expectedMessage) {
         assertThatThrownBy(() -> readExport(vmColumns, null, sheet)).hasMessageContaining(expectedMessage);
+    }
+
+    @Test
+    void runningVmWithoutAHostIsRefused() {
+        assertThatThrownBy(() -> WorkloadFixture.readCsv(
+                        "VM,Powerstate,CPUs,Memory,Host\na,poweredOn,1,512,h1\nb,poweredOn,1,512,\n",
+                        OPTIONS.withHost(Map.of("cpu", "8", "memory", "8GiB"))))
+                .hasMessageContaining("powered on, but has no host");
     }
 
     @Test
