@@ -1,11 +1,20 @@
 package io.roundpack.output;
 
+import com.google.common.collect.Streams;
+import com.google.protobuf.ByteString;
 import io.roundpack.check.CheckedBound;
+import io.roundpack.migration.DeliveredPlan;
 import io.roundpack.model.Outcome;
+import io.roundpack.model.Plan;
+import io.roundpack.model.UnplannedAction;
 import io.roundpack.output.proto.BoundRecord;
 import io.roundpack.output.proto.ResultRecord;
+import io.roundpack.output.proto.UnplannedActionRecord;
 import io.roundpack.store.BlobId;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 
 /**
  * A result as its directory stores it. Every result file is a function of {@code record}, the run's definition and
@@ -42,6 +51,42 @@ public record DeliveredResult(ResultRecord record, RunResult result) {
                 .setCheckNanos(bound.checkTime().toNanos())
                 .setMoveProofOwed(bound.isMoveProofOwed())
                 .build();
+    }
+
+    static List<UnplannedActionRecord> encodeUnplannedActions(Plan plan) {
+        List<UnplannedActionRecord> records = new ArrayList<>();
+        for (UnplannedAction action : plan.listUnplannedActions()) {
+            UnplannedActionRecord.Builder record = UnplannedActionRecord.newBuilder()
+                    .setKind(action.kind().name())
+                    .setPrecedesMoves(action.precedesMoves())
+                    .setLacksTarget(action.lacksTarget());
+            Optional.ofNullable(action.targetHost()).ifPresent(record::setTargetHost);
+            records.add(record.build());
+        }
+        return records;
+    }
+
+    /** Returns {@code delivered} with the actions of {@code record}, if that has any. */
+    static DeliveredPlan restoreUnplannedActions(DeliveredPlan delivered, ResultRecord record) {
+        if (record.getUnplannedActionsCount() == 0) {
+            return delivered;
+        }
+        List<UnplannedAction> actions = Streams.zip(
+                        delivered.plan().getWorkload().getUnplannedVms().stream(),
+                        record.getUnplannedActionsList().stream(),
+                        (vm, action) -> new UnplannedAction(
+                                vm,
+                                UnplannedAction.Kind.valueOf(action.getKind()),
+                                action.hasTargetHost() ? action.getTargetHost() : null,
+                                action.getPrecedesMoves(),
+                                action.getLacksTarget()))
+                .toList();
+        return new DeliveredPlan(delivered.plan().withUnplannedActions(actions), delivered.moves());
+    }
+
+    /** Returns whether {@code record} delivers the one of {@code plans} on {@code hostCount} hosts. */
+    static boolean hasPlan(ResultRecord record, ByteString plans, int hostCount) {
+        return record.getHostCount() == hostCount && record.getPlans().equals(plans);
     }
 
     /** As {@link Outcome#isKeptAfterFailure}, but false also if a cancellation hides that no search ran. */

@@ -1,8 +1,10 @@
 package io.roundpack.output;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Strings;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.roundpack.check.CheckedBound;
@@ -16,13 +18,19 @@ import io.roundpack.migration.DeliveredPlan;
 import io.roundpack.migration.MoveLimits;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Outcome;
+import io.roundpack.model.PackingRecords;
 import io.roundpack.model.Plan;
+import io.roundpack.model.UnplannedAction;
 import io.roundpack.model.Workload;
 import io.roundpack.output.proto.ResultRecord;
 import io.roundpack.output.proto.ResultRecordOrBuilder;
+import io.roundpack.records.ledger.RunSpec;
 import io.roundpack.records.packing.ProblemRecord;
+import io.roundpack.runtime.TaskCode;
 import io.roundpack.store.AtomicFiles;
+import io.roundpack.store.BlobId;
 import io.roundpack.store.ChecksummedFiles;
+import io.roundpack.store.RunReader;
 import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.output.ArithmeticBound;
 import io.roundpack.verifier.output.MigrationReplay;
@@ -180,6 +188,26 @@ final class LegacyResultImporter {
         }
     }
 
+    /**
+     * Returns the plans that a client of the release which committed {@code round} has delivered for it in another directory, if
+     * this release would derive other ones. Up to 0.2.0, a run without current hosts delivered its incumbent as it is.
+     */
+    static Optional<ByteString> findUnstoredPlans(RunReader store, Workload workload, int round) throws IOException {
+        if (workload.hasCurrentHosts()) {
+            return Optional.empty();
+        }
+        CommittedRun run = new CommittedRun(store);
+        RunSpec spec = RunSpec.parseFrom(
+                store.readBlob(new BlobId(run.readManifest(round).getSpec().getSha256())));
+        return TaskCode.isReleaseUpTo(spec.getCodeVersion(), "0.2.0")
+                ? Optional.of(DeliveredPlan.encodePlan(
+                        Plan.fromItemHosts(
+                                workload,
+                                PackingRecords.toHosts(run.readIncumbent(round).content())),
+                        0))
+                : Optional.empty();
+    }
+
     /** Returns the result that the release of {@code stored} stated, for an audit of its files. */
     static RunResult decodeAsWritten(Path directory, ResultDecoder decoder, ResultRecord stored) throws IOException {
         DeliveredPlan plan = stored.getPlans().isEmpty()
@@ -214,18 +242,40 @@ final class LegacyResultImporter {
         }
     }
 
-    /** A run of a release up to 0.5.0 has its targets until a later one writes it again, and absorbed_failures depends on them. */
-    private static DeliveredPlan selectStoredTargets(Path directory, DeliveredPlan delivered) {
-        Workload workload = delivered.plan().getWorkload();
-        if (workload.getSource().searchesRelocations()
-                || workload.getUnplannedVms().isEmpty()) {
+    /**
+     * Returns {@code delivered} with the rows of unplanned.csv, which the verifier has checked. They do not say which VM blocks
+     * the plan, but the outcome, which it has checked too, says whether one does.
+     */
+    private static DeliveredPlan selectStoredTargets(Path directory, DeliveredPlan delivered) throws IOException {
+        Plan plan = delivered.plan();
+        Path file = directory.resolve(PlanCsv.UNPLANNED_FILE_NAME);
+        if (plan.getWorkload().getUnplannedVms().isEmpty()
+                || AtomicFiles.hasContent(file, PlanCsv.formatUnplannedVms(plan))) {
             return delivered;
         }
-        Plan legacyPlan = delivered.plan().withLegacyTargets();
-        return AtomicFiles.hasContent(
-                        directory.resolve(PlanCsv.UNPLANNED_FILE_NAME), PlanCsv.formatUnplannedVms(legacyPlan))
-                ? new DeliveredPlan(legacyPlan, delivered.moves())
-                : delivered;
+        Object outcome = readFields(directory).get("outcome");
+        List<UnplannedAction> actions = Streams.zip(
+                        plan.getWorkload().getUnplannedVms().stream(),
+                        PlanCsv.parseTable(Files.readAllBytes(file)).stream().skip(1),
+                        (vm, row) -> {
+                            UnplannedAction.Kind kind = UnplannedAction.Kind.valueOf(Ascii.toUpperCase(row.get(3)));
+                            boolean isRelocated = kind == UnplannedAction.Kind.RELOCATE;
+                            return new UnplannedAction(
+                                    vm,
+                                    kind,
+                                    Strings.emptyToNull(row.get(4)),
+                                    isRelocated
+                                            && Outcome.RELOCATION_REQUIRED
+                                                    .formatName()
+                                                    .equals(outcome),
+                                    isRelocated
+                                            && row.get(4).isEmpty()
+                                            && Outcome.STORAGE_MISSING
+                                                    .formatName()
+                                                    .equals(outcome));
+                        })
+                .toList();
+        return new DeliveredPlan(plan.withUnplannedActions(actions), delivered.moves());
     }
 
     /** A release up to 0.3.0 answered --max-hosts for the planned size, which its bound_caveat names. */

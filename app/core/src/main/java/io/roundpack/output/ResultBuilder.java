@@ -116,6 +116,11 @@ public final class ResultBuilder {
                     current.get().getPlans(),
                     OptionalInt.of(current.get().getHostCount()));
         }
+        Optional<ByteString> unstored =
+                LegacyResultImporter.findUnstoredPlans(directory.getStore(), workload, round.round());
+        if (unstored.isPresent()) {
+            return checkPlan(round.round(), unstored.get(), OptionalInt.empty());
+        }
         CommittedRun run = new CommittedRun(directory.getStore());
         ByteString plans = run.readRefinement(round.round());
         if (round.refinement().getCompletedRoundCount() == 0) {
@@ -182,9 +187,7 @@ public final class ResultBuilder {
      */
     public DeliveredResult reviseResult(DeliveredResult base, ByteString plans, int hostCount) throws IOException {
         ResultRecord record = base.record();
-        if (isUpToDate(base)
-                && record.getHostCount() == hostCount
-                && record.getPlans().equals(plans)) {
+        if (isUpToDate(base) && DeliveredResult.hasPlan(record, plans, hostCount)) {
             return base;
         }
         return buildRecord(
@@ -217,7 +220,10 @@ public final class ResultBuilder {
             CheckedBound checkedBound,
             Optional<ResultRecord> earlier)
             throws IOException {
-        DeliveredPlan delivered = plan.delivered();
+        DeliveredPlan delivered = earlier.filter(kept -> DeliveredResult.hasPlan(
+                        kept, plan.content(), plan.delivered().plan().getHostCount()))
+                .map(kept -> DeliveredResult.restoreUnplannedActions(plan.delivered(), kept))
+                .orElse(plan.delivered());
         List<RoundReport> ownRounds = rounds.subList(0, record.getRound() + 1);
         ResultDecoder decoder = createDecoder(record.getRound());
         int fewestHostCount = countFewestHosts(delivered);
@@ -237,7 +243,9 @@ public final class ResultBuilder {
                         && RunOutcomes.isUsableHostSearchMissing(directory.getRunFile(), ownRounds, fewestHostCount))
                 .setHostCount(delivered.plan().getHostCount())
                 .setBound(retainProvedBound(DeliveredResult.encodeBound(bound), earlier))
-                .setPlans(plan.content());
+                .setPlans(plan.content())
+                .addAllUnplannedActions(DeliveredResult.encodeUnplannedActions(delivered.plan()))
+                .setInputDefect(LegacyInputs.describeDefects(definition, delivered.plan()));
         directory.getMaxGap().ifPresent(record::setMaxGap);
         if (earlier.isPresent()) {
             findSearchedHostCount(delivered, ownRounds, earlier.get()).ifPresent(record::setSearchedHostCount);

@@ -27,7 +27,10 @@ import java.util.OptionalInt;
 record ResultDecoder(RunDefinition definition, Workload workload, List<RoundReport> rounds, ByteString refinement) {
 
     RunResult decodeResult(ResultRecord record) throws IOException {
-        return createResult(decodePlan(record.getPlans(), OptionalInt.of(record.getHostCount())), record);
+        return createResult(
+                DeliveredResult.restoreUnplannedActions(
+                        decodePlan(record.getPlans(), OptionalInt.of(record.getHostCount())), record),
+                record);
     }
 
     /** Returns the plan with the counting bound on moves. */
@@ -76,6 +79,7 @@ record ResultDecoder(RunDefinition definition, Workload workload, List<RoundRepo
                 record.getUsableHostSearchMissing(),
                 isMoveSearchMissing,
                 moves,
-                workload.hasCurrentHosts() ? Optional.of(phase) : Optional.empty());
+                workload.hasCurrentHosts() ? Optional.of(phase) : Optional.empty(),
+                record.getInputDefect());
     }
 }

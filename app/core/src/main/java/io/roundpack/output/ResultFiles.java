@@ -114,8 +114,7 @@ public final class ResultFiles {
 
     private boolean hasSamePlan(ResultRecord record) throws IOException {
         return ResultStore.readRecord(directory.getPath())
-                .filter(stored -> stored.getHostCount() == record.getHostCount()
-                        && stored.getPlans().equals(record.getPlans()))
+                .filter(stored -> DeliveredResult.hasPlan(stored, record.getPlans(), record.getHostCount()))
                 .isPresent();
     }
 

@@ -55,6 +55,9 @@ final class ResultJson {
                     Ascii.toLowerCase(result.bound().getMoveStatus().name()));
         }
         result.migrationPhase().ifPresent(phase -> fields.put("migration_phase", Ascii.toLowerCase(phase.name())));
+        if (!result.inputDefect().isEmpty()) {
+            fields.put("input_defect", result.inputDefect());
+        }
         fields.put("stop_reason", result.stop().formatReason());
         fields.put("cause", result.stop().cause());
         fields.put("rounds", round.round());

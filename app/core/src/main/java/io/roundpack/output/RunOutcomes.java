@@ -78,6 +78,7 @@ final class RunOutcomes {
             case MAX_HOSTS_UNKNOWN -> answer.equals(Optional.of(Answer.UNKNOWN));
             case HOSTS_MISSING, STORAGE_MISSING, RELOCATION_REQUIRED ->
                 result.plan().getRelocationOutcome() == outcome;
+            case INPUT_OUTDATED -> !result.inputDefect().isEmpty();
             case CLUSTERS_REFUSED -> false;
             case EXECUTABLE -> true;
         };

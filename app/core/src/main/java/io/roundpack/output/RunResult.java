@@ -26,6 +26,7 @@ import java.util.OptionalInt;
  * @param moveSearchMissing whether the plan has no limit on moves and {@link MigrationPhase#needsSearch}
  * @param moves present if the plan has ordered migrations
  * @param migrationPhase present if the input has current hosts
+ * @param inputDefect why the stored input may lack a rule of the user's files; empty unless an earlier release has read them
  */
 public record RunResult(
         Plan plan,
@@ -39,7 +40,8 @@ public record RunResult(
         boolean usableHostSearchMissing,
         boolean moveSearchMissing,
         Optional<MoveSummary> moves,
-        Optional<MigrationPhase> migrationPhase) {
+        Optional<MigrationPhase> migrationPhase,
+        String inputDefect) {
     /** Whether a number of hosts suffices. Both {@code YES} and {@code NO} are proven. */
     public enum Answer {
         YES,
@@ -82,7 +84,8 @@ public record RunResult(
                 usableHostSearchMissing,
                 moveSearchMissing,
                 moves,
-                migrationPhase);
+                migrationPhase,
+                inputDefect);
     }
 
     /** Returns whether the plan may be executed, and otherwise why not. */
@@ -115,6 +118,9 @@ public record RunResult(
     /** Returns the limits of this result's claims that a user must know. */
     public List<String> listCaveats() {
         List<String> caveats = new ArrayList<>();
+        if (!inputDefect.isEmpty()) {
+            caveats.add(inputDefect);
+        }
         if (bound.status() != CheckedBound.Status.FAILED) {
             ClaimText.describeRounding(plan.getWorkload(), getLowerBound(), lastRound.lowerBound())
                     .ifPresent(caveats::add);

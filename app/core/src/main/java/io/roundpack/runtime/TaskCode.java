@@ -7,6 +7,7 @@ import io.roundpack.migration.MigrationProblem;
 import io.roundpack.packing.PackingProblem;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.module.ModuleDescriptor;
 import java.util.Map;
 
 /** Binds the generic round engine to the packing problem. */
@@ -26,7 +27,9 @@ public final class TaskCode {
             "afb05b735b0196ce",
             "0.5.0",
             "7e4eb2963bc73cdc",
-            "0.6.0");
+            "0.6.0",
+            "f0a95f2f188a5122",
+            "0.7.0");
 
     private TaskCode() {}
 
@@ -34,6 +37,13 @@ public final class TaskCode {
     public static String describeVersion(String codeVersion) {
         String release = RELEASE_BY_VERSION.get(codeVersion);
         return "code version " + codeVersion + (release == null ? "" : " (release " + release + ")");
+    }
+
+    /** Returns whether {@code codeVersion} is that of {@code release} or of an earlier one. */
+    public static boolean isReleaseUpTo(String codeVersion, String release) {
+        String own = RELEASE_BY_VERSION.get(codeVersion);
+        return own != null
+                && ModuleDescriptor.Version.parse(own).compareTo(ModuleDescriptor.Version.parse(release)) <= 0;
     }
 
     public static boolean isEarlierRelease(String codeVersion) {

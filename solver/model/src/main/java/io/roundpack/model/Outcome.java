@@ -26,6 +26,8 @@ public enum Outcome {
     HOSTS_MISSING(7),
     /** A stopped VM must leave its host, and no host that stays on has storage for it. */
     STORAGE_MISSING(9),
+    /** An earlier release read the input, and may have dropped a rule that forbids the plan. */
+    INPUT_OUTDATED(11),
     /** A stopped VM must leave its host before the first move, because the plan uses its storage. */
     RELOCATION_REQUIRED(10),
     /** Some clusters of the input have no plan. The plans of all others may be executed. */

@@ -33,9 +33,9 @@ import picocli.CommandLine.Option;
 final class RunPresenter {
     /** For the help. picocli splits it at the first colon. */
     static final String EXIT_STATUSES =
-            "0-10:0 if the plan may be executed, 1 for a failure or an exceeded limit, 2 for bad input,"
+            "0-11:0 if the plan may be executed, 1 for a failure or an exceeded limit, 2 for bad input,"
                     + " 3 and 4 for --max-hosts, 5 if a needed search did not run, 6 if cancelled elsewhere, 7 if hosts are missing, 8 if some clusters have no plan,"
-                    + " 9 if a stopped VM has no storage, 10 if one must be relocated first.";
+                    + " 9 if a stopped VM has no storage, 10 if one must be relocated first, 11 if an earlier release may have misread the input.";
 
     @Option(
             names = {"-q", "--quiet"},
@@ -173,6 +173,8 @@ final class RunPresenter {
             case RELOCATION_REQUIRED ->
                 "The plan uses the storage of a stopped VM. Execute it only after the relocations in "
                         + PlanCsv.UNPLANNED_FILE_NAME + ".";
+            case INPUT_OUTDATED ->
+                "An earlier release may have dropped a rule of the input, so the plan is not to be executed.";
             case CLUSTERS_REFUSED -> "Some clusters have no plan. The plans of the others may be executed.";
             case FAILED, MAX_MOVES_EXCEEDED, MAX_GAP_EXCEEDED, MAX_HOSTS_INSUFFICIENT, MAX_HOSTS_UNKNOWN, EXECUTABLE ->
                 "";

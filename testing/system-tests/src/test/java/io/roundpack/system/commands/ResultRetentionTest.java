@@ -36,7 +36,6 @@ import io.roundpack.service.proto.RunStatus;
 import io.roundpack.store.BlobId;
 import io.roundpack.store.ChecksummedFiles;
 import io.roundpack.store.DirectoryRunStore;
-import io.roundpack.system.harness.ExpectedFailure;
 import io.roundpack.system.harness.InProcessMaster;
 import io.roundpack.system.harness.StoredResults;
 import io.roundpack.system.harness.TestCluster;
@@ -704,7 +703,6 @@ class ResultRetentionTest extends ApiTestBase {
     }
 
     @Test
-    @ExpectedFailure("the placement of release 0.2.0")
     void theRoundOfAnEarlierReleaseGivesTheSamePlacementInANewDirectory() throws IOException, InterruptedException {
         copyDirectory(RESOURCES.resolve("release-0.2.0/count-tree"));
         Map<Path, String> placement = hashOutput("placement\\.csv");

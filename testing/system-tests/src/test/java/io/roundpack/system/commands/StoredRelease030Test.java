@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Maps;
-import io.roundpack.formats.output.InstanceJson;
-import io.roundpack.system.harness.ExpectedFailure;
 import io.roundpack.system.harness.RoundpackProcess;
 import io.roundpack.system.harness.RunOutput;
 import io.roundpack.system.harness.TestCluster;
@@ -83,20 +81,14 @@ class StoredRelease030Test extends CommandTestBase {
 
     /** The directory has only the hash of the input, and a demand of 0 for the stopped VM's 10 GB. */
     @Test
-    @ExpectedFailure("the storage of the stopped VM")
-    void resumeCorrectsAnInputThatWasMisread() throws IOException {
+    void aRunWithoutTheStorageOfItsStoppedVmsIsNotExecutable() throws IOException {
         copyDirectory(DIRECTORY.resolve("stopped-storage"));
 
-        harness.runCommand("resume", output);
+        RoundpackProcess resume = harness.startCommand("resume", output).expectExit(11);
 
-        assertThat(InstanceJson.parseWorkload(
-                                Files.readAllBytes(output.directory().resolve(InstanceJson.FILE_NAME)))
-                        .getUnplannedVms()
-                        .get(0)
-                        .demands()
-                        .get(1))
-                .as("the storage of the stopped VM")
-                .isEqualByComparingTo("10");
+        assertThat(resume.readStderr()).contains("release 0.3.0", "storage of stopped VMs", "Solve the input again");
+        assertThat(output.readResult().get("outcome").textValue()).isEqualTo("input_outdated");
+        harness.runCommand("verify", output);
     }
 
     @Test

@@ -13,7 +13,7 @@ class StoredRelease050Test extends StoredReleaseTestBase {
 
     @Test
     void aRunWithoutTheLocationOfItsHostsVerifiesAndResumes() throws IOException {
-        aFinishedRunVerifiesInFullAndResumeKeepsItsPlan("location", 1);
+        aFinishedRunVerifiesInFullAndResumeKeepsItsPlan("location", 1, 11);
     }
 
     @Test

@@ -10,8 +10,9 @@ class StoredRelease060Test extends StoredReleaseTestBase {
     }
 
     @ParameterizedTest
-    @CsvSource({"location, 1", "storage, 2"})
-    void aRunWithLocationsOrRelocationsVerifiesAndResumes(String name, int expectedHostCount) throws IOException {
-        aFinishedRunVerifiesInFullAndResumeKeepsItsPlan(name, expectedHostCount);
+    @CsvSource({"location, 1, 11", "storage, 2, 0"})
+    void aRunWithLocationsOrRelocationsVerifiesAndResumes(String name, int expectedHostCount, int expectedExitStatus)
+            throws IOException {
+        aFinishedRunVerifiesInFullAndResumeKeepsItsPlan(name, expectedHostCount, expectedExitStatus);
     }
 }

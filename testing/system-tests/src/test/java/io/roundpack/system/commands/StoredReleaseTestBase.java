@@ -26,13 +26,14 @@ abstract class StoredReleaseTestBase extends CommandTestBase {
     }
 
     @ParameterizedTest
-    @CsvSource({"current-hosts, 7", "clusters, 3", "system-vms, 1"})
-    void aFinishedRunVerifiesInFullAndResumeKeepsItsPlan(String name, int expectedHostCount) throws IOException {
+    @CsvSource({"current-hosts, 7, 0", "clusters, 3, 0", "system-vms, 1, 11"})
+    void aFinishedRunVerifiesInFullAndResumeKeepsItsPlan(String name, int expectedHostCount, int expectedExitStatus)
+            throws IOException {
         copyDirectory(releaseDirectory.resolve(name));
         Map<Path, String> files = hashFiles(output.directory());
 
         harness.runCommand("verify", output, "--full");
-        harness.runCommand("resume", output);
+        harness.startCommand("resume", output).expectExit(expectedExitStatus);
 
         assertThat(readStatus(output).get("hosts").intValue()).isEqualTo(expectedHostCount);
         assertThat(hashFiles(output.directory()))
