@@ -18,7 +18,6 @@ import io.roundpack.output.Delivery;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.ResultBuilder;
 import io.roundpack.output.ResultFiles;
-import io.roundpack.output.ResultStore;
 import io.roundpack.output.RunResult;
 import io.roundpack.output.Stop;
 import io.roundpack.verifier.VerificationException;
@@ -98,9 +97,7 @@ final class FleetDelivery {
                     // No file may state a refuted bound while the other clusters still search, or after they fail.
                     directory.invalidateTotals();
                 }
-                if (!hadTotals
-                        || delivery.refutesBound()
-                        || ResultStore.readStop(runPaths.get(cluster)).isEmpty()) {
+                if (!hadTotals || delivery.refutesBound() || !ResultFiles.hasHadResult(runPaths.get(cluster))) {
                     new ResultFiles(getRunDirectory(cluster)).publishResult(delivery);
                 }
                 return delivery;

@@ -105,6 +105,12 @@ public final class ResultFiles {
         return new FleetFiles.ClusterFiles(fields, tables);
     }
 
+    /** Returns whether {@code directory} has had a result, even if some of its files are lost. */
+    public static boolean hasHadResult(Path directory) throws IOException {
+        return Files.exists(directory.resolve(RESULT_FILE_NAME))
+                || ResultStore.readRecord(directory).isPresent();
+    }
+
     /** Returns whether {@code directory} has a complete result with {@code tables}. */
     public static boolean holdsTables(Path directory, Map<String, byte[]> tables) {
         return Files.exists(directory.resolve(RESULT_FILE_NAME))

@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 
 /** A single master in this process, behind a proxy and without a worker. */
@@ -25,7 +24,7 @@ abstract class SingleMasterTestBase {
     final Path directory;
 
     private final TestCluster cluster;
-    private MasterNode master;
+    private final MasterNode master;
 
     SingleMasterTestBase(Path parent) throws IOException {
         harness = new ProcessHarness(parent);
@@ -43,25 +42,6 @@ abstract class SingleMasterTestBase {
                 cluster) {
             proxy.close();
         }
-    }
-
-    void backUpMaster() throws IOException {
-        master.close();
-        Path dataDirectory = cluster.getDataDirectory(0);
-        try (Stream<Path> paths = Files.walk(dataDirectory)) {
-            for (Path path : paths.toList()) {
-                Files.copy(path, harness.resolvePath("backup").resolve(dataDirectory.relativize(path)));
-            }
-        }
-        master = InProcessMaster.restartMaster(cluster);
-    }
-
-    /** Returns the master to its state at {@link #backUpMaster}. */
-    void restoreMaster() throws IOException {
-        master.close();
-        Files.move(cluster.getDataDirectory(0), harness.resolvePath("replaced"));
-        Files.move(harness.resolvePath("backup"), cluster.getDataDirectory(0));
-        master = InProcessMaster.restartMaster(cluster);
     }
 
     /** Round 0 has 4 hosts, and a lower bound of 3. */

@@ -2,14 +2,11 @@ package io.roundpack.store.replicated;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Iterators;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.roundpack.store.replicated.proto.Command;
 import io.roundpack.store.replicated.proto.RunHeader;
 import java.io.IOException;
 import java.util.Collections;
-import java.util.Iterator;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -27,7 +24,7 @@ final class CatalogLog {
 
     private final RaftSupervisor supervisor;
     private final List<Peer> peers;
-    private final Batcher<List<Command>, CatalogState.Outcome> commands;
+    private final Batcher<Command, CatalogState.Outcome> commands;
     private final Batcher<Leadership, Boolean> confirmations;
 
     /** Used by the thread of {@code confirmations}. */
@@ -51,15 +48,8 @@ final class CatalogLog {
     /** Returns the run after {@code command}, once that is on a majority of the masters and applied here. */
     @CanIgnoreReturnValue
     RunHeader submitCommand(Command command) throws IOException {
-        return submitCommands(List.of(command));
-    }
-
-    /** As {@link #submitCommand}, for the last of {@code sequence}. All are in one log entry, so no state between them is visible. */
-    @CanIgnoreReturnValue
-    RunHeader submitCommands(List<Command> sequence) throws IOException {
-        int byteCount = sequence.stream().mapToInt(Command::getSerializedSize).sum();
         return getLeadership()
-                .awaitResult(commands.submitRequest(sequence, byteCount))
+                .awaitResult(commands.submitRequest(command, command.getSerializedSize()))
                 .getRun();
     }
 
@@ -104,18 +94,14 @@ final class CatalogLog {
         return nextRunNumber;
     }
 
-    private List<CatalogState.Outcome> appendBatch(List<List<Command>> batch) throws IOException {
+    private List<CatalogState.Outcome> appendBatch(List<Command> batch) throws IOException {
         Leadership leader = getLeadership();
         Command entry = Command.newBuilder()
                 .setBatch(Command.Batch.newBuilder()
-                        .addAllCommands(Iterables.concat(batch))
+                        .addAllCommands(batch)
                         .setRunNumberFloor(computeRunNumberFloor(leader)))
                 .build();
-        Iterator<CatalogState.Outcome> outcomes =
-                leader.node().appendEntry(entry, leader::checkCurrent).iterator();
-        return batch.stream()
-                .map(sequence -> Iterators.get(outcomes, sequence.size() - 1))
-                .toList();
+        return leader.node().appendEntry(entry, leader::checkCurrent);
     }
 
     /** The probes leave after each of the reads began. The second peer is asked only if the first is slow or refuses. */

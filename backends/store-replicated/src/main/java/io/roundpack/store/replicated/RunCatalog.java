@@ -153,34 +153,6 @@ public final class RunCatalog {
         return updateRun(startCommand(getHeader(runId)).setReopenRun(reopen));
     }
 
-    /**
-     * Replaces the run's metadata, and keeps its deadline and its stop. The caller must exclude a concurrent closing or
-     * reopening. It needs no operation of its own, at which a follower of an earlier release would stop.
-     */
-    public void replaceMetadata(String runId, ByteString newMetadata) throws IOException {
-        checkMetadata(newMetadata);
-        RunHeader run = getHeader(runId);
-        Command reopen = startCommand(run)
-                .setReopenRun(Command.ReopenRun.newBuilder().setMetadata(newMetadata))
-                .build();
-        // The second closing changes no run. It is the last reading of the clock, which the first has set back.
-        log.submitCommands(
-                run.hasCloseReason()
-                        ? List.of(
-                                reopen,
-                                repeatClosing(run, run.getClosedMillis()),
-                                repeatClosing(run, readClockMillis()))
-                        : List.of(reopen));
-    }
-
-    private static Command repeatClosing(RunHeader run, long nowMillis) {
-        return startCommand(run)
-                .setCloseRun(Command.CloseRun.newBuilder()
-                        .setReason(run.getCloseReason())
-                        .setNowMillis(nowMillis))
-                .build();
-    }
-
     /** Removes the run, open or not, and returns whether it existed. Each master then deletes its blobs. */
     public boolean deleteRun(String runId) throws IOException {
         Optional<RunHeader> run = findHeader(runId);

@@ -2,7 +2,6 @@ package io.roundpack.store.replicated;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import io.roundpack.store.Blob;
@@ -93,27 +92,6 @@ class ReplicatedRunStoreTest extends RunStoreContract {
         assertRejected(Reason.STALE_EPOCH, () -> writeRound(store, epoch, 1));
         writeRound(store, store.acquireEpoch(), 1);
         assertThat(catalog.findRun(runId).orElseThrow().commitCount()).isEqualTo(2);
-    }
-
-    @Test
-    void newMetadataKeepsTheDriverAndTheStop() throws IOException {
-        RunStore store = createStore(CrashPoints.NONE);
-        long epoch = store.acquireEpoch();
-
-        catalog.replaceMetadata(runId, ByteString.copyFromUtf8("open"));
-        writeRound(store, epoch, 0);
-        assertThat(catalog.closeRun(runId, "cancelled").metadata().toStringUtf8())
-                .isEqualTo("open");
-        Duration age = Duration.ofMillis(300);
-        await().atMost(Duration.ofMinutes(1))
-                .until(() ->
-                        catalog.findRun(runId).orElseThrow().timeSinceClose().compareTo(age) > 0);
-        catalog.replaceMetadata(runId, ByteString.copyFromUtf8("closed"));
-
-        RunInfo run = catalog.findRun(runId).orElseThrow();
-        assertThat(run.metadata().toStringUtf8()).isEqualTo("closed");
-        assertThat(run.closeReason()).contains("cancelled");
-        assertThat(run.timeSinceClose()).isGreaterThan(age);
     }
 
     @Test

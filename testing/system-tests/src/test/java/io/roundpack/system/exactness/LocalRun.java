@@ -16,18 +16,20 @@ import io.roundpack.model.Workload;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.ResultAudit;
+import io.roundpack.output.ResultBuilder;
+import io.roundpack.output.ResultFiles;
 import io.roundpack.output.RunResult;
 import io.roundpack.output.Stop;
 import io.roundpack.store.DirectoryRunStore;
 import io.roundpack.store.RunReader;
 import io.roundpack.system.harness.RunOutput;
-import io.roundpack.system.harness.StoredResults;
 import io.roundpack.verifier.ledger.AuditedRun;
 import io.roundpack.verifier.ledger.LedgerAudit;
 import io.roundpack.verifier.output.AuditedOutput;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 
 /** A run of a small CSV file through the Java API. */
@@ -69,7 +71,12 @@ record LocalRun(Workload workload, Path directory) {
 
     /** Writes the result of the last round, as a command does whose proof check had the verdict {@code bound}. */
     RunResult writeResult(CheckedBound bound) throws IOException {
-        return StoredResults.writeResult(directory, new Stop(StopReason.MAX_ROUNDS), bound);
+        try (OutputDirectory output = openDirectory()) {
+            ResultBuilder builder = new ResultBuilder(output, workload);
+            return new ResultFiles(output)
+                    .publishResult(builder.buildResult(
+                            builder.preparePlan(Duration.ZERO), new Stop(StopReason.MAX_ROUNDS), bound, Duration.ZERO));
+        }
     }
 
     OutputDirectory openDirectory() throws IOException {
