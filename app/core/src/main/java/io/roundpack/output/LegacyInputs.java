@@ -1,21 +1,14 @@
 package io.roundpack.output;
 
-import static io.roundpack.model.BadInputException.quoteText;
-import static java.util.Objects.requireNonNull;
-
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.InputSource;
 import io.roundpack.model.MemoryResource;
-import io.roundpack.model.Plan;
 import io.roundpack.model.ReadOptions;
 import io.roundpack.model.Resource;
 import io.roundpack.model.UnplannedVm;
-import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.service.proto.RunDefinition;
-import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -29,12 +22,12 @@ final class LegacyInputs {
     private LegacyInputs() {}
 
     /** Returns what the stored input of {@code definition} may lack, or an empty string if nothing is known. */
-    static String describeDefects(RunDefinition definition, Plan plan) {
+    static String describeDefects(RunDefinition definition, Workload workload) {
         String codeVersion = definition.getSpec().getCodeVersion();
         if (!TaskCode.isReleaseUpTo(codeVersion, "0.7.0")) {
             return "";
         }
-        Workload workload = plan.getWorkload();
+
         List<String> defects = new ArrayList<>();
         List<String> columns = listUndeclaredColumns(workload.getSource());
         if (!columns.isEmpty()) {
@@ -45,9 +38,7 @@ final class LegacyInputs {
         if (TaskCode.isReleaseUpTo(codeVersion, "0.3.0") && mayLackStorage(workload)) {
             defects.add("it did not record the storage of stopped VMs");
         }
-        findOversizedMove(plan)
-                .ifPresent(move -> defects.add("it let " + quoteText(move.vmName()) + " move to "
-                        + quoteText(move.toHost()) + ", whose physical size is below that of the VM"));
+
         return defects.isEmpty()
                 ? ""
                 : "The input was read by " + TaskCode.describeVersion(codeVersion) + ", and "
@@ -74,35 +65,5 @@ final class LegacyInputs {
                 && workload.getResources().stream()
                         .map(Resource::name)
                         .anyMatch(name -> !name.equals("cpu") && !memory.equals(Optional.of(name)));
-    }
-
-    /** Those releases applied overcommit to a single VM too. */
-    private static Optional<Plan.Migration> findOversizedMove(Plan plan) {
-        Workload workload = plan.getWorkload();
-        List<Plan.Migration> moves = plan.listMigrations();
-        List<Vm> vms = plan.listMovingVms();
-        for (int dimension : workload.listPhysicalDimensions()) {
-            for (int index = 0; index < moves.size(); index++) {
-                Vm vm = vms.get(index);
-                BigDecimal demand = workload.getResources()
-                        .get(dimension)
-                        .toQuantity(BigInteger.valueOf(vm.demands().get(dimension)));
-                BigDecimal required =
-                        demand.min(getPhysicalSize(workload, requireNonNull(vm.currentHost()), dimension));
-                if (getPhysicalSize(workload, moves.get(index).toHost(), dimension)
-                                .compareTo(required)
-                        < 0) {
-                    return Optional.of(moves.get(index));
-                }
-            }
-        }
-        return Optional.empty();
-    }
-
-    private static BigDecimal getPhysicalSize(Workload workload, String hostName, int dimension) {
-        int index = workload.findHostIndex(hostName);
-        List<BigDecimal> capacities =
-                index < 0 ? List.of() : workload.getHosts().get(index).capacities();
-        return capacities.isEmpty() ? workload.getResources().get(dimension).hostCapacity() : capacities.get(dimension);
     }
 }

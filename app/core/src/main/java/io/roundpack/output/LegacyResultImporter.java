@@ -18,19 +18,14 @@ import io.roundpack.migration.DeliveredPlan;
 import io.roundpack.migration.MoveLimits;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Outcome;
-import io.roundpack.model.PackingRecords;
 import io.roundpack.model.Plan;
 import io.roundpack.model.UnplannedAction;
 import io.roundpack.model.Workload;
 import io.roundpack.output.proto.ResultRecord;
 import io.roundpack.output.proto.ResultRecordOrBuilder;
-import io.roundpack.records.ledger.RunSpec;
 import io.roundpack.records.packing.ProblemRecord;
-import io.roundpack.runtime.TaskCode;
 import io.roundpack.store.AtomicFiles;
-import io.roundpack.store.BlobId;
 import io.roundpack.store.ChecksummedFiles;
-import io.roundpack.store.RunReader;
 import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.output.ArithmeticBound;
 import io.roundpack.verifier.output.MigrationReplay;
@@ -186,26 +181,6 @@ final class LegacyResultImporter {
         } catch (NoSuchFileException | BadInputException | VerificationException e) {
             return Optional.empty();
         }
-    }
-
-    /**
-     * Returns the plans that a client of the release which committed {@code round} has delivered for it in another directory, if
-     * this release would derive other ones. Up to 0.2.0, a run without current hosts delivered its incumbent as it is.
-     */
-    static Optional<ByteString> findUnstoredPlans(RunReader store, Workload workload, int round) throws IOException {
-        if (workload.hasCurrentHosts()) {
-            return Optional.empty();
-        }
-        CommittedRun run = new CommittedRun(store);
-        RunSpec spec = RunSpec.parseFrom(
-                store.readBlob(new BlobId(run.readManifest(round).getSpec().getSha256())));
-        return TaskCode.isReleaseUpTo(spec.getCodeVersion(), "0.2.0")
-                ? Optional.of(DeliveredPlan.encodePlan(
-                        Plan.fromItemHosts(
-                                workload,
-                                PackingRecords.toHosts(run.readIncumbent(round).content())),
-                        0))
-                : Optional.empty();
     }
 
     /** Returns the result that the release of {@code stored} stated, for an audit of its files. */

@@ -116,11 +116,7 @@ public final class ResultBuilder {
                     current.get().getPlans(),
                     OptionalInt.of(current.get().getHostCount()));
         }
-        Optional<ByteString> unstored =
-                LegacyResultImporter.findUnstoredPlans(directory.getStore(), workload, round.round());
-        if (unstored.isPresent()) {
-            return checkPlan(round.round(), unstored.get(), OptionalInt.empty());
-        }
+
         CommittedRun run = new CommittedRun(directory.getStore());
         ByteString plans = run.readRefinement(round.round());
         if (round.refinement().getCompletedRoundCount() == 0) {
@@ -245,7 +241,7 @@ public final class ResultBuilder {
                 .setBound(retainProvedBound(DeliveredResult.encodeBound(bound), earlier))
                 .setPlans(plan.content())
                 .addAllUnplannedActions(DeliveredResult.encodeUnplannedActions(delivered.plan()))
-                .setInputDefect(LegacyInputs.describeDefects(definition, delivered.plan()));
+                .setInputDefect(LegacyInputs.describeDefects(definition, workload));
         directory.getMaxGap().ifPresent(record::setMaxGap);
         if (earlier.isPresent()) {
             findSearchedHostCount(delivered, ownRounds, earlier.get()).ifPresent(record::setSearchedHostCount);

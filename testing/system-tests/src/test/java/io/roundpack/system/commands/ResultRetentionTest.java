@@ -702,19 +702,19 @@ class ResultRetentionTest extends ApiTestBase {
         assertThat(file).hasContent(edited);
     }
 
+    /** The client of that release balanced the placement, so no round holds it. */
     @Test
-    void theRoundOfAnEarlierReleaseGivesTheSamePlacementInANewDirectory() throws IOException, InterruptedException {
+    void theImportedPlacementOfAnEarlierReleaseOutlastsAllResultFiles() throws IOException, InterruptedException {
         copyDirectory(RESOURCES.resolve("release-0.2.0/count-tree"));
         Map<Path, String> placement = hashOutput("placement\\.csv");
+        resumeRun(new SolveOptions());
         for (Path file : hashOutput("placement\\.csv|result\\..*").keySet()) {
             Files.delete(file);
         }
 
         resumeRun(new SolveOptions());
 
-        assertThat(hashOutput("placement\\.csv"))
-                .as("the placement of release 0.2.0")
-                .isEqualTo(placement);
+        assertThat(hashOutput("placement\\.csv")).isEqualTo(placement);
     }
 
     @Test

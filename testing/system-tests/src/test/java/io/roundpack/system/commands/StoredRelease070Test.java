@@ -21,7 +21,7 @@ class StoredRelease070Test extends StoredReleaseTestBase {
 
     @Test
     void aRunOnMixedHostsKeepsTheCaveatOfItsBound() throws IOException {
-        aFinishedRunVerifiesInFullAndResumeKeepsItsPlan("mixed", 2, 0);
+        aFinishedRunVerifiesInFullAndResumeKeepsItsPlan("unequal-hosts", 4, 0);
 
         JsonNode result = output.readResult();
         assertThat(result.get("bound_caveat").textValue()).contains("that size only");
@@ -30,13 +30,12 @@ class StoredRelease070Test extends StoredReleaseTestBase {
         harness.startStandaloneChecker(output).expectExit(0);
     }
 
-    @ParameterizedTest
-    @CsvSource({"overcommit, large-vm", "licence, licence"})
-    void anUnsafePlanIsKeptButNoLongerExecutable(String name, String expectedCause) throws IOException {
-        aFinishedRunVerifiesInFullAndResumeKeepsItsPlan(name, 1, 11);
+    @Test
+    void aPlanThatIgnoresAnUndeclaredColumnIsKeptButNoLongerExecutable() throws IOException {
+        aFinishedRunVerifiesInFullAndResumeKeepsItsPlan("licence", 1, 11);
 
         assertThat(output.readResult().get("outcome").textValue()).isEqualTo("input_outdated");
-        assertThat(output.readResult().get("input_defect").textValue()).contains("release 0.7.0", expectedCause);
+        assertThat(output.readResult().get("input_defect").textValue()).contains("release 0.7.0", "licence");
         harness.startStandaloneChecker(output).expectExit(0);
     }
 }
