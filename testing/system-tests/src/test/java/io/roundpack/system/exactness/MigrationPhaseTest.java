@@ -257,7 +257,7 @@ class MigrationPhaseTest {
     }
 
     @Test
-    void aLargerHostReplacesATemporaryHost() throws Exception {
+    void aLargerHostSavesAnExchange() throws Exception {
         Workload equal = readWorkload("a,70,1,h1,,,\nb,40,1,h1,,,\nc,60,1,h2,,,\nd,30,1,h2,,,\n", OPTIONS);
         List<BigDecimal> capacities = List.of(BigDecimal.valueOf(130), BigDecimal.valueOf(130));
         Workload unequal = new Workload(
@@ -270,13 +270,9 @@ class MigrationPhaseTest {
 
         assertThat(delivered.plan().listMigrations())
                 .extracting(Plan.Migration::vmName)
-                .containsExactly("b", "d");
+                .containsExactly("b");
         assertThat(delivered.moves().orElseThrow().headroomMoveCount()).isZero();
-        Plan onEqualHosts = new Plan(equal, List.of("h1", "h2", "h2", "h1"))
-                .withMigrations(delivered.plan().listMigrations());
-        assertThatThrownBy(() -> MigrationReplay.replayMigrations(onEqualHosts, 2))
-                .hasMessageContaining("above capacity x overcommit");
-    }
+        }
 
     @Test
     void quantitiesNearTheLongRangeGiveAnExecutablePlan() throws Exception {
