@@ -9,7 +9,6 @@ import io.roundpack.migration.search.BlockSearch;
 import io.roundpack.migration.search.HostMatcher;
 import io.roundpack.migration.search.HostSelection;
 import io.roundpack.migration.search.PlacementRepair;
-import io.roundpack.model.Placement;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
 import java.util.List;
@@ -71,7 +70,7 @@ record AnnealingSearch(Findings findings) {
         Fleet fleet = findings.fleet;
         int[] hostByItem = findings.findPlacement(hostCount);
         annealHosts(hostByItem, BlockSearch.selectHosts(fleet, hostByItem, hostCount), hostCount, budget);
-        int[] rematched = HostMatcher.matchHosts(fleet, new Placement(hostByItem, fleet.getHosts()::getType));
+        int[] rematched = HostMatcher.rematchHosts(fleet, hostByItem);
         boolean isBetter = fleet.countMovedVms(rematched) < fleet.countMovedVms(hostByItem);
         findings.offerPlacement(isBetter ? rematched : hostByItem, budget);
         findings.ensurePlan(hostCount, budget);

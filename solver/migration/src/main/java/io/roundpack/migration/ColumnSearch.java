@@ -158,15 +158,16 @@ final class ColumnSearch {
         budget.charge(extra.getUsed());
     }
 
-    ExactPricing createPricing() {
-        return new ExactPricing(relaxation, Math.max(MIN_TOTAL_MARGIN, MARGIN_SHARE * relaxation.estimateBound()));
+    ExactPricing createPricing(WorkBudget budget) {
+        return new ExactPricing(
+                relaxation, Math.max(MIN_TOTAL_MARGIN, MARGIN_SHARE * relaxation.estimateBound()), budget);
     }
 
     private void proveBound(WorkBudget budget) {
         if (!budget.isExhausted()) {
             findings.addCertificate(
                     MoveCertificate.newBuilder()
-                            .setPrices(createPricing().computeLeaf(budget))
+                            .setPrices(createPricing(budget).computeLeaf(budget))
                             .build(),
                     hostCount);
         }

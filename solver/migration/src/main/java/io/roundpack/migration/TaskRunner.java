@@ -186,7 +186,8 @@ final class TaskRunner {
         ColumnGeneration.improveRelaxation(
                 relaxation, new SeededRandom(task.getRound()), sliceBudget(budget, COLUMN_SHARE));
         long availableWork = budget.getRemaining();
-        result.setPartialLeaf(search.createPricing().computePart(task.getPartIndex(), task.getPartCount(), budget))
+        result.setPartialLeaf(
+                        search.createPricing(budget).computePart(task.getPartIndex(), task.getPartCount(), budget))
                 .setRelaxation(RelaxationRecords.toRecord(relaxation))
                 .setWasLate(budget.getRemaining() < LATE_SHARE * availableWork);
     }

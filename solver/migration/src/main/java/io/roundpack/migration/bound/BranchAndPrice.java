@@ -51,7 +51,7 @@ public final class BranchAndPrice {
                 break;
             }
             MoveCertificate leaf = MoveCertificate.newBuilder()
-                    .setPrices(new ExactPricing(relaxation, surplus / 4)
+                    .setPrices(new ExactPricing(relaxation, surplus / 4, budget)
                             .computeLeaf(budget.createSlice(budget.getRemaining() / 2)))
                     .build();
             if (Certificates.computeBound(relaxation.model.fleet, relaxation.restrictions, leaf, relaxation.hostLimit)

@@ -22,7 +22,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Rounds the prices of a relaxation and proves the value of each host with a count tree. Better columns go to the relaxation. */
 public final class ExactPricing {
@@ -47,13 +46,13 @@ public final class ExactPricing {
 
     private final long margin;
     private final HostTable table;
-    /** Those of the host type of the last tree. */
-    private @Nullable TypeKnapsacks lastKnapsacks;
+    /** The host type of {@link #knapsacks}. The trees of one type follow each other. */
+    private int knapsacksType;
 
-    private record TypeKnapsacks(int hostType, CountKnapsacks knapsacks) {}
+    private CountKnapsacks knapsacks;
 
     /** @param totalMargin in moves: what the margins of all hosts may cost the bound even if no tree is large */
-    public ExactPricing(Relaxation relaxation, double totalMargin) {
+    public ExactPricing(Relaxation relaxation, double totalMargin, WorkBudget budget) {
         this.relaxation = relaxation;
         model = relaxation.model;
         table = model.fleet.getHosts();
@@ -71,6 +70,8 @@ public final class ExactPricing {
                 .toArray();
         margin = Math.max(MIN_MARGIN, (long) (totalMargin * (double) stayPrice / relaxation.hostLimit));
         marginalValue = findMarginalValue();
+        knapsacksType = table.getType(0);
+        knapsacks = createKnapsacks(budget);
     }
 
     private long roundPrice(double price) {
@@ -183,20 +184,15 @@ public final class ExactPricing {
         return representatives;
     }
 
-    private CountKnapsacks loadKnapsacks(int hostType, WorkBudget budget) {
-        if (lastKnapsacks == null || lastKnapsacks.hostType() != hostType) {
-            Instance instance = model.fleet.getInstance();
-            boolean isUnlimited = hostType == HostSupply.UNLIMITED_TYPE;
-            budget.charge(isUnlimited ? 0 : NODE_WORK_PER_ITEM * itemPrices.length);
-            lastKnapsacks = new TypeKnapsacks(
-                    hostType,
-                    new CountKnapsacks(
-                            isUnlimited ? model.node : ItemNode.createNode(instance, hostType),
-                            ItemNode.createPrices(instance, hostType, itemPrices),
-                            CountTree.MAX_GROUP_ROW_COUNT,
-                            budget));
-        }
-        return lastKnapsacks.knapsacks();
+    private CountKnapsacks createKnapsacks(WorkBudget budget) {
+        Instance instance = model.fleet.getInstance();
+        boolean isUnlimited = knapsacksType == HostSupply.UNLIMITED_TYPE;
+        budget.charge(isUnlimited ? 0 : NODE_WORK_PER_ITEM * itemPrices.length);
+        return new CountKnapsacks(
+                isUnlimited ? model.node : ItemNode.createNode(instance, knapsacksType),
+                ItemNode.createPrices(instance, knapsacksType, itemPrices),
+                CountTree.MAX_GROUP_ROW_COUNT,
+                budget);
     }
 
     private long computeValue(int host, long startMargin, long workPerMargin, WorkBudget budget) {
@@ -207,7 +203,11 @@ public final class ExactPricing {
             return Arrays.stream(computeDualValues(host)).sum() + startMargin;
         }
         budget.charge(100L * itemPrices.length);
-        return loadKnapsacks(table.getType(host), budget)
+        if (knapsacksType != table.getType(host)) {
+            knapsacksType = table.getType(host);
+            knapsacks = createKnapsacks(budget);
+        }
+        return knapsacks
                 .openTree(computeDualValues(host))
                 .computeUpperBound(
                         restrictions.isRequired(host) ? knownValue : Math.max(knownValue, marginalValue),

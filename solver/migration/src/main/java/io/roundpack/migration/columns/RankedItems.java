@@ -86,7 +86,7 @@ final class RankedItems {
                 }
                 work += 15;
                 long rest = index.subtractDemand(residual, rank);
-                if (FitIndex.isValid(rest) && !isBlocked[items[rank]]) {
+                if (FitIndex.isValid(rest)) {
                     int partner = findPartner(column, rest, rank, bestTotal);
                     double total = prices[rank] + (partner < 0 ? 0 : prices[partner]);
                     // Few candidates have a partner, so the exact check comes last.

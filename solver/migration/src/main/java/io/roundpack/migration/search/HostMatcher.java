@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -94,7 +95,15 @@ public final class HostMatcher {
 
     /** Returns a host for each item that respects the pins and host states, with the host count of {@code placement}. No pinned item may be on a host of another type than its origin. */
     public static int[] matchHosts(Fleet fleet, Placement placement) {
-        return new HostMatcher(fleet).assignItems(placement);
+        int[] labels = IntStream.range(0, placement.getItemCount())
+                .map(placement::getHostOfItem)
+                .toArray();
+        return new HostMatcher(fleet).assignItems(labels, placement::getTypeOfHost);
+    }
+
+    /** As {@link #matchHosts}, for a placement on the hosts of {@code fleet}. */
+    public static int[] rematchHosts(Fleet fleet, int[] hostByItem) {
+        return new HostMatcher(fleet).assignItems(hostByItem, fleet.getHosts()::getType);
     }
 
     /**
@@ -162,18 +171,18 @@ public final class HostMatcher {
         return placement;
     }
 
-    private int[] assignItems(Placement placement) {
-        int[][] patterns = Indexes.groupIndexes(
-                IntStream.range(0, types.length).map(placement::getHostOfItem).toArray(), placement.getHostCount());
-        IntStream.range(0, patterns.length).forEach(host -> optionalCounts[placement.getTypeOfHost(host)]++);
+    private int[] assignItems(int[] labels, IntUnaryOperator typeByLabel) {
+        int[][] patterns = Indexes.groupIndexes(labels, Indexes.findHostLimit(labels, 0));
+        int[] usedLabels = Arrays.stream(labels).distinct().toArray();
+        Arrays.stream(usedLabels).map(typeByLabel).forEach(type -> optionalCounts[type]++);
         requiredHosts.stream().forEach(host -> optionalCounts[table.getType(host)]--);
         IntStream.range(0, optionalCounts.length).forEach(this::closeOptionalHosts);
         Queue<Match> queue = new PriorityQueue<>(
                 Comparator.<Match>comparingLong(match -> -match.overlap()).thenComparingInt(Match::index));
-        for (int index = 0; index < patterns.length; index++) {
+        for (int label : usedLabels) {
             Multiset<Integer> pattern = LinkedHashMultiset.create();
-            Arrays.stream(patterns[index]).forEach(item -> pattern.add(types[item]));
-            queue.add(findBestMatch(index, pattern, placement.getTypeOfHost(index)));
+            Arrays.stream(patterns[label]).forEach(item -> pattern.add(types[item]));
+            queue.add(findBestMatch(label, pattern, typeByLabel.applyAsInt(label)));
         }
         int[] hostByItem = new int[types.length];
         Arrays.fill(hostByItem, Fleet.NO_HOST);

@@ -272,7 +272,7 @@ class MigrationPhaseTest {
                 .extracting(Plan.Migration::vmName)
                 .containsExactly("b");
         assertThat(delivered.moves().orElseThrow().headroomMoveCount()).isZero();
-        }
+    }
 
     @Test
     void quantitiesNearTheLongRangeGiveAnExecutablePlan() throws Exception {
