@@ -132,7 +132,10 @@ final class Binder {
                         + ", which the schema or an option declares. Its columns are " + formatHeaders() + ".");
             }
             for (int index : indexes) {
-                if (takenIndexes.get(index) || entry.field().isEmpty()) {
+                String key = computeHeaderKey(table.getHeaderText(index));
+// The column of a resource disk_iops is not also disk in IOPS.
+boolean isOtherResource = origin == Origin.CANONICAL && resourcesByKey.containsKey(key) && !key.equals(computeHeaderKey(entry.header()));
+if (takenIndexes.get(index) || entry.field().isEmpty() || isOtherResource) {
                     continue;
                 }
                 if (entry.isIgnored()) {
@@ -144,6 +147,7 @@ final class Binder {
                 // A format knows its column even if another one supplies the field.
                 if (!takenFields.contains(field) || origin == Origin.SOURCE_FORMAT) {
                     declaredIndexes.set(index);
+                    
                 }
                 if (!takenFields.contains(field)
                         && added.get(field).stream().noneMatch(other -> other.index() == index)) {

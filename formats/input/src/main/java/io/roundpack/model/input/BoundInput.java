@@ -38,4 +38,8 @@ record BoundInput(InputOptions options, VmTable vms, Sources sources, Undeclared
         vms.checkHeader(options, suggestions);
         throw SuggestionOptions.createRefusal(suggestions, vms.resemblesRvTools(options));
     }
+
+    HostsFile readHosts() {
+        return sources.readHosts(vms.table(), vms.binding(), errors);
+    }
 }

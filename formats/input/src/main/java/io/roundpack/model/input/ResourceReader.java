@@ -12,6 +12,7 @@ import io.roundpack.model.Resource;
 import io.roundpack.model.Unit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -42,7 +43,8 @@ final class ResourceReader {
     }
 
     /** Reads the rows to place, which {@code table} has. All rows may show the notation of the file. */
-    List<ResourceColumn> readColumns(Table table, Table allRows, UnplannedRows unplannedRows) {
+    List<ResourceColumn> readColumns(
+            Table table, Table allRows, UnplannedRows unplannedRows, BooleanSupplier hostsRequireMark) {
         List<BoundColumn> boundColumns =
                 resourceNames.stream().map(binding::getResourceColumn).toList();
         List<List<Cell>> cells =
@@ -56,9 +58,11 @@ final class ResourceReader {
         if (shownMark == null) {
             shownMark = NumberParser.inferDecimalMark(selectTextCells(allCells.stream()), RowSource.NO_DELIMITER);
         }
-        // Only the delimiter suggests the mark.
-        boolean assumesMark =
-                mark != null && mark != shownMark && lists != ContainerLists.PRESENT && options.decimalMark() == null;
+        // Only the delimiter suggests the mark, or an option that may be meant for the hosts file.
+        boolean assumesMark = mark != null
+                && mark != shownMark
+                && lists != ContainerLists.PRESENT
+                && (options.decimalMark() == null || hostsRequireMark.getAsBoolean());
         NumberParser numbers = new NumberParser(mark);
         List<ResourceColumn> columns = new ArrayList<>();
         for (String name : resourceNames) {
@@ -121,7 +125,9 @@ final class ResourceReader {
                 .ifPresent(
                         cell -> errors.addError(
                                 cell.createError(
-                                        "is ambiguous. Pass --decimal-mark comma if its point separates thousands, or else --decimal-mark point.")));
+                                        options.decimalMark() == null
+                                                ? "is ambiguous. Pass --decimal-mark comma if its point separates thousands, or else --decimal-mark point."
+                                                : "is ambiguous: --decimal-mark may describe --hosts alone. Remove the separators of thousands from this file, or append a 0 to this number if it is a fraction.")));
     }
 
     private ThousandsPoints createSeparatorTest(ResourceColumn column) {

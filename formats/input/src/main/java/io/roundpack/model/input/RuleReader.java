@@ -7,6 +7,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
 import io.roundpack.model.ReadOptions;
@@ -159,8 +160,9 @@ final class RuleReader {
 
     private void readTags(BoundColumn column) {
         Map<String, List<Tags.Effect>> effectsByText = new HashMap<>();
+        List<Cell> cells = table.getCells(column.index(), column.header());
         for (int index = 0; index < names.size(); index++) {
-            Cell cell = table.getRows().get(index).getCell(column.index(), column.header());
+            Cell cell = cells.get(index);
             try {
                 for (Tags.Effect effect :
                         effectsByText.computeIfAbsent(cell.text(), text -> parseEffects(column, cell))) {
@@ -176,6 +178,13 @@ final class RuleReader {
                 errors.addError(e);
             }
         }
+        List<List<String>> groups = Lists.transform(
+                cells,
+                cell -> effectsByText.getOrDefault(cell.text(), List.of()).stream()
+                        .filter(effect -> effect.field().endsWith("group"))
+                        .map(Tags.Effect::argument)
+                        .toList());
+        new PartnerGroups(names, options, errors).checkColumn(column.header(), cells, groups);
     }
 
     private List<Tags.Effect> parseEffects(BoundColumn column, Cell cell) {

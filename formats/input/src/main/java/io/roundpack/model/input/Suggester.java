@@ -8,6 +8,7 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import io.roundpack.formats.schema.Suggestion;
 import io.roundpack.model.InputOptions;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -33,20 +35,9 @@ import java.util.stream.Stream;
  */
 final class Suggester {
     private static final int SAMPLE_COUNT = 3;
-    private static final String RULE_DOUBT =
-            "it may restrict the plan. State that in a canonical column, if it does, and ignore this one by name.";
 
-    /** The hosts of a cluster cannot take each other's VMs if a column names two of these. */
-    private static final List<Pattern> PLATFORMS = Stream.of(
-                    "intel|xeon",
-                    "\\bamd\\b|epyc|opteron",
-                    "arm64|aarch64|ampere|graviton",
-                    "amd64|x86.64",
-                    "windows|hyper-?v",
-                    "linux|ubuntu|debian|centos|qemu|kvm",
-                    "vmware|esxi ")
-            .map(words -> Pattern.compile(words, Pattern.CASE_INSENSITIVE))
-            .toList();
+    /** A position in a room. What remains of a location is its site. */
+    private static final Pattern POSITION = Pattern.compile("(?i)(?<![a-z\\d])(rack|row|cab(inet)?|tray|slot|[a-z])?\\d*(?![a-z\\d])|[\\W_]");
 
     private final InputOptions options;
     private final Undeclared undeclared;
@@ -56,10 +47,12 @@ final class Suggester {
 
     private final List<Undeclared.Column> columns = new ArrayList<>();
 
-    /** The header that supplies each field or resource, bound or suggested, by table and normalized name. */
-    private final Map<TableKind, Map<String, String>> headersByField = new HashMap<>();
-
+    private final SuggestedFields fields;
     private final Map<Undeclared.Column, String> resourceByColumn = new HashMap<>();
+
+    /** Those that have a demand and a capacity. */
+    private final Set<String> resources = new LinkedHashSet<>();
+
     private final List<Suggestion> suggestions = new ArrayList<>();
 
     Suggester(InputOptions options, Undeclared undeclared, boolean isDraft) {
@@ -71,17 +64,12 @@ final class Suggester {
                 columns.add(column);
             }
         });
-        for (TableKind table : TableKind.values()) {
-            undeclared.findTable(table).map(Undeclared.BoundTable::binding).stream()
-                    .flatMap(binding -> Stream.concat(binding.columns().stream(), binding.resourceColumns().stream()))
-                    .forEach(column ->
-                            getHeaders(table).put(normalizeName(column.field().name()), column.header()));
-        }
+        fields = new SuggestedFields(undeclared);
     }
 
     /** Returns no suggestion if the input is completely declared. */
     List<Suggestion> listSuggestions() {
-        Set<String> resources = matchResources();
+        matchResources();
         // The columns that identify rows come first, because other suggestions depend on them.
         columns.stream()
                 .sorted(Comparator.comparing(column -> !hasAlias(column, "name|current_host")))
@@ -112,16 +100,8 @@ final class Suggester {
             }
         }
         Multimaps.asMap(textsByColumn).forEach((key, texts) -> suggestValues(key.getKey(), key.getValue(), texts));
-        suggestResources(resources);
+        suggestResources();
         return suggestions;
-    }
-
-    private Map<String, String> getHeaders(TableKind table) {
-        return headersByField.computeIfAbsent(table, key -> new HashMap<>());
-    }
-
-    private boolean hasField(TableKind table, String field) {
-        return getHeaders(table).containsKey(normalizeName(field));
     }
 
     private static boolean hasAlias(Undeclared.Column column, String fieldPattern) {
@@ -130,14 +110,14 @@ final class Suggester {
                 .isPresent();
     }
 
-    /** Selects the columns of each resource that has a demand and a capacity, and returns the names of those resources. */
-    private Set<String> matchResources() {
-        Set<String> resources = new LinkedHashSet<>(options.host().keySet());
+    /** Selects the columns of each resource that has a demand and a capacity. */
+    private void matchResources() {
+        resources.addAll(options.host().keySet());
         if (columns.isEmpty()) {
             listVmResources()
-                    .filter(name -> hasField(TableKind.HOSTS, name) || lacksCapacities)
+                    .filter(name -> fields.hasField(TableKind.HOSTS, name) || lacksCapacities)
                     .forEach(resources::add);
-            return resources;
+            return;
         }
         List<String> candidates = Stream.of(
                         resources.stream(), listVmResources(), Stream.of("cpu", "memory", "disk", "pods"))
@@ -148,21 +128,20 @@ final class Suggester {
             Optional<Undeclared.Column> demand = findResourceColumn(TableKind.VMS, name);
             Optional<Undeclared.Column> capacity = findResourceColumn(TableKind.HOSTS, name);
             boolean hasDemand = demand.isPresent()
-                    || hasField(TableKind.VMS, name)
+                    || fields.hasField(TableKind.VMS, name)
                     || (name.equals("pods") && capacity.isPresent());
             boolean hasCapacity = capacity.isPresent()
-                    || hasField(TableKind.HOSTS, name)
+                    || fields.hasField(TableKind.HOSTS, name)
                     || resources.contains(name)
                     || lacksCapacities;
             if (hasDemand && hasCapacity) {
                 resources.add(name);
                 Stream.concat(demand.stream(), capacity.stream()).forEach(column -> {
                     resourceByColumn.put(column, name);
-                    getHeaders(column.table()).put(normalizeName(name), column.header());
+                    fields.addField(column.table(), name, column.header());
                 });
             }
         }
-        return resources;
     }
 
     private Stream<String> listVmResources() {
@@ -172,14 +151,15 @@ final class Suggester {
 
     /** Of several candidates, the one with the largest number is selected: cores rather than sockets, and a size rather than its usage. */
     private Optional<Undeclared.Column> findResourceColumn(TableKind table, String resource) {
-        String family =
-                Aliases.findAlias(TableKind.HOSTS, resource).map(Alias::field).orElse(resource);
-        String vmHeader = getHeaders(TableKind.VMS).getOrDefault(normalizeName(resource), resource);
+        String family = Aliases.findResource(resource).orElse(resource);
+        String vmHeader = fields.findHeader(TableKind.VMS, resource).orElse(resource);
         return columns.stream()
-                .filter(column ->
-                        column.table() == table && !hasField(table, resource) && !resourceByColumn.containsKey(column))
+                .filter(column -> column.table() == table
+                        && !fields.hasField(table, resource)
+                        && !resourceByColumn.containsKey(column))
                 .filter(column -> hasAlias(column, Pattern.quote(family))
-                        || normalizeName(column.header()).equals(normalizeName(vmHeader)))
+                        || (normalizeName(column.header()).equals(normalizeName(vmHeader))
+                                && !simplifyText(vmHeader).matches(".*us(ed|age).*")))
                 .filter(column -> column.texts().stream().anyMatch(QuantityText::isQuantity))
                 .filter(column -> simplifyText(column.header()).endsWith("hz")
                                 == simplifyText(vmHeader).endsWith("hz")
@@ -189,20 +169,17 @@ final class Suggester {
     }
 
     private void suggestColumn(Undeclared.Column column) {
-        TableKind table = column.table();
-        Optional<Alias> alias = Aliases.findAlias(table, column.header());
-        String field = alias.map(Alias::field).orElse(ColumnSchema.IGNORE);
+        Optional<Alias> alias = Aliases.findAlias(column.table(), column.header());
+        String field = alias.map(Alias::field).orElse("");
         String resource = resourceByColumn.get(column);
         if (resource != null) {
-            addMapping(column, resource, Map.of());
-        } else if (column.isFiltered()
-                && alias.filter(other ->
-                                Aliases.isRuleHeader(column.header()) || field.matches("tags|cluster|current_host"))
-                        .isEmpty()
-                && !(field.matches("uniform|datacenter|vcenter") && selectsSeveralValues(column))) {
-            // The filter is its declaration.
-        } else if (isSharedLabel(column) && (alias.isEmpty() || field.matches("pinned|tags|" + Aliases.REVIEW))) {
-            addMapping(column, "label", Map.of());
+            addMapping(column, resource);
+        } else if (column.isFiltered() && isSettledByFilter(column, field)) {
+            return;
+        } else if (field.matches("|pinned|tags|" + Aliases.REVIEW)
+                && !Aliases.isLocationHeader(column.header())
+                && isSharedLabel(column)) {
+            addMapping(column, "label");
         } else if (field.equals(Aliases.REVIEW)) {
             suggestUnlessUnset(column);
         } else if (alias.isPresent() && alias.get().values() != Aliases.Values.NONE) {
@@ -210,84 +187,109 @@ final class Suggester {
         } else if (field.equals("tags")) {
             suggestTags(
                     column.header(),
-                    "tags",
+                    field,
                     column.texts().stream()
                             .flatMap(text -> Tags.splitTags(text, options.reading()).stream())
                             .toList());
-        } else if (ResourceKind.CANONICAL_KINDS.containsKey(field)) {
-            suggestSecondResource(column, field);
         } else if (field.matches("name|id|current_host|cluster|datacenter|vcenter|count")) {
             suggestSingleField(column, field);
-        } else if (alias.isPresent()
-                && !(field.equals("uniform") && column.texts().stream().allMatch(text -> text.matches("(?i)rack.*")))) {
-            addMapping(column, field, Map.of());
-        } else {
+        } else if (field.equals("uniform") || Aliases.isLocationHeader(column.header())) {
+            suggestSite(column);
+        } else if (field.isEmpty() || ResourceKind.CANONICAL_KINDS.containsKey(field)) {
             suggestByValues(column);
+        } else {
+            addMapping(column, field);
         }
     }
 
-    private boolean selectsSeveralValues(Undeclared.Column column) {
+    /** A filter declares its column, unless the column has a further meaning for the rows that remain. */
+    private boolean isSettledByFilter(Undeclared.Column column, String field) {
+        if (!field.matches("uniform|datacenter|vcenter")) {
+            return !Aliases.isRuleHeader(column.header()) && !field.matches("tags|cluster|current_host");
+        }
         List<RowFilter> filters = RowFilter.parseFilters(options.reading()).stream()
                 .filter(filter -> normalizeName(filter.header()).equals(normalizeName(column.header())))
                 .toList();
-        return column.texts().stream()
-                        .filter(text -> filters.stream().noneMatch(filter -> filter.marksRow(text)))
-                        .count()
-                > 1;
+        return (options.reading().hostsFile() == null || isInBothTables(column))
+                && column.texts().stream()
+                                .filter(text -> filters.stream().noneMatch(filter -> filter.marksRow(text)))
+                                .count()
+                        <= 1;
     }
 
-    /** Returns whether both tables have this header, and a VM names a value of the hosts. */
+    private boolean isInBothTables(Undeclared.Column column) {
+        return Stream.of(TableKind.values())
+                .allMatch(table -> OptionValues.containsName(fields.listHeaders(table), column.header()));
+    }
+
+    /** Returns whether both tables have this column of names, and the hosts have every value of a VM. */
     private boolean isSharedLabel(Undeclared.Column column) {
         return columns.stream()
-                .anyMatch(other -> other.table() != column.table()
-                        && normalizeName(other.header()).equals(normalizeName(column.header()))
-                        && !resourceByColumn.containsKey(other)
+                .filter(other -> other.table() != column.table()
+                        && normalizeName(other.header()).equals(normalizeName(column.header())))
+                .anyMatch(other -> Stream.concat(column.texts().stream(), other.texts().stream())
+                                .allMatch(text -> Character.isLetter(text.charAt(0)))
                         && Set.copyOf((column.table() == TableKind.HOSTS ? column : other).texts())
                                 .containsAll((column.table() == TableKind.VMS ? column : other).texts()));
+    }
+
+    /** A location that differs only in its racks names one site, and one that only the VMs have may be a folder. */
+    private void suggestSite(Undeclared.Column column) {
+        boolean mayHoldRacks = Aliases.isLocationHeader(column.header())
+                || simplifyText(column.header()).equals("faultdomain");
+        long siteCount = column.texts().stream()
+                .map(text -> POSITION.matcher(text).replaceAll(""))
+                .filter(site -> !site.isEmpty())
+                .distinct()
+                .count();
+        boolean isSite = !mayHoldRacks
+                || (isInBothTables(column)
+                        ? siteCount > 1 || siteCount == column.texts().size()
+                        : column.table() == TableKind.HOSTS && siteCount > 1);
+        if (isSite
+                && !(column.table() == TableKind.VMS
+                        && simplifyText(column.header()).equals("sitename")
+                        && isUnique(column))) {
+            addMapping(column, "uniform");
+        } else {
+            suggestByValues(column);
+        }
     }
 
     private void suggestUnlessUnset(Undeclared.Column column) {
         if (column.texts().stream()
                 .allMatch(text -> Flags.isFalse(text) || text.matches("(?i)\\p{Pd}+|<?none>?|n/a|\\[]"))) {
-            addMapping(column, ColumnSchema.IGNORE, Map.of());
+            addMapping(column, ColumnSchema.IGNORE);
         } else {
-            addDoubt(column, RULE_DOUBT);
-        }
-    }
-
-    private void suggestSecondResource(Undeclared.Column column, String resource) {
-        String header = getHeaders(column.table()).get(resource);
-        if (header != null
-                && column.table() == TableKind.VMS
-                && simplifyText(column.header()).matches("max.*|numcpu|vcpus?")) {
-            addDoubt(
-                    column,
-                    "it may be the demand for " + resource + ", rather than " + quoteText(header)
-                            + ". Map one of them, and ignore the other by name.");
-        } else {
-            suggestByValues(column);
+            addDoubt(column, ColumnDoubts.RULE);
         }
     }
 
     private void suggestSingleField(Undeclared.Column column, String field) {
         boolean namesHost = field.equals("current_host");
-        if (hasField(column.table(), field)) {
+        if (fields.hasField(column.table(), field)) {
             if (field.matches("cluster|datacenter|vcenter")) {
-                addMapping(column, "uniform", Map.of());
+                addMapping(column, "uniform");
             } else {
                 suggestByValues(column);
             }
         } else if (namesHost
-                && !hasField(TableKind.VMS, "name")
+                && !fields.hasField(TableKind.VMS, "name")
                 && isUnique(column)
                 && columns.stream().noneMatch(other -> other.table() == TableKind.VMS && hasAlias(other, "name"))) {
-            addMapping(column, "name", Map.of());
-        } else if (field.equals("id") && !hasField(TableKind.VMS, "name")) {
-            addMapping(column, "name", Map.of());
+            addMapping(column, "name");
+        } else if (namesHost
+                && simplifyText(column.header()).equals("hostname")
+                && isUnique(column)
+                && column.texts().stream().noneMatch(fields::namesHosts)) {
+            // That of the guest.
+            suggestByValues(column);
+        } else if (field.equals("id") && !fields.hasField(TableKind.VMS, "name")) {
+            addMapping(column, "name");
         } else if (field.equals("count") && column.texts().stream().noneMatch(NumberParser::isInteger)) {
             suggestByValues(column);
         } else {
-            addMapping(column, field, Map.of());
+            addMapping(column, field);
         }
     }
 
@@ -299,85 +301,54 @@ final class Suggester {
                 .isPresent();
     }
 
-    /** The header says nothing, so the column is ignored unless its values name the rows, name hosts or speak of a restriction. */
     private void suggestByValues(Undeclared.Column column) {
         TableKind table = column.table();
-        List<String> texts = column.texts();
-        boolean isText = texts.stream().noneMatch(QuantityText::isQuantity);
-        if (texts.stream().anyMatch(text -> Aliases.mentionsRestriction(table, text))) {
-            addDoubt(column, RULE_DOUBT);
-        } else if (!hasField(table, "name")
-                && isText
+        Optional<String> doubt = new ColumnDoubts(fields).findDoubt(column);
+        Optional<String> resource = Aliases.findResource(column.header());
+        if (simplifyText(column.header()).matches("max(cpu|disk)")
+                && resource.isPresent()
+                && fields.findHeader(table, resource.get()).equals(resource)
+                && isPlanned(resource.get())) {
+            // Proxmox has the usage in cpu and disk.
+            InputSchema.Builder schema = createSchema(table, new ColumnSchema(column.header(), resource.get()))
+                    .addSchema(createSchema(table, new ColumnSchema(resource.get(), ColumnSchema.IGNORE))
+                            .build());
+            addSuggestion(describeColumn(table, column.header()), column.texts(), schema, "");
+        } else if (doubt.isPresent()) {
+            addDoubt(column, doubt.get());
+        } else if (!fields.hasField(table, "name")
+                && column.texts().stream().noneMatch(QuantityText::isQuantity)
                 && isUnique(column)
                 && !Declarations.isIgnored(VmFields.NAME, options.reading())) {
-            addMapping(column, "name", Map.of());
-        } else if (table == TableKind.VMS && isText && namesOtherHosts(column)) {
-            addDoubt(
-                    column,
-                    "it names hosts. Map it to current_host, pinned_host or allowed_hosts, or ignore it by name.");
-        } else if ((table == TableKind.HOSTS || simplifyText(column.header()).startsWith("host"))
-                && texts.stream()
-                                .map(Suggester::listPlatforms)
-                                .filter(platforms -> !platforms.isEmpty())
-                                .distinct()
-                                .count()
-                        > 1) {
-            addDoubt(
-                    column,
-                    "VMs may be unable to move between such hosts. Give each kind its own cluster, or ignore the column by name.");
+            addMapping(column, "name");
         } else {
-            addMapping(column, ColumnSchema.IGNORE, Map.of());
+            addMapping(column, ColumnSchema.IGNORE);
         }
     }
 
-    private static List<Pattern> listPlatforms(String text) {
-        return PLATFORMS.stream()
-                .filter(platform -> platform.matcher(text).find())
-                .limit(1)
-                .toList();
+    private boolean isFiltered(String header) {
+        return OptionValues.containsName(
+                Lists.transform(RowFilter.parseFilters(options.reading()), RowFilter::header), header);
     }
 
-    /** Returns the cells of the column that supplies {@code field}, or none. */
-    private List<String> listTexts(TableKind table, String field) {
-        String header = getHeaders(table).get(normalizeName(field));
-        return header == null ? List.of() : listCellTexts(table, header);
-    }
-
-    private List<String> listCellTexts(TableKind kind, String header) {
-        Table table = undeclared.findTable(kind).orElseThrow().table();
-        int index = table.listHeaders().indexOf(header);
-        return table.getRows().stream().map(row -> row.getField(index)).toList();
+    private boolean isPlanned(String resource) {
+        return OptionValues.containsName(List.copyOf(resources), resource);
     }
 
     /** Returns the texts of a column of the VM table that name a host other than the current one of their row. */
     private Set<String> listOtherHosts(String header) {
-        List<String> currentHosts = listTexts(TableKind.VMS, "current_host");
-        Set<String> hostKeys = Stream.concat(currentHosts.stream(), listTexts(TableKind.HOSTS, "name").stream())
-                .filter(text -> !text.isEmpty())
-                .map(Suggester::computeHostKey)
+        List<String> hosts = fields.listTexts(TableKind.VMS, "current_host");
+        List<String> texts = fields.listCellTexts(TableKind.VMS, header);
+        return IntStream.range(0, hosts.size())
+                .filter(index -> fields.namesHosts(texts.get(index))
+                        && !SuggestedFields.computeHostKey(texts.get(index))
+                                .equals(SuggestedFields.computeHostKey(hosts.get(index))))
+                .mapToObj(texts::get)
                 .collect(toSet());
-        List<String> texts = listCellTexts(TableKind.VMS, header);
-        Set<String> otherHosts = new LinkedHashSet<>();
-        for (int index = 0; index < texts.size(); index++) {
-            String key = computeHostKey(texts.get(index));
-            if (hostKeys.contains(key)
-                    && (currentHosts.isEmpty() || !key.equals(computeHostKey(currentHosts.get(index))))) {
-                otherHosts.add(texts.get(index));
-            }
-        }
-        return otherHosts;
-    }
-
-    private static String computeHostKey(String name) {
-        return normalizeName(HostNameChecks.removeDomain(name));
-    }
-
-    private boolean namesOtherHosts(Undeclared.Column column) {
-        return 2 * listOtherHosts(column.header()).size() >= column.texts().size();
     }
 
     private void suggestEnumeration(Undeclared.Column column, Alias alias) {
-        getHeaders(column.table()).putIfAbsent(normalizeName(alias.field()), column.header());
+        fields.addField(column.table(), alias.field(), column.header());
         boolean isFlag = alias.values() == Aliases.Values.FLAG;
         suggestValues(
                 column.table(),
@@ -448,7 +419,7 @@ final class Suggester {
             values.put(
                     isIgnored && !ValueAliases.dependsOnValue(tag) ? Tags.getKey(tag) : tag, mayBeGroup ? "" : effect);
         }
-        for (String text : listCellTexts(TableKind.VMS, header)) {
+        for (String text : fields.listCellTexts(TableKind.VMS, header)) {
             List<String> words = Tags.splitTags(text, options.reading()).stream()
                     .filter(tag -> tag.indexOf('=') < 0 && Tags.IGNORE.equals(values.get(tag)))
                     .toList();
@@ -481,15 +452,14 @@ final class Suggester {
     }
 
     /** A resource needs a capacity, and a kind if a VM may be stopped. */
-    private void suggestResources(Set<String> resources) {
-        List<String> names = List.copyOf(resources);
+    private void suggestResources() {
         undeclared
                 .findTable(TableKind.VMS)
                 .ifPresent(vms -> vms.binding().resourceColumns().stream()
                         .filter(column -> column.origin() == BoundColumn.Origin.CANONICAL
-                                && !OptionValues.containsName(
-                                        names, column.field().name())
-                                && !names.isEmpty()
+                                && !isPlanned(column.field().name())
+                                && !resources.isEmpty()
+                                && !isFiltered(column.header())
                                 && vms.table().hasValue(column.index()))
                         .forEach(column -> {
                             Undeclared.Column unplanned = new Undeclared.Column(
@@ -497,7 +467,7 @@ final class Suggester {
                                     column.header(),
                                     vms.table().listDistinctTexts(column.index()),
                                     false);
-                            if (column.field().name().equals("gpu") && hasField(TableKind.VMS, "current_host")) {
+                            if (column.field().name().equals("gpu") && fields.hasField(TableKind.VMS, "current_host")) {
                                 suggestEnumeration(
                                         unplanned,
                                         Aliases.findAlias(TableKind.VMS, "gpu").orElseThrow());
@@ -511,7 +481,8 @@ final class Suggester {
                                         "");
                             }
                         }));
-        if (!hasField(TableKind.VMS, "state") && options.reading().stopped().isEmpty()) {
+        if (!fields.hasField(TableKind.VMS, "state")
+                && options.reading().stopped().isEmpty()) {
             return;
         }
         for (String name : resources) {
@@ -527,20 +498,18 @@ final class Suggester {
 
     /** Storage is the safe kind, since every row then counts. */
     private static ResourceKind suggestKind(String name) {
-        if (name.matches("running.*|.*(iops|speed|bandwidth|throughput|network|gpu).*")) {
+        if (name.matches("running.*|.*(iops|bps|speed|bandwidth|throughput|network|gpu).*")) {
             return ResourceKind.RUNTIME;
         }
-        return Aliases.findAlias(TableKind.HOSTS, name)
-                .map(alias -> ResourceKind.CANONICAL_KINDS.get(alias.field()))
-                .orElse(ResourceKind.STORAGE);
+        return Aliases.findResource(name).map(ResourceKind.CANONICAL_KINDS::get).orElse(ResourceKind.STORAGE);
     }
 
-    private void addMapping(Undeclared.Column column, String field, Map<String, String> values) {
-        getHeaders(column.table()).putIfAbsent(normalizeName(field), column.header());
+    private void addMapping(Undeclared.Column column, String field) {
+        fields.addField(column.table(), field, column.header());
         addSuggestion(
                 describeColumn(column.table(), column.header()),
                 column.texts(),
-                createSchema(column.table(), new ColumnSchema(column.header(), field, "", values)),
+                createSchema(column.table(), new ColumnSchema(column.header(), field)),
                 "");
     }
 
@@ -553,9 +522,11 @@ final class Suggester {
     }
 
     private void addText(String subject, List<String> samples, InputSchema.Builder schema) {
-        boolean isRestriction =
-                Stream.concat(Stream.of(subject), samples.stream()).anyMatch(Suggester::mentionsRestriction);
-        addSuggestion(subject, samples, schema, isRestriction ? RULE_DOUBT : "");
+        boolean isRestriction = Stream.concat(Stream.of(subject), samples.stream())
+                .anyMatch(text -> mentionsRestriction(text)
+                        || text.matches("(?is).*(struck through|sheet \"(esxi? ?)?(hosts|nodes|rules|drs)\")")
+                        || Aliases.isRuleHeader(text));
+        addSuggestion(subject, samples, schema, isRestriction ? ColumnDoubts.RULE : "");
     }
 
     private static boolean mentionsRestriction(String text) {

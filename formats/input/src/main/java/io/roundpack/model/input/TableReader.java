@@ -1,6 +1,7 @@
 package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
+import static io.roundpack.model.Names.normalizeName;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.math.LongMath;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -49,8 +51,13 @@ final class TableReader {
         reading = options.reading();
     }
 
-    /** {@code typedOptions} are those that the run stores, which the hosts file has not completed. */
-    List<Workload> readWorkloads(String sha256, InputOptions typedOptions) {
+    /**
+     * Reads the table.
+     *
+     * @param typedOptions those that the run stores, which the hosts file has not completed
+     * @param hostsRequireMark whether the hosts file is refused without --decimal-mark
+     */
+    List<Workload> readWorkloads(String sha256, InputOptions typedOptions, BooleanSupplier hostsRequireMark) {
         vmTable.checkResourceColumns(options, binding);
         SizeLimits.checkWorkloadSize(
                 /* row= */ 1, /* vmCount= */ 0, options.host().size());
@@ -60,8 +67,8 @@ final class TableReader {
         UnplannedRows unplannedRows = new UnplannedRows(table, binding, roles, hosts, errors);
         List<Cell> nameCells = binding.readNames(table);
         errors.setRowNames(nameCells);
-        List<ResourceColumn> columns =
-                new ResourceReader(options, binding, errors).readColumns(table, allRows, unplannedRows);
+        List<ResourceColumn> columns = new ResourceReader(options, binding, errors)
+                .readColumns(table, allRows, unplannedRows, hostsRequireMark);
         List<Optional<String>> currentHosts = binding.readCells(table, VmFields.CURRENT_HOST)
                 .map(new LabelReader(reading, errors)::parseNames)
                 .orElse(Collections.nCopies(nameCells.size(), Optional.empty()));
@@ -264,15 +271,25 @@ final class TableReader {
         Table rows = allRows.selectRows(clusterByRow::containsKey);
         for (BoundColumn column : columns) {
             Map<Optional<String>, Cell> firstCells = new HashMap<>();
+            // A VM without a host must also agree with the hosts that it may get.
+            hosts.records().stream()
+                    .filter(host -> host.state().acceptsVms())
+                    .forEach(host -> host.sites().forEach((header, text) -> {
+                        if (normalizeName(header).equals(normalizeName(column.header())) && !text.isEmpty()) {
+                            firstCells.putIfAbsent(
+                                    clusters.getHostCluster(host.name()), new Cell(0, header, text, false));
+                        }
+                    }));
             for (Cell cell : column.readCells(rows)) {
                 Cell first = LabelChecker.isEmpty(cell.text(), reading)
                         ? cell
                         : firstCells.computeIfAbsent(
                                 clusterByRow.getOrDefault(cell.row(), Optional.empty()), key -> cell);
-                if (cell.isUnreadable() || !first.text().equals(cell.text())) {
+                if (cell.isUnreadable() || !first.text().equalsIgnoreCase(cell.text())) {
                     errors.addError(cell.createError(
-                            "differs from another row of its cluster",
-                            " (" + quoteText(first.text()) + " in row " + first.row()
+                            "differs within its cluster",
+                            " (" + quoteText(first.text())
+                                    + (first.row() == 0 ? " in --hosts" : " in row " + first.row())
                                     + "), and VMs may not move between them. "
                                     + (binding.findColumn(VmFields.CLUSTER).isPresent()
                                             ? "Give each part its own cluster name."

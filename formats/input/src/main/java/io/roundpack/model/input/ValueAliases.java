@@ -26,14 +26,15 @@ record ValueAliases(TableKind table, Aliases.Alias alias, List<String> texts, bo
     private static final String OCCUPYING =
             "pending|new|planned|staged|ready|ok|normal|healthy|warning|degraded|paused|build|.*creating|.*backoff";
     private static final String UNSET = "off|disabled|un(locked)?|not?(locked|configured|enabled|protected)?";
-    private static final String PROHIBITION =
-            "never|off|disabled|manual|forbidden|denied|blocked|impossible|unsupported|pinned|no(t.*)?|false";
+    private static final String PERMISSION =
+            "on|enabled|allow.*|migratable|supported|.*automat.*|asspecified.*|default|inherit.*";
 
     private static final ImmutableMap<String, String> HOST_STATES = ImmutableMap.of(
-            "on|connected|up|ready|enabled|powered?on|online|active|normal|ok|running|eligible|healthy|operational|novacompute",
+            "on|connected|up|ready|enabled|powered?on|online|active|normal|ok|running|eligible|healthy|operational|inuse|production|green|verbunden|novacompute",
                     "on",
             "off|powered?off|standby", "off",
-            ".*(maintenance(mode)?|schedulingdisabled)|drain(ed|ing)?|disabled|ineligible|cordoned", "maintenance",
+            ".*(maintenance(mode)?|schedulingdisabled)|drain(ed|ing)?|disabled|ineligible|cordoned|wartung.*",
+                    "maintenance",
             "disconnected|notresponding|down|notready|unknown|offline|unreachable|alert|nonresponsive|failed|dead",
                     "disconnected",
             "nova.+", "excluded");
@@ -55,11 +56,11 @@ record ValueAliases(TableKind table, Aliases.Alias alias, List<String> texts, bo
         return switch (alias.values()) {
             case NONE -> Optional.empty();
             case FLAG ->
-                table == TableKind.HOSTS && !isUnset && !Flags.isTrue(text)
+                table == TableKind.HOSTS && (key.matches("(dis|en)abled") || !(isUnset || Flags.isTrue(text)))
                         ? Optional.empty()
                         : Optional.of(Boolean.toString(!isUnset));
             case INVERTED_FLAG -> Optional.of(Boolean.toString(!Flags.isTrue(text)));
-            case POLICY -> Optional.of(Boolean.toString(Flags.isFalse(text) || key.matches(PROHIBITION)));
+            case POLICY -> Optional.of(Boolean.toString(!Flags.isTrue(text) && !key.matches(PERMISSION)));
             case STATE_IF_TRUE ->
                 isUnset
                         ? Optional.of("ignore")
@@ -77,10 +78,7 @@ record ValueAliases(TableKind table, Aliases.Alias alias, List<String> texts, bo
     }
 
     private Optional<String> suggestHostState(String key) {
-        Optional<String> state = HOST_STATES.entrySet().stream()
-                .filter(entry -> key.matches(entry.getKey()))
-                .map(Map.Entry::getValue)
-                .findFirst();
+        Optional<String> state = findHostState(key);
         if (table == TableKind.HOSTS) {
             return state;
         }
@@ -116,6 +114,24 @@ record ValueAliases(TableKind table, Aliases.Alias alias, List<String> texts, bo
             return "ignore";
         }
         return key.matches("unknown|notresponding|unreachable|disconnected") ? "unknown" : "pinned";
+    }
+
+    static boolean isPowerState(String text) {
+        return simplifyText(text).matches("running|powered(on|off)|stopped|shutoff");
+    }
+
+    static boolean closesHost(String text) {
+        return !text.equalsIgnoreCase("disabled")
+                && findHostState(simplifyText(text))
+                        .filter(state -> state.matches("maintenance|disconnected"))
+                        .isPresent();
+    }
+
+    private static Optional<String> findHostState(String key) {
+        return HOST_STATES.entrySet().stream()
+                .filter(entry -> key.matches(entry.getKey()))
+                .map(Map.Entry::getValue)
+                .findFirst();
     }
 
     private boolean hasText(String pattern) {

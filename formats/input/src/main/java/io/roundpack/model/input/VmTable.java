@@ -86,8 +86,11 @@ record VmTable(HeaderMatch match, Table table, Binding binding, List<RowExceptio
                         .orElseThrow())
                 .forEach(columns::add);
         Stream.concat(
+                        // The header must stay the same when the advice for a rule's column is accepted.
                         declared.columns().stream()
-                                .filter(column -> !column.isIgnored())
+                                .filter(column -> !column.isIgnored()
+                                        && !column.field().isEmpty()
+                                        && !Aliases.isRuleHeader(column.header()))
                                 .map(ColumnSchema::header),
                         filters.stream().map(RowFilter::header))
                 .map(List::of)

@@ -57,12 +57,24 @@ public final class WorkloadReader {
         }
         BoundInput input = BoundInput.bindFile(path, file, typedOptions);
         InputFile.prefixErrors(path, input::checkDeclarations);
-        HostsFile hosts =
-                input.sources().readHosts(input.vms().table(), input.vms().binding(), input.errors());
+        HostsFile hosts = input.readHosts();
         return InputFile.prefixErrors(
                 path,
                 () -> new TableReader(input.vms(), hosts, input.errors())
-                        .readWorkloads(file.computeSha256(), input.options()));
+                        .readWorkloads(
+                                file.computeSha256(),
+                                input.options(),
+                                () -> requiresMarkForHosts(path, file, typedOptions)));
+    }
+
+    private static boolean requiresMarkForHosts(Path path, InputFile file, InputOptions options) {
+        try {
+            var unused = BoundInput.bindFile(path, file, options.withDecimalMark(null))
+                    .readHosts();
+            return false;
+        } catch (BadInputException e) {
+            return true;
+        }
     }
 
     /**
