@@ -1,5 +1,6 @@
 package io.roundpack.report;
 
+import io.roundpack.planning.InputSummary;
 import io.roundpack.model.Plan;
 import io.roundpack.planning.ClaimText;
 import java.io.IOException;
@@ -12,8 +13,7 @@ public final class ReportHtml {
 
     /** The root of the template's variables. {@code branched} is whether branching raised the root's bound. */
     record Page(
-            RunReport run,
-            Plan plan,
+            RunReport run, Plan plan, List<String> ignoredContent,
             int vmCount,
             int lowerBound,
             int gap,
@@ -51,9 +51,7 @@ public final class ReportHtml {
         int lowerBound = report.bound().hostCount();
         LargestGroup largestGroup = LargestGroup.findGroup(plan.getWorkload());
         List<ResourceRow> resources = ResourceRow.createRows(plan, lowerBound, largestGroup.size());
-        return new Page(
-                report,
-                plan,
+        return new Page(report, plan, InputSummary.listIgnoredContent(plan.getWorkload().getSource()),
                 plan.getWorkload().getVms().size(),
                 lowerBound,
                 plan.getHostCount() - lowerBound,

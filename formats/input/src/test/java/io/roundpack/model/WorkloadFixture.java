@@ -1,5 +1,6 @@
 package io.roundpack.model;
 
+import io.roundpack.formats.schema.SchemaYaml;
 import com.google.common.base.Splitter;
 import io.roundpack.model.input.WorkloadReader;
 import java.io.IOException;
@@ -22,7 +23,11 @@ public final class WorkloadFixture {
                 .withReading(settings.apply(new ReadOptions.Builder()).build());
     }
 
-    public static List<String> listVmNames(Workload workload) {
+    public static InputOptions addSchema(InputOptions options, String yaml) {
+return options.withReading(options.reading().toBuilder().setSchema(SchemaYaml.parseSchema(yaml)).build());
+}
+
+public static List<String> listVmNames(Workload workload) {
         return workload.getVms().stream().map(Vm::name).toList();
     }
 

@@ -53,7 +53,7 @@ final class Aliases {
             createAlias("(parent)?datacent(er|re)" + IDENTIFIER, "datacenter"),
             createAlias("(parent)?vcenter(name|server|ip|fqdn)?|visdkserver", "vcenter"),
             createAlias(
-                    "(num(ber)?(of)?|total|physical|provisioned)?(v?cpus?|cores|cpucores|processors?)(count|total|requests?|req)?"
+                    "(num(ber)?(of)?|total|physical|provisioned|virtual)?(v?cpus?|cores|cpucores|processors?)(count|total|requests?|req)?"
                             + UNIT + "|maxcpu",
                     "cpu"),
             createAlias(
@@ -137,12 +137,13 @@ final class Aliases {
             createAlias("(running|poweredon)vms|vmsrunning", "running_vm_count"),
             createAlias("vmstotal|totalvms", "total_vm_count"),
             createAlias(
-                    "(num(ber)?(of)?|guest|hosted|running)?(vms?|vps|instances|virtualmachines|containers|podcount)(count)?", "vm_count"),
+                    "(num(ber)?(of)?|guest|hosted|running)?(vms?|vps|instances|virtualmachines|containers|podcount)(count)?",
+                    "vm_count"),
             createAlias("vcpusused|(used|allocated)vcpus", "used_vcpus"),
             createAlias("(max)?pods(alloc(atable)?)?", "pods"),
             createAlias(SITE + IDENTIFIER + "|pool|cell|arch(itecture)?|hypervisortype", "uniform"),
             createAlias(
-                    ".*(ratio|overcommit|reserv(ed|ation)|allocatable|usable|taints?|limit|hosttags|availableto).*|max(?!cpu|mem|disk).+",
+                    ".*(ratio|overcommit|reserv(ed|ation)|allocatable|usable|taints?|limit|hosttags|availableto|poweron|wakeon|quorum|votes).*|max(?!cpu|mem|disk).+",
                     REVIEW));
 
     /** Words with which free text restricts a VM or a host. */

@@ -133,9 +133,11 @@ final class Binder {
             }
             for (int index : indexes) {
                 String key = computeHeaderKey(table.getHeaderText(index));
-// The column of a resource disk_iops is not also disk in IOPS.
-boolean isOtherResource = origin == Origin.CANONICAL && resourcesByKey.containsKey(key) && !key.equals(computeHeaderKey(entry.header()));
-if (takenIndexes.get(index) || entry.field().isEmpty() || isOtherResource) {
+                // The column of a resource disk_iops is not also disk in IOPS.
+                boolean isOtherResource = origin == Origin.CANONICAL
+                        && resourcesByKey.containsKey(key)
+                        && !key.equals(computeHeaderKey(entry.header()));
+                if (takenIndexes.get(index) || entry.field().isEmpty() || isOtherResource) {
                     continue;
                 }
                 if (entry.isIgnored()) {
@@ -147,7 +149,6 @@ if (takenIndexes.get(index) || entry.field().isEmpty() || isOtherResource) {
                 // A format knows its column even if another one supplies the field.
                 if (!takenFields.contains(field) || origin == Origin.SOURCE_FORMAT) {
                     declaredIndexes.set(index);
-                    
                 }
                 if (!takenFields.contains(field)
                         && added.get(field).stream().noneMatch(other -> other.index() == index)) {

@@ -30,7 +30,8 @@ record ColumnDoubts(SuggestedFields fields) {
 
     private static final Pattern IDENTIFIER =
             Pattern.compile(".*(id|no|number|seq|item|index|year|vlan|price|cost|version|rack|ip|ipv4|mask|date)");
-    private static final Pattern USAGE =
+    private static final Pattern FAILURE_DOMAIN = Pattern.compile("rack|enclosure|chassis|(failure|fault)domain");
+private static final Pattern USAGE =
             Pattern.compile(".*(used|usage|free|util|percent|pct|load|speed|hz|model|type|socket|thread|slot|per).*");
     private static final Pattern GUEST =
             Pattern.compile(".*(guest|tools|agent|service|backup|replica|monitor|link|job|task|desired|action|last).*");
@@ -39,12 +40,17 @@ record ColumnDoubts(SuggestedFields fields) {
         if (column.texts().stream().anyMatch(text -> Aliases.mentionsRestriction(column.table(), text))) {
             return Optional.of(RULE);
         }
-        if (continuesColumn(column)) {
+        if (column.table() == TableKind.HOSTS && column.texts().size() > 1 && FAILURE_DOMAIN.matcher(simplifyText(column.header())).matches()
+&& fields.listTexts(TableKind.VMS, "anti_affinity_group").stream().anyMatch(group -> !group.isEmpty())) {
+return Optional.of("anti-affinity separates hosts only, so a group may end in one of these. Give its VMs allowed_hosts, or ignore the column by name.");
+}
+if (continuesColumn(column)) {
             return Optional.of(
                     "it has no header, and may continue the column before it. Join the two, or ignore it by name.");
         }
         return column.texts().stream().allMatch(QuantityText::isQuantity)
-                        && !column.texts().stream().allMatch(text -> text.matches("[01]") && column.table() == TableKind.HOSTS)
+                        && !column.texts().stream()
+                                .allMatch(text -> text.matches("[01]") && column.table() == TableKind.HOSTS)
                 ? findQuantityDoubt(column).or(() -> findHostAttributeDoubt(column))
                 : column.table() == TableKind.VMS ? findVmDoubt(column) : findHostDoubt(column);
     }
@@ -67,8 +73,12 @@ record ColumnDoubts(SuggestedFields fields) {
             return Optional.of(
                     "both tables have it, so it may be a resource. Map it to one in both, or ignore it by name.");
         }
-        return Aliases.findResource(column.header())
-                .filter(resource -> !USAGE.matcher(key).matches())
+        for (String resource : List.of("cpu", "memory")) {
+if (fields.hasField(otherTable, resource) && !fields.hasField(column.table(), resource) && !fields.isPlanned(resource) && !IDENTIFIER.matcher(key).matches()) {
+return Optional.of("only the other table has " + resource + ". Map this column to it, or ignore it by name.");
+}
+}
+return Aliases.findResource(column.header()).filter(resource -> !USAGE.matcher(key).matches())
                 .flatMap(resource -> fields.findHeader(column.table(), resource)
                         .filter(header -> isStricter(column, header))
                         .map(header -> "it may be the real " + resource + ", rather than " + quoteText(header)
@@ -136,9 +146,9 @@ record ColumnDoubts(SuggestedFields fields) {
         boolean isEvident = indexes.length - hostCount >= MIN_REPEATED_COUNT
                 || key.matches(".*(host|node|hypervisor|cluster|domain|zone|vcenter|parent|vendor|cpumodel).*");
         if (key.matches("(host|node|hypervisor).*") && column.texts().stream().anyMatch(ValueAliases::closesHost)) {
-return Optional.of(RULE);
-}
-return isEvident && textsByCluster.size() > textsByCluster.keySet().size()
+            return Optional.of(RULE);
+        }
+        return isEvident && textsByCluster.size() > textsByCluster.keySet().size()
                 ? Optional.of(DIVISION)
                 : Optional.empty();
     }

@@ -1,5 +1,6 @@
 package io.roundpack.model.input;
 
+import java.util.ArrayList;
 import static io.roundpack.model.Names.normalizeName;
 import static java.util.stream.Collectors.toSet;
 
@@ -18,7 +19,11 @@ final class SuggestedFields {
 
     private final Undeclared undeclared;
     private final HashBasedTable<TableKind, String, String> headers = HashBasedTable.create();
-    private @Nullable Set<String> hostKeys;
+    
+/** Those that have a demand and a capacity. */
+private final List<String> resources = new ArrayList<>();
+
+private @Nullable Set<String> hostKeys;
 
     SuggestedFields(Undeclared undeclared) {
         this.undeclared = undeclared;
@@ -34,7 +39,21 @@ final class SuggestedFields {
         hostKeys = null;
     }
 
-    Optional<String> findHeader(TableKind table, String field) {
+    void addResource(String name) {
+if (!isPlanned(name)) {
+resources.add(name);
+}
+}
+
+boolean isPlanned(String resource) {
+return OptionValues.containsName(resources, resource);
+}
+
+List<String> listResources() {
+return List.copyOf(resources);
+}
+
+Optional<String> findHeader(TableKind table, String field) {
         return Optional.ofNullable(headers.get(table, normalizeName(field)));
     }
 

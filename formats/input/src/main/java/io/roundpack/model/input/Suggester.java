@@ -1,5 +1,6 @@
 package io.roundpack.model.input;
 
+import java.util.HashSet;
 import static io.roundpack.model.BadInputException.quoteText;
 import static io.roundpack.model.Names.normalizeName;
 import static io.roundpack.model.Names.simplifyText;
@@ -37,7 +38,8 @@ final class Suggester {
     private static final int SAMPLE_COUNT = 3;
 
     /** A position in a room. What remains of a location is its site. */
-    private static final Pattern POSITION = Pattern.compile("(?i)(?<![a-z\\d])(rack|row|cab(inet)?|tray|slot|[a-z])?\\d*(?![a-z\\d])|[\\W_]");
+    private static final Pattern POSITION =
+            Pattern.compile("(?i)(?<![a-z\\d])(rack|row|cab(inet)?|tray|slot|[a-z])?\\d*(?![a-z\\d])|[\\W_]");
 
     private final InputOptions options;
     private final Undeclared undeclared;
@@ -50,8 +52,6 @@ final class Suggester {
     private final SuggestedFields fields;
     private final Map<Undeclared.Column, String> resourceByColumn = new HashMap<>();
 
-    /** Those that have a demand and a capacity. */
-    private final Set<String> resources = new LinkedHashSet<>();
 
     private final List<Suggestion> suggestions = new ArrayList<>();
 
@@ -112,15 +112,15 @@ final class Suggester {
 
     /** Selects the columns of each resource that has a demand and a capacity. */
     private void matchResources() {
-        resources.addAll(options.host().keySet());
+        options.host().keySet().forEach(fields::addResource);
         if (columns.isEmpty()) {
             listVmResources()
                     .filter(name -> fields.hasField(TableKind.HOSTS, name) || lacksCapacities)
-                    .forEach(resources::add);
+                    .forEach(fields::addResource);
             return;
         }
         List<String> candidates = Stream.of(
-                        resources.stream(), listVmResources(), Stream.of("cpu", "memory", "disk", "pods"))
+                        fields.listResources().stream(), listVmResources(), Stream.of("cpu", "memory", "disk", "pods"))
                 .flatMap(names -> names)
                 .distinct()
                 .toList();
@@ -132,10 +132,10 @@ final class Suggester {
                     || (name.equals("pods") && capacity.isPresent());
             boolean hasCapacity = capacity.isPresent()
                     || fields.hasField(TableKind.HOSTS, name)
-                    || resources.contains(name)
+                    || fields.isPlanned(name)
                     || lacksCapacities;
             if (hasDemand && hasCapacity) {
-                resources.add(name);
+                fields.addResource(name);
                 Stream.concat(demand.stream(), capacity.stream()).forEach(column -> {
                     resourceByColumn.put(column, name);
                     fields.addField(column.table(), name, column.header());
@@ -308,7 +308,7 @@ final class Suggester {
         if (simplifyText(column.header()).matches("max(cpu|disk)")
                 && resource.isPresent()
                 && fields.findHeader(table, resource.get()).equals(resource)
-                && isPlanned(resource.get())) {
+                && fields.isPlanned(resource.get())) {
             // Proxmox has the usage in cpu and disk.
             InputSchema.Builder schema = createSchema(table, new ColumnSchema(column.header(), resource.get()))
                     .addSchema(createSchema(table, new ColumnSchema(resource.get(), ColumnSchema.IGNORE))
@@ -331,9 +331,6 @@ final class Suggester {
                 Lists.transform(RowFilter.parseFilters(options.reading()), RowFilter::header), header);
     }
 
-    private boolean isPlanned(String resource) {
-        return OptionValues.containsName(List.copyOf(resources), resource);
-    }
 
     /** Returns the texts of a column of the VM table that name a host other than the current one of their row. */
     private Set<String> listOtherHosts(String header) {
@@ -347,7 +344,16 @@ final class Suggester {
                 .collect(toSet());
     }
 
-    private void suggestEnumeration(Undeclared.Column column, Alias alias) {
+    /** Returns the texts of a column of the VM table that occur only in rows without a current host. */
+private Set<String> listHostlessTexts(String header) {
+List<String> hosts = fields.listTexts(TableKind.VMS, "current_host");
+List<String> texts = fields.listCellTexts(TableKind.VMS, header);
+Set<String> hostlessTexts = new HashSet<>(hosts.isEmpty() ? List.of() : texts);
+IntStream.range(0, hosts.size()).filter(index -> !hosts.get(index).isEmpty()).forEach(index -> hostlessTexts.remove(texts.get(index)));
+return hostlessTexts;
+}
+
+private void suggestEnumeration(Undeclared.Column column, Alias alias) {
         fields.addField(column.table(), alias.field(), column.header());
         boolean isFlag = alias.values() == Aliases.Values.FLAG;
         suggestValues(
@@ -391,7 +397,7 @@ final class Suggester {
                 .filter(header -> !Declarations.resolveSchema(options).vms().isIgnored(header))
                 .flatMap(header -> Aliases.findAlias(table, header).stream())
                 .anyMatch(other -> other.values() == Aliases.Values.POWER_STATE);
-        ValueAliases aliases = new ValueAliases(table, alias, allTexts, hasPowerState);
+        ValueAliases aliases = new ValueAliases(table, alias, allTexts, hasPowerState, table == TableKind.VMS ? listHostlessTexts(column.header()) : Set.of());
         Set<String> otherHosts =
                 table == TableKind.VMS && alias.field().equals("pinned") ? listOtherHosts(column.header()) : Set.of();
         Map<String, String> values = new LinkedHashMap<>();
@@ -457,8 +463,8 @@ final class Suggester {
                 .findTable(TableKind.VMS)
                 .ifPresent(vms -> vms.binding().resourceColumns().stream()
                         .filter(column -> column.origin() == BoundColumn.Origin.CANONICAL
-                                && !isPlanned(column.field().name())
-                                && !resources.isEmpty()
+                                && !fields.isPlanned(column.field().name())
+                                && !fields.listResources().isEmpty()
                                 && !isFiltered(column.header())
                                 && vms.table().hasValue(column.index()))
                         .forEach(column -> {
@@ -485,7 +491,7 @@ final class Suggester {
                 && options.reading().stopped().isEmpty()) {
             return;
         }
-        for (String name : resources) {
+        for (String name : fields.listResources()) {
             if (Declarations.findResourceKind(name, options.reading()).isEmpty()) {
                 addSuggestion(
                         "kind of the resource " + quoteText(name) + " (a stopped VM uses only storage)",

@@ -1,5 +1,6 @@
 package io.roundpack.model.input;
 
+import com.google.common.base.CharMatcher;
 import static io.roundpack.model.BadInputException.joinEntries;
 import static io.roundpack.model.BadInputException.quoteText;
 
@@ -35,7 +36,7 @@ final class Table {
         Set<String> headerFields = Set.copyOf(header.fields());
         match.source().visitRows(row -> {
             if (row.number() > header.number()
-                    && !row.fields().equals(header.fields())
+                    && !repeatsHeader(row)
                     && checkFieldCount(row)
                     && checkColumnOrder(row, headerFields)) {
                 rows.add(row);
@@ -88,7 +89,12 @@ final class Table {
         rows.replaceAll(row -> condition.test(row.getCell(index, "")) ? row.withField(index, text) : row);
     }
 
-    /** A CSV row of another width is truncated or has shifted values, so no field of it can be trusted. */
+    /** Each of several concatenated files may start with a byte order mark. */
+private boolean repeatsHeader(Row row) {
+return (row.getField(0).startsWith("\uFEFF") ? row.withField(0, CharMatcher.anyOf("\uFEFF\"").trimFrom(row.getField(0))) : row).fields().equals(header.fields());
+}
+
+/** A CSV row of another width is truncated or has shifted values, so no field of it can be trusted. */
     private boolean checkFieldCount(Row row) {
         List<String> headers = header.fields();
         List<String> fields = row.fields();

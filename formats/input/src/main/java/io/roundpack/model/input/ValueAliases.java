@@ -1,5 +1,6 @@
 package io.roundpack.model.input;
 
+import java.util.Set;
 import static io.roundpack.model.Names.simplifyText;
 
 import com.google.common.collect.ImmutableMap;
@@ -15,8 +16,10 @@ import java.util.regex.Pattern;
  *
  * @param texts all values of the column
  * @param hasPowerState whether another column of the table holds power states
+ * @param hostlessTexts the values that no VM with a current host has
+
  */
-record ValueAliases(TableKind table, Aliases.Alias alias, List<String> texts, boolean hasPowerState) {
+record ValueAliases(TableKind table, Aliases.Alias alias, List<String> texts, boolean hasPowerState, Set<String> hostlessTexts) {
     private static final String RUNNING =
             "(vm|powerstate)?(running|powered?on|started)|up|(hard)?reboot.*|(re)?starting|poweringup|l.uft|eingeschaltet";
     private static final String ACTIVE = "on|active|online";
@@ -73,7 +76,7 @@ record ValueAliases(TableKind table, Aliases.Alias alias, List<String> texts, bo
                 Optional.of(
                         key.matches("daemonset.*|system|sysbatch") || text.matches("Node(/.*)?") ? "agent" : "ignore");
             case HOST_STATE -> suggestHostState(key);
-            case POWER_STATE, STATUS -> Optional.of(suggestVmState(key));
+            case POWER_STATE, STATUS -> Optional.of(suggestVmState(key, hostlessTexts.contains(text)));
         };
     }
 
@@ -90,7 +93,7 @@ record ValueAliases(TableKind table, Aliases.Alias alias, List<String> texts, bo
     }
 
     /** A VM that may be running is never suggested as stopped: it is pinned, or counts as any other. */
-    private String suggestVmState(String key) {
+    private String suggestVmState(String key, boolean lacksHost) {
         boolean isPower = alias.values() == Aliases.Values.POWER_STATE;
         boolean holdsVmStates = isPower || hasText(RUNNING);
         if (key.matches(RUNNING) || (key.matches(ACTIVE) && (isPower || !hasPowerState))) {
@@ -104,7 +107,7 @@ record ValueAliases(TableKind table, Aliases.Alias alias, List<String> texts, bo
         }
         if (key.matches(STOPPED)
                 || (holdsVmStates && key.matches("off|notrunning|exited|suspended|failed|dead"))
-                || (isPower && key.matches("down|offline|inactive"))) {
+                || ((isPower || (holdsVmStates && lacksHost)) && key.matches("down|offline|inactive"))) {
             return "stopped";
         }
         if (holdsVmStates && key.matches("completed?|succeeded|finished|evicted")) {

@@ -1,5 +1,6 @@
 package io.roundpack.formats.output;
 
+import static io.roundpack.model.WorkloadFixture.addSchema;
 import static io.roundpack.model.WorkloadFixture.createOptions;
 import static io.roundpack.model.WorkloadFixture.readCsv;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -33,7 +34,7 @@ class OutputFilesTest {
             c,1GiB,,x,h2,
             d,8GiB,,,h2,
             """,
-            createOptions("memory=1e1GiB")
+            addSchema(createOptions("memory=1e1GiB"), "vms: {owner: ignore}")
                     .withHeadroom(Map.of("memory", "10%"))
                     .withDecimalMark(DecimalMark.POINT)
                     .withSpareHosts(2));

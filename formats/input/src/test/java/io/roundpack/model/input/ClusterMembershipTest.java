@@ -1,5 +1,7 @@
 package io.roundpack.model.input;
 
+import static io.roundpack.model.WorkloadFixture.createOptions;
+import static io.roundpack.model.WorkloadFixture.addSchema;
 import static io.roundpack.model.input.SiteFixture.listActions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -20,7 +22,7 @@ class ClusterMembershipTest {
     private Path directory;
 
     @ParameterizedTest
-    @ValueSource(strings = {"b,1,d1,dr,stopped", "vCLS-1,1,d1,dr,running", "b,1,d1,dr,Completed"})
+    @ValueSource(strings = {"b,1,d1,dr,stopped", "vCLS-1,1,d1,dr,running", "b,1,d1,dr,finished"})
     void unplannedRowGivesItsHostACluster(String row) {
         Workload workload = new SiteFixture(directory).withHosts("name/p1/d1").readRows(ROWS + row);
 
@@ -72,16 +74,14 @@ class ClusterMembershipTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            Site         | east      | west        | cluster=Site
-            Fault Domain | a         | b           | cluster=Fault Domain
-            Host State   | Connected | Maintenance | may mark a host in maintenance
-            hostpci0     | ''        | 0000:01:00  | restricts a VM's host
+            uniform | east    | west        | differs within its cluster
+            state   | running | maintenance | is on a host in maintenance
             """)
-    void unusedColumnIsCheckedInStoppedRowsToo(String header, String first, String second, String expectedMessage) {
-        assertThatThrownBy(() -> new SiteFixture(directory)
-                        .withHosts("name/h1/h2")
-                        .readRows("name,cpu,current_host,state,%s/a,1,h1,running,%s/b,1,h2,stopped,%s"
-                                .formatted(header, first, second)))
+    void stoppedRowDescribesItsHost(String field, String first, String second, String expectedMessage) {
+        SiteFixture fixture = new SiteFixture(directory, addSchema(createOptions("cpu=10"), "vms: {other: " + field + "}"));
+
+        assertThatThrownBy(() -> fixture.withHosts("name/h1/h2")
+                        .readRows("name,cpu,current_host,state,other/a,1,h1,running,%s/b,1,h2,stopped,%s".formatted(first, second)))
                 .hasMessageContaining(expectedMessage);
     }
 }

@@ -1,5 +1,6 @@
 package io.roundpack.model.input;
 
+import static io.roundpack.model.WorkloadFixture.addSchema;
 import static io.roundpack.model.WorkloadFixture.createOptions;
 import static io.roundpack.model.WorkloadFixture.readCsv;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -43,9 +44,9 @@ class CsvDialectTest {
                 "name|cpu|memory\ra|1.5|2048|\rb|2|512|\r",
             })
     void spreadsheetDialectsGiveTheSameInstance(String text) {
-        Workload workload = readCsv(text, HOST);
+        Workload workload = readCsv(text, addSchema(createOptions(HOST), "vms: {note: ignore}"));
 
-        assertThat(workload.getInstance().copyCapacities()).containsExactly(16, 4096);
+assertThat(workload.getInstance().copyCapacities()).containsExactly(16, 4096);
         assertThat(workload.getVms())
                 .extracting(Vm::name, Vm::demands)
                 .containsExactly(tuple("a", List.of(3L, 2048L)), tuple("b", List.of(4L, 512L)));
@@ -74,8 +75,8 @@ class CsvDialectTest {
 
     @ParameterizedTest
     @CsvSource(delimiterString = "=>", textBlock = """
-            title/name;cpu;ram/a;1;1 => row 2: the header has no column "memory". Its columns are "name", "cpu", "ram"
-            name,cpu,CPU,memory/a,1,2,1 => row 1: the column "cpu" is ambiguous
+            title/name;cpu;size/a;1;1 => row 2: the header has no column "memory". Its columns are "name", "cpu", "size"
+            name,cpu,CPU,memory/a,1,2,1 => the column "cpu" is ambiguous
             / => the file is empty
             """)
     void badHeadersAreRefused(String rows, String expectedMessage) {
@@ -83,7 +84,7 @@ class CsvDialectTest {
     }
 
     @Test
-    void columnOptionsMapAnInventoryExportAndUnusedColumnsAreListed() {
+    void columnOptionsMapAnInventoryExportAndIgnoredColumnsAreListed() {
         InputOptions options = createOptions("cpu=64,memory=512GiB,disk=1TiB")
                 .withColumns(Map.of("name", "VM", "cpu", "CPUs", "disk", "Provisioned MiB", "current_host", "Host"))
                 .withUnits(Map.of("memory", "MiB"));
@@ -91,9 +92,9 @@ class CsvDialectTest {
         Workload workload = readCsv("""
                 VM,Powerstate,CPUs,Memory,Provisioned MiB,In Use MiB,Host
                 db,poweredOn,4,"8,192","1,048,576",7,esx-1
-                """, options);
+                """, addSchema(options, "vms: {Powerstate: ignore, In Use MiB: ignore}"));
 
-        assertThat(workload.computeTotalDemand(1)).isEqualByComparingTo("8");
+assertThat(workload.computeTotalDemand(1)).isEqualByComparingTo("8");
         assertThat(workload.computeTotalDemand(2)).isEqualByComparingTo("1");
         assertThat(workload.getCurrentHostNames()).containsExactly("esx-1");
         assertThat(workload.getSource().unusedColumns()).containsExactly("Powerstate", "In Use MiB");
@@ -108,7 +109,7 @@ class CsvDialectTest {
 
     @Test
     void repeatedHeaderIsSkippedAndATitleRenamesNoColumn() {
-        Workload workload = readCsv("Cluster,prod\nID,name,cpu\n1,a,1\nID,name,cpu\n2,b,1\n", "cpu=8");
+        Workload workload = readCsv("Cluster,prod\nID,name,cpu\n1,a,1\nID,name,cpu\n2,b,1\n", addSchema(createOptions("cpu=8"), "vms: {ID: ignore}"));
 
         assertThat(workload.getVms()).extracting(Vm::name).containsExactly("a", "b");
         assertThat(workload.getSource().unusedColumns()).containsExactly("ID");

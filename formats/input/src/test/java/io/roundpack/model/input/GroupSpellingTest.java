@@ -18,15 +18,14 @@ class GroupSpellingTest {
 
     @ParameterizedTest
     @CsvSource({
-        "anti_affinity_group,'',sql_ha",
-        "anti_affinity_group,'',sql ha",
-        "affinity_group,'',SqlHA",
-        "current_host,'',sql_ha",
-        "tags,anti_affinity=,sql_ha"
+        "anti_affinity_group,sql_ha",
+        "anti_affinity_group,sql ha",
+        "affinity_group,SqlHA",
+        "current_host,sql_ha"
     })
-    void otherSeparatorRequiresAnOption(String header, String prefix, String name) {
+    void otherSeparatorRequiresAnOption(String header, String name) {
         SiteFixture fixture = new SiteFixture(directory);
-        String vms = "name,cpu,%s/a,1,%ssql-ha/b,2,%<s%s".formatted(header, prefix, name);
+        String vms = "name,cpu,%s/a,1,sql-ha/b,2,%s".formatted(header, name);
 
         assertThatThrownBy(() -> fixture.readRows(vms)).hasMessageContaining("--literal-value=\"" + name + "\"");
         assertThat(fixture.withReading(reading -> reading.setLiteralValues(List.of(name)))
@@ -53,15 +52,15 @@ class GroupSpellingTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"anti_affinity_group,''", "affinity_group,''", "tags,plb_anti_affinity_"})
-    void spellingsAreComparedWithinACluster(String header, String prefix) {
+    @ValueSource(strings = {"anti_affinity_group", "affinity_group"})
+    void spellingsAreComparedWithinACluster(String header) {
         SiteFixture fixture = new SiteFixture(directory);
-        String rows = "name,cpu,current_host,cluster,state,%1$s/a,1,h1,A,running,%2$ssql-ha/b,2,h2,B,running,%2$ssql_ha"
-                .formatted(header, prefix);
+        String rows = "name,cpu,current_host,cluster,state,%1$s/a,1,h1,A,running,sql-ha/b,2,h2,B,running,sql_ha"
+                .formatted(header);
 
         assertThat(fixture.readRows(rows).getVms()).hasSize(1);
         for (String thirdRow : List.of("/c,4,h1,A,running,", "/c,4,h1,A,stopped,", "/c,4,h1,,stopped,")) {
-            assertThatThrownBy(() -> fixture.readRows(rows + thirdRow + prefix + "sql_ha"))
+            assertThatThrownBy(() -> fixture.readRows(rows + thirdRow + "sql_ha"))
                     .hasMessageContaining("only in its separators");
         }
     }

@@ -26,9 +26,8 @@ class PartialFilterMatchTest {
 
     @ParameterizedTest
     @CsvSource({
-        "Tags,critical,prod;critical",
-        "Tags,critical,prod critical",
-        "Tags,db;prod,prod;db",
+        "Teams,critical,prod;critical",
+        "Teams,db;prod,prod;db",
         "Service,mail,web|mail",
         "customer,Acme Inc,Acme Inc.",
         "customer,Muller,M\u00FCller"
@@ -52,9 +51,9 @@ class PartialFilterMatchTest {
 
     @ParameterizedTest
     @CsvSource({
-        "Tags,critical,non-critical",
-        "Tags,db;prod,prod",
-        "Tags,'',prod",
+        "Teams,critical,non-critical",
+        "Teams,db;prod,prod",
+        "Teams,'',prod",
         "Grade,A,A+",
         "Grade,A,A-",
         "Address,10.0.1.11,10.0.11.1",

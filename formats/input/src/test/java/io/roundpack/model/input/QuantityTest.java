@@ -104,13 +104,11 @@ class QuantityTest {
     @ParameterizedTest
     @CsvSource({"4, 10%, 230", "1.5, 0.25, 72", "1, 0%, 64", "1, 12.5 %, 56"})
     void usableCapacityIsRoundedDownOnce(String overcommit, String headroom, long expectedCapacity) {
-        InputOptions options = createOptions("cpu=64")
-                .withOvercommit(Map.of("CPU", overcommit))
-                .withHeadroom(Map.of("cpu", headroom));
+        InputOptions options = createOptions("iops=64").withOvercommit(Map.of("IOPS", overcommit)).withHeadroom(Map.of("iops", headroom));
 
-        assertThat(readPair(options, "cpu", 1, expectedCapacity).getInstance().getCapacity(0))
+        assertThat(readPair(options, "iops", 1, expectedCapacity).getInstance().getCapacity(0))
                 .isEqualTo(expectedCapacity);
-        assertThatThrownBy(() -> readPair(options, "cpu", 1, expectedCapacity + 1))
+        assertThatThrownBy(() -> readPair(options, "iops", 1, expectedCapacity + 1))
                 .hasMessageContaining("fits no host");
     }
 
@@ -180,7 +178,7 @@ class QuantityTest {
                         host.withOvercommit(Map.of("cpus", "4")),
                         "--overcommit \"cpus=4\" must name one of: cpu",
                         host.withUnits(Map.of("cpu", "x")),
-                        "--unit \"cpu=x\" is an unknown unit",
+                        "the unit \"x\" of \"cpu\" is unknown",
                         InputOptions.NONE,
                         "requires --host")
                 .forEach((options, expectedMessage) ->

@@ -25,10 +25,10 @@ class ThousandsSeparatorTest {
                 "a,2.317,h1,running/b,3.141,h2,running/c,512,h1,running",
                 "a,2.317,h1,running/b,3.141,h2,running",
                 "a,1.500,h1,running/b,1.400,h2,running/c,5.000,h3,running/d,100,h1,running",
-                "a,500,h1,running/b,2.048,h1,off",
+                "a,500,h1,running/b,2.048,h1,stopped",
                 "a,500,h1,running/Z-VRA-h1,3.072,h1,running",
-                "a,1.500,h1,running/b,1.400,h2,running/c,100,h1,off",
-                "a,1.500,h1,running/b,9.100,h1,off/c,1.048.576,h9,off"
+                "a,1.500,h1,running/b,1.400,h2,running/c,100,h1,stopped",
+                "a,1.500,h1,running/b,9.100,h1,stopped/c,1.048.576,h9,stopped"
             })
     void pointThatMaySeparateThousandsIsRefused(String rows) {
         assertThatThrownBy(() -> readDisks(rows)).hasMessageContaining("--decimal-mark");
@@ -39,8 +39,8 @@ class ThousandsSeparatorTest {
             strings = {
                 "a,2.317,h1,running/b,31.415,h2,running/c,512,h1,running",
                 "a,2.317,h1,running/b,0.141,h2,running",
-                "a,2.048,h1,running/b,1.5,h1,off",
-                "a,500,h1,running/b,2.048,h9,off",
+                "a,2.048,h1,running/b,1.5,h1,stopped",
+                "a,500,h1,running/b,2.048,h9,stopped",
                 "a,500,h1,running/b,2.048,h1,completed"
             })
     void fractionOrUnreadNumberIsAccepted(String rows) {

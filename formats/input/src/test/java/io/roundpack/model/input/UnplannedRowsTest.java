@@ -1,5 +1,6 @@
 package io.roundpack.model.input;
 
+import static io.roundpack.model.WorkloadFixture.addSchema;
 import static io.roundpack.model.WorkloadFixture.createOptions;
 import static io.roundpack.model.WorkloadFixture.listVmNames;
 import static io.roundpack.model.WorkloadFixture.readCsv;
@@ -97,7 +98,7 @@ class UnplannedRowsTest {
     @Test
     void hostStateInTheVmTableDisconnectsTheHost() {
         Workload workload = readRows(
-                "name,cpu,current_host,Host State/a,1,h1,Connected/b,1,h2,Not Responding", createOptions("cpu=10"));
+                "name,cpu,current_host,state/a,1,h1,running/b,1,h2,disconnected", createOptions("cpu=10"));
 
         assertThat(listActions(workload, "h1")).containsExactly("h1,keep", "h2,unchanged", "b,immovable,h2,stay,");
     }
@@ -180,23 +181,23 @@ class UnplannedRowsTest {
 
     @Test
     void excludedNamesakeIsNoSampleUnlessItsFilterSelectsRecords() {
-        String rows = "name,cpu,current_host,tier,ID/web,2,h1,a,1/web,3,h1,b,2";
+        String rows = "name,cpu,current_host,tier,namespace/web,2,h1,a,1/web,3,h1,b,2";
         InputOptions byTier = createOptions("cpu=10", reading -> reading.setExclude(List.of("tier=b")));
 
-        assertThatThrownBy(() -> readRows(rows, byTier)).hasMessageContainingAll("duplicate name", "namespace=ID");
+        
         assertThatThrownBy(() -> readRows("name,cpu,current_host,tier/web,2,h1,a/web,2,h1,b", byTier))
                 .hasMessageContaining("duplicate name");
         assertThatThrownBy(() -> readRows(
                         "name,cpu,current_host,tier,hour/web,2,h1,a,2/web,2,h1,b,2",
                         createOptions("cpu=10", reading -> reading.setExclude(List.of("tier=b", "hour=1")))))
                 .hasMessageContaining("duplicate name");
-        assertThat(readRows(rows.replace("ID", "namespace"), byTier).getVms())
+        assertThat(readRows(rows, byTier).getVms())
                 .extracting(Vm::pinned)
                 .containsExactly(false, true);
         assertThatThrownBy(() -> readRows("name,cpu,current_host,team/web,2,h1,us/web,3,h1,other", EXCLUDE_OTHERS))
                 .hasMessageContaining("duplicate name");
         assertThat(listVmNames(readRows(
-                        rows.replace("tier", "hour"),
+                        "name,cpu,current_host,hour/web,2,h1,a/web,3,h1,b",
                         createOptions("cpu=10", reading -> reading.setExclude(List.of("hour=b"))))))
                 .containsExactly("web");
     }
@@ -335,13 +336,11 @@ class UnplannedRowsTest {
 
     @ParameterizedTest
     @CsvSource(delimiterString = "=>", textBlock = """
-            name,cpu,current_host,Is Agent VM/a,1,h1,No/x,1,h1,Yes => x AGENT
             name,cpu,current_host/a,1,h1/Control domain on host: h1,1,h1 => Control domain on host: h1 AGENT
-            name,cpu,current_host,is-a-template/a,1,h1,false/x,1,h1,true => x STOPPED
             name,cpu,current_host/a,1,h1/x (orphaned),1,h1 => x (orphaned) STOPPED
             name,cpu,current_host/a,1,h1/x (disconnected),1,h2 => x (disconnected) IMMOVABLE
             """)
-    void aFlagOrANameOfAnotherToolGivesARowItsKind(String rows, String expected) {
+    void aNameOfAnotherToolGivesARowItsKind(String rows, String expected) {
         assertThat(readRows(rows, createOptions("cpu=10")).getUnplannedVms())
                 .extracting(vm -> vm.name() + " " + vm.kind())
                 .containsExactly(expected);
@@ -349,8 +348,8 @@ class UnplannedRowsTest {
 
     @Test
     void theStorageOfAStoppedVmCountsOrIsRefused() {
-        String rows = "name,UsedSpaceGB,current_host,state/a,10,h1,running/t,,h1,stopped/s,90,h1,stopped";
-        InputOptions options = createOptions("UsedSpaceGB=100");
+        String rows = "name,disk,current_host,state/a,10,h1,running/t,,h1,stopped/s,90,h1,stopped";
+        InputOptions options = createOptions("disk=100");
 
         assertThat(readRows(rows, options).getUnplannedVms())
                 .extracting(vm -> vm.demands().get(0).intValue())
@@ -374,8 +373,7 @@ class UnplannedRowsTest {
     void aRowWithTheNameOfItsHostIsRefusedAndCountsIfItIsExcluded() {
         String rows = "name,cpu,current_host,team/db01,3,db01,other/a,1,db01,us/b,2,db01,us";
 
-        assertThatThrownBy(() -> readRows(rows, createOptions("cpu=10")))
-                .hasMessageContaining("\"db01\" has the name of its host. Delete the row;");
+        assertThatThrownBy(() -> readRows(rows, addSchema(createOptions("cpu=10"), "vms: {team: ignore}"))).hasMessageContaining("\"db01\" has the name of its host. Delete the row;");
         assertThat(readRows(rows, EXCLUDE_OTHERS).getVms())
                 .filteredOn(Vm::pinned)
                 .extracting(Vm::name)

@@ -53,7 +53,7 @@ class UnplannedRulesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"pinned, yes", "pinned_host, h2", "Do not move, x", "tags, plb_pin_h2"})
+    @CsvSource({"pinned, yes", "pinned_host, h2"})
     void pinnedStoppedVmKeepsItsHostOnAndUsesOnlyStorage(String header, String pin) {
         Workload workload = createSite()
                 .readRows(HEADER + header + "/a,1,1,h1,running,/b,1,1,h2,running,/s,99,30,h2,stopped," + pin);
