@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.common.base.Splitter;
 import io.roundpack.cli.input.InputOptionsMixin;
-import io.roundpack.formats.output.PlanCsv;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.Vm;
@@ -52,7 +51,8 @@ class AdviceTest {
     }
 
     private String getRefusal(List<String> arguments) {
-        return String.valueOf(catchThrowableOfType(BadInputException.class, () -> readInput(arguments)).getMessage());
+        return String.valueOf(catchThrowableOfType(BadInputException.class, () -> readInput(arguments))
+                .getMessage());
     }
 
     private static List<String> splitAdvice(String refusal) throws IOException {
@@ -61,20 +61,29 @@ class AdviceTest {
         try (OutputStream script = shell.getOutputStream()) {
             script.write(("printf '%s\\n' " + advice).getBytes(UTF_8));
         }
-        return Splitter.on('\n').omitEmptyStrings().splitToList(new String(shell.getInputStream().readAllBytes(), UTF_8));
+        return Splitter.on('\n')
+                .omitEmptyStrings()
+                .splitToList(new String(shell.getInputStream().readAllBytes(), UTF_8));
     }
 
     /** Returns one word for each rule of a VM or host. */
     private static String describeRules(List<Workload> workloads) {
-        List<String> words = new ArrayList<>(workloads.size() > 1 ? List.of("clusters=" + workloads.size()) : List.of());
+        List<String> words =
+                new ArrayList<>(workloads.size() > 1 ? List.of("clusters=" + workloads.size()) : List.of());
         for (Workload workload : workloads) {
             for (Vm vm : workload.getVms()) {
-                Stream.of(vm.pinned() ? List.of("pinned") : List.<String>of(), vm.antiAffinityGroups(), vm.requiredLabels(), vm.allowedHosts())
+                Stream.of(
+                                vm.pinned() ? List.of("pinned") : List.<String>of(),
+                                vm.antiAffinityGroups(),
+                                vm.requiredLabels(),
+                                vm.allowedHosts())
                         .flatMap(rules -> rules.stream())
                         .forEach(rule -> words.add(vm.name() + ":" + rule));
             }
             workload.getUnplannedVms().forEach(vm -> words.add(vm.name() + ":" + vm.kind()));
-            workload.getInventory().stream().filter(host -> !host.acceptsVms()).forEach(host -> words.add(host.name() + ":" + host.state()));
+            workload.getInventory().stream()
+                    .filter(host -> !host.acceptsVms())
+                    .forEach(host -> words.add(host.name() + ":" + host.state()));
         }
         return String.join(" ", words);
     }
@@ -99,13 +108,16 @@ class AdviceTest {
             PossibleOwners              | h1;h2      | h2                      | a:h1 a:h2 b:h2
             Parent Cluster              | prod       | test                    | clusters=2
             """)
-    void adviceAndDraftKeepTheRuleOfAColumn(String header, String first, String second, String expectedRules) throws IOException {
-        List<String> arguments = writeFiles("VM Name,vCPUs,Host,%s ; a,1,h1,%s ; b,2,h2,%s ; c,3,h2,".formatted(header, first, second), "");
+    void adviceAndDraftKeepTheRuleOfAColumn(String header, String first, String second, String expectedRules)
+            throws IOException {
+        List<String> arguments = writeFiles(
+                "VM Name,vCPUs,Host,%s ; a,1,h1,%s ; b,2,h2,%s ; c,3,h2,".formatted(header, first, second), "");
         String draft = WorkloadReader.draftSchema(directory.resolve("vms.csv"), parseOptions(arguments));
         Path schema = Files.writeString(directory.resolve("schema.yaml"), draft.replace("!unresolved", ""));
 
         for (List<String> declarations : List.of(splitAdvice(getRefusal(arguments)), List.of("--schema=" + schema))) {
-            assertThat(describeRules(readInput(Stream.concat(arguments.stream(), declarations.stream()).toList())))
+            assertThat(describeRules(readInput(Stream.concat(arguments.stream(), declarations.stream())
+                            .toList())))
                     .startsWith(expectedRules)
                     .matches(rules -> rules.isEmpty() == expectedRules.isEmpty());
         }
@@ -141,8 +153,10 @@ class AdviceTest {
             Owner        | ann       | bob                    | name,state ; h1,on ; h2,broken
             Owner        | ann       | bob                    | name,labels ; h1,zone=a ; h2,zone=b
             """)
-    void adviceDoesNotIgnoreAPossibleRestriction(String header, String first, String second, String hosts) throws IOException {
-        List<String> arguments = writeFiles("name,cpu,current_host,%s ; a,1,h1,%s ; b,2,h2,%s".formatted(header, first, second), hosts);
+    void adviceDoesNotIgnoreAPossibleRestriction(String header, String first, String second, String hosts)
+            throws IOException {
+        List<String> arguments =
+                writeFiles("name,cpu,current_host,%s ; a,1,h1,%s ; b,2,h2,%s".formatted(header, first, second), hosts);
         arguments.addAll(splitAdvice(getRefusal(arguments)));
 
         assertThat(getRefusal(arguments)).contains("Needs a decision").doesNotContain("\n  --");
@@ -159,7 +173,8 @@ class AdviceTest {
                     .map(text -> '"' + text.substring(1, text.length() - 1).replace("\"", "\"\"") + '"')
                     .limit(2)
                     .toList();
-            List<String> arguments = writeFiles("name,cpu,current_host,%s,Do not move ; a,1,h1,x,%s".formatted(texts.toArray()), "");
+            List<String> arguments =
+                    writeFiles("name,cpu,current_host,%s,Do not move ; a,1,h1,x,%s".formatted(texts.toArray()), "");
             arguments.addAll(splitAdvice(getRefusal(arguments)));
 
             assertThat(describeRules(readInput(arguments))).as("%s", texts).isEqualTo("a:pinned");

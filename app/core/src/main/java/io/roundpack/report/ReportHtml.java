@@ -1,8 +1,8 @@
 package io.roundpack.report;
 
-import io.roundpack.planning.InputSummary;
 import io.roundpack.model.Plan;
 import io.roundpack.planning.ClaimText;
+import io.roundpack.planning.InputSummary;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +13,9 @@ public final class ReportHtml {
 
     /** The root of the template's variables. {@code branched} is whether branching raised the root's bound. */
     record Page(
-            RunReport run, Plan plan, List<String> ignoredContent,
+            RunReport run,
+            Plan plan,
+            List<String> ignoredContent,
             int vmCount,
             int lowerBound,
             int gap,
@@ -51,7 +53,10 @@ public final class ReportHtml {
         int lowerBound = report.bound().hostCount();
         LargestGroup largestGroup = LargestGroup.findGroup(plan.getWorkload());
         List<ResourceRow> resources = ResourceRow.createRows(plan, lowerBound, largestGroup.size());
-        return new Page(report, plan, InputSummary.listIgnoredContent(plan.getWorkload().getSource()),
+        return new Page(
+                report,
+                plan,
+                InputSummary.listIgnoredContent(plan.getWorkload().getSource()),
                 plan.getWorkload().getVms().size(),
                 lowerBound,
                 plan.getHostCount() - lowerBound,

@@ -49,7 +49,8 @@ public final class SiteReport {
             List<String> risks,
             String failures,
             List<Cluster> clusters,
-            List<String> ignoredContent, String inputSha256) {}
+            List<String> ignoredContent,
+            String inputSha256) {}
 
     private SiteReport() {}
 
@@ -88,7 +89,10 @@ public final class SiteReport {
                         outcome,
                         siteRisks,
                         hasMoves ? PlanRisks.describeFailures(plans) : "",
-                        clusters, InputSummary.listIgnoredContent(plans.get(0).getWorkload().getSource()), plans.get(0).getWorkload().getSource().sha256()));
+                        clusters,
+                        InputSummary.listIgnoredContent(
+                                plans.get(0).getWorkload().getSource()),
+                        plans.get(0).getWorkload().getSource().sha256()));
     }
 
     private static Totals sumResults(List<RunResult> results) {

@@ -1,7 +1,7 @@
 package io.roundpack.model;
 
-import io.roundpack.formats.schema.SchemaYaml;
 import com.google.common.base.Splitter;
+import io.roundpack.formats.schema.SchemaYaml;
 import io.roundpack.model.input.WorkloadReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,10 +24,12 @@ public final class WorkloadFixture {
     }
 
     public static InputOptions addSchema(InputOptions options, String yaml) {
-return options.withReading(options.reading().toBuilder().setSchema(SchemaYaml.parseSchema(yaml)).build());
-}
+        return options.withReading(options.reading().toBuilder()
+                .setSchema(SchemaYaml.parseSchema(yaml))
+                .build());
+    }
 
-public static List<String> listVmNames(Workload workload) {
+    public static List<String> listVmNames(Workload workload) {
         return workload.getVms().stream().map(Vm::name).toList();
     }
 

@@ -31,7 +31,7 @@ record ColumnDoubts(SuggestedFields fields) {
     private static final Pattern IDENTIFIER =
             Pattern.compile(".*(id|no|number|seq|item|index|year|vlan|price|cost|version|rack|ip|ipv4|mask|date)");
     private static final Pattern FAILURE_DOMAIN = Pattern.compile("rack|enclosure|chassis|(failure|fault)domain");
-private static final Pattern USAGE =
+    private static final Pattern USAGE =
             Pattern.compile(".*(used|usage|free|util|percent|pct|load|speed|hz|model|type|socket|thread|slot|per).*");
     private static final Pattern GUEST =
             Pattern.compile(".*(guest|tools|agent|service|backup|replica|monitor|link|job|task|desired|action|last).*");
@@ -40,11 +40,15 @@ private static final Pattern USAGE =
         if (column.texts().stream().anyMatch(text -> Aliases.mentionsRestriction(column.table(), text))) {
             return Optional.of(RULE);
         }
-        if (column.table() == TableKind.HOSTS && column.texts().size() > 1 && FAILURE_DOMAIN.matcher(simplifyText(column.header())).matches()
-&& fields.listTexts(TableKind.VMS, "anti_affinity_group").stream().anyMatch(group -> !group.isEmpty())) {
-return Optional.of("anti-affinity separates hosts only, so a group may end in one of these. Give its VMs allowed_hosts, or ignore the column by name.");
-}
-if (continuesColumn(column)) {
+        if (column.table() == TableKind.HOSTS
+                && column.texts().size() > 1
+                && FAILURE_DOMAIN.matcher(simplifyText(column.header())).matches()
+                && fields.listTexts(TableKind.VMS, "anti_affinity_group").stream()
+                        .anyMatch(group -> !group.isEmpty())) {
+            return Optional.of(
+                    "anti-affinity separates hosts only, so a group may end in one of these. Give its VMs allowed_hosts, or ignore the column by name.");
+        }
+        if (continuesColumn(column)) {
             return Optional.of(
                     "it has no header, and may continue the column before it. Join the two, or ignore it by name.");
         }
@@ -74,11 +78,16 @@ if (continuesColumn(column)) {
                     "both tables have it, so it may be a resource. Map it to one in both, or ignore it by name.");
         }
         for (String resource : List.of("cpu", "memory")) {
-if (fields.hasField(otherTable, resource) && !fields.hasField(column.table(), resource) && !fields.isPlanned(resource) && !IDENTIFIER.matcher(key).matches()) {
-return Optional.of("only the other table has " + resource + ". Map this column to it, or ignore it by name.");
-}
-}
-return Aliases.findResource(column.header()).filter(resource -> !USAGE.matcher(key).matches())
+            if (fields.hasField(otherTable, resource)
+                    && !fields.hasField(column.table(), resource)
+                    && !fields.isPlanned(resource)
+                    && !IDENTIFIER.matcher(key).matches()) {
+                return Optional.of(
+                        "only the other table has " + resource + ". Map this column to it, or ignore it by name.");
+            }
+        }
+        return Aliases.findResource(column.header())
+                .filter(resource -> !USAGE.matcher(key).matches())
                 .flatMap(resource -> fields.findHeader(column.table(), resource)
                         .filter(header -> isStricter(column, header))
                         .map(header -> "it may be the real " + resource + ", rather than " + quoteText(header)

@@ -1,11 +1,11 @@
 package io.roundpack.model.input;
 
-import java.util.ArrayList;
 import static io.roundpack.model.Names.normalizeName;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.HashBasedTable;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -19,11 +19,11 @@ final class SuggestedFields {
 
     private final Undeclared undeclared;
     private final HashBasedTable<TableKind, String, String> headers = HashBasedTable.create();
-    
-/** Those that have a demand and a capacity. */
-private final List<String> resources = new ArrayList<>();
 
-private @Nullable Set<String> hostKeys;
+    /** Those that have a demand and a capacity. */
+    private final List<String> resources = new ArrayList<>();
+
+    private @Nullable Set<String> hostKeys;
 
     SuggestedFields(Undeclared undeclared) {
         this.undeclared = undeclared;
@@ -40,20 +40,20 @@ private @Nullable Set<String> hostKeys;
     }
 
     void addResource(String name) {
-if (!isPlanned(name)) {
-resources.add(name);
-}
-}
+        if (!isPlanned(name)) {
+            resources.add(name);
+        }
+    }
 
-boolean isPlanned(String resource) {
-return OptionValues.containsName(resources, resource);
-}
+    boolean isPlanned(String resource) {
+        return OptionValues.containsName(resources, resource);
+    }
 
-List<String> listResources() {
-return List.copyOf(resources);
-}
+    List<String> listResources() {
+        return List.copyOf(resources);
+    }
 
-Optional<String> findHeader(TableKind table, String field) {
+    Optional<String> findHeader(TableKind table, String field) {
         return Optional.ofNullable(headers.get(table, normalizeName(field)));
     }
 

@@ -1,6 +1,5 @@
 package io.roundpack.model.input;
 
-import java.util.HashSet;
 import static io.roundpack.model.BadInputException.quoteText;
 import static io.roundpack.model.Names.normalizeName;
 import static io.roundpack.model.Names.simplifyText;
@@ -20,8 +19,8 @@ import io.roundpack.model.schema.ResourceKind;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -51,7 +50,6 @@ final class Suggester {
 
     private final SuggestedFields fields;
     private final Map<Undeclared.Column, String> resourceByColumn = new HashMap<>();
-
 
     private final List<Suggestion> suggestions = new ArrayList<>();
 
@@ -331,7 +329,6 @@ final class Suggester {
                 Lists.transform(RowFilter.parseFilters(options.reading()), RowFilter::header), header);
     }
 
-
     /** Returns the texts of a column of the VM table that name a host other than the current one of their row. */
     private Set<String> listOtherHosts(String header) {
         List<String> hosts = fields.listTexts(TableKind.VMS, "current_host");
@@ -345,15 +342,17 @@ final class Suggester {
     }
 
     /** Returns the texts of a column of the VM table that occur only in rows without a current host. */
-private Set<String> listHostlessTexts(String header) {
-List<String> hosts = fields.listTexts(TableKind.VMS, "current_host");
-List<String> texts = fields.listCellTexts(TableKind.VMS, header);
-Set<String> hostlessTexts = new HashSet<>(hosts.isEmpty() ? List.of() : texts);
-IntStream.range(0, hosts.size()).filter(index -> !hosts.get(index).isEmpty()).forEach(index -> hostlessTexts.remove(texts.get(index)));
-return hostlessTexts;
-}
+    private Set<String> listHostlessTexts(String header) {
+        List<String> hosts = fields.listTexts(TableKind.VMS, "current_host");
+        List<String> texts = fields.listCellTexts(TableKind.VMS, header);
+        Set<String> hostlessTexts = new HashSet<>(hosts.isEmpty() ? List.of() : texts);
+        IntStream.range(0, hosts.size())
+                .filter(index -> !hosts.get(index).isEmpty())
+                .forEach(index -> hostlessTexts.remove(texts.get(index)));
+        return hostlessTexts;
+    }
 
-private void suggestEnumeration(Undeclared.Column column, Alias alias) {
+    private void suggestEnumeration(Undeclared.Column column, Alias alias) {
         fields.addField(column.table(), alias.field(), column.header());
         boolean isFlag = alias.values() == Aliases.Values.FLAG;
         suggestValues(
@@ -397,7 +396,12 @@ private void suggestEnumeration(Undeclared.Column column, Alias alias) {
                 .filter(header -> !Declarations.resolveSchema(options).vms().isIgnored(header))
                 .flatMap(header -> Aliases.findAlias(table, header).stream())
                 .anyMatch(other -> other.values() == Aliases.Values.POWER_STATE);
-        ValueAliases aliases = new ValueAliases(table, alias, allTexts, hasPowerState, table == TableKind.VMS ? listHostlessTexts(column.header()) : Set.of());
+        ValueAliases aliases = new ValueAliases(
+                table,
+                alias,
+                allTexts,
+                hasPowerState,
+                table == TableKind.VMS ? listHostlessTexts(column.header()) : Set.of());
         Set<String> otherHosts =
                 table == TableKind.VMS && alias.field().equals("pinned") ? listOtherHosts(column.header()) : Set.of();
         Map<String, String> values = new LinkedHashMap<>();

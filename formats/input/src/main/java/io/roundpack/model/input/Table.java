@@ -1,9 +1,9 @@
 package io.roundpack.model.input;
 
-import com.google.common.base.CharMatcher;
 import static io.roundpack.model.BadInputException.joinEntries;
 import static io.roundpack.model.BadInputException.quoteText;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.Lists;
 import io.roundpack.model.BadInputException;
 import java.util.ArrayList;
@@ -90,11 +90,15 @@ final class Table {
     }
 
     /** Each of several concatenated files may start with a byte order mark. */
-private boolean repeatsHeader(Row row) {
-return (row.getField(0).startsWith("\uFEFF") ? row.withField(0, CharMatcher.anyOf("\uFEFF\"").trimFrom(row.getField(0))) : row).fields().equals(header.fields());
-}
+    private boolean repeatsHeader(Row row) {
+        return (row.getField(0).startsWith("\uFEFF")
+                        ? row.withField(0, CharMatcher.anyOf("\uFEFF\"").trimFrom(row.getField(0)))
+                        : row)
+                .fields()
+                .equals(header.fields());
+    }
 
-/** A CSV row of another width is truncated or has shifted values, so no field of it can be trusted. */
+    /** A CSV row of another width is truncated or has shifted values, so no field of it can be trusted. */
     private boolean checkFieldCount(Row row) {
         List<String> headers = header.fields();
         List<String> fields = row.fields();

@@ -1,12 +1,12 @@
 package io.roundpack.model.input;
 
-import java.util.Set;
 import static io.roundpack.model.Names.simplifyText;
 
 import com.google.common.collect.ImmutableMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -17,9 +17,10 @@ import java.util.regex.Pattern;
  * @param texts all values of the column
  * @param hasPowerState whether another column of the table holds power states
  * @param hostlessTexts the values that no VM with a current host has
-
+ *
  */
-record ValueAliases(TableKind table, Aliases.Alias alias, List<String> texts, boolean hasPowerState, Set<String> hostlessTexts) {
+record ValueAliases(
+        TableKind table, Aliases.Alias alias, List<String> texts, boolean hasPowerState, Set<String> hostlessTexts) {
     private static final String RUNNING =
             "(vm|powerstate)?(running|powered?on|started)|up|(hard)?reboot.*|(re)?starting|poweringup|l.uft|eingeschaltet";
     private static final String ACTIVE = "on|active|online";

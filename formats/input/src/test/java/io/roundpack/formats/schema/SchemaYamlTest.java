@@ -69,11 +69,15 @@ class SchemaYamlTest {
     Arbitrary<String> texts() {
         return Arbitraries.oneOf(
                 Arbitraries.of("on", "~", "<<", "1e3", "null", "- a", "!x", "*"),
-                Arbitraries.strings().withChars("ab1 :#-'\"\\\n\t{[,&%\u00E9\u72B6\u0007\u2028").ofMinLength(1).ofMaxLength(12));
+                Arbitraries.strings()
+                        .withChars("ab1 :#-'\"\\\n\t{[,&%\u00E9\u72B6\u0007\u2028")
+                        .ofMinLength(1)
+                        .ofMaxLength(12));
     }
 
     @Property(seed = "32", tries = 300)
-    void draftLoadsOnlyWithoutItsTagsAndThenHoldsTheSuggestions(@ForAll("texts") String header, @ForAll("texts") String value) {
+    void draftLoadsOnlyWithoutItsTagsAndThenHoldsTheSuggestions(
+            @ForAll("texts") String header, @ForAll("texts") String value) {
         InputSchema suggested = new InputSchema.Builder()
                 .addVmColumn(new ColumnSchema(header, "state", "", Map.of(value, "stopped")))
                 .addHostColumn(new ColumnSchema(header, "ignore"))

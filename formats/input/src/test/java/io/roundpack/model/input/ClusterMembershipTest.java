@@ -1,7 +1,7 @@
 package io.roundpack.model.input;
 
-import static io.roundpack.model.WorkloadFixture.createOptions;
 import static io.roundpack.model.WorkloadFixture.addSchema;
+import static io.roundpack.model.WorkloadFixture.createOptions;
 import static io.roundpack.model.input.SiteFixture.listActions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -78,10 +78,12 @@ class ClusterMembershipTest {
             state   | running | maintenance | is on a host in maintenance
             """)
     void stoppedRowDescribesItsHost(String field, String first, String second, String expectedMessage) {
-        SiteFixture fixture = new SiteFixture(directory, addSchema(createOptions("cpu=10"), "vms: {other: " + field + "}"));
+        SiteFixture fixture =
+                new SiteFixture(directory, addSchema(createOptions("cpu=10"), "vms: {other: " + field + "}"));
 
         assertThatThrownBy(() -> fixture.withHosts("name/h1/h2")
-                        .readRows("name,cpu,current_host,state,other/a,1,h1,running,%s/b,1,h2,stopped,%s".formatted(first, second)))
+                        .readRows("name,cpu,current_host,state,other/a,1,h1,running,%s/b,1,h2,stopped,%s"
+                                .formatted(first, second)))
                 .hasMessageContaining(expectedMessage);
     }
 }

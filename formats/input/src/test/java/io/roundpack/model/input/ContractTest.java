@@ -35,7 +35,9 @@ class ContractTest {
     }
 
     private InputOptions addHosts(InputOptions options, String rows) throws IOException {
-        return options.withReading(options.reading().toBuilder().setHostsFile(writeFile("hosts.csv", rows).toString()).build());
+        return options.withReading(options.reading().toBuilder()
+                .setHostsFile(writeFile("hosts.csv", rows).toString())
+                .build());
     }
 
     private List<Workload> readFleet(String rows, InputOptions options, String schema) throws IOException {
@@ -80,12 +82,16 @@ class ContractTest {
             name,cpu,current_host,allowed_hosts,x/a,1,h1,h1,h2/b,1,h2,, => vms: {x: allowed_hosts} => leaves the VM no allowed host
             """)
     void undeclaredOrContradictoryContentIsRefused(String rows, String schema, String expectedMessage) {
-        assertThatThrownBy(() -> readRows(rows, schema)).isInstanceOf(BadInputException.class).hasMessageContaining(expectedMessage);
+        assertThatThrownBy(() -> readRows(rows, schema))
+                .isInstanceOf(BadInputException.class)
+                .hasMessageContaining(expectedMessage);
     }
 
     @Test
     void emptyColumnNeedsNoDeclarationAndOnlyIgnoredValuesAreRecorded() throws IOException {
-        Workload workload = readRows("\uFEFFName,CPU,Notes,Owner,Room/a,1,,ann,/\uFEFFName,CPU,Notes,Owner,Room/b,2,,,", "vms: {owner: ignore, room: ignore, absent: ignore}");
+        Workload workload = readRows(
+                "\uFEFFName,CPU,Notes,Owner,Room/a,1,,ann,/\uFEFFName,CPU,Notes,Owner,Room/b,2,,,",
+                "vms: {owner: ignore, room: ignore, absent: ignore}");
 
         assertThat(workload.getVms()).hasSize(2);
         assertThat(workload.getSource().unusedColumns()).containsExactly("Owner");
@@ -93,7 +99,8 @@ class ContractTest {
 
     @Test
     void ignoredTextIsNeverARule() throws IOException {
-        Workload workload = readRows("name,cpu,current_host,pinned,Notes/a,1,h1,yes,do not move", "vms: {pinned: ignore, Notes: ignore}");
+        Workload workload = readRows(
+                "name,cpu,current_host,pinned,Notes/a,1,h1,yes,do not move", "vms: {pinned: ignore, Notes: ignore}");
 
         assertThat(workload.getVms()).extracting(Vm::pinned).containsExactly(false);
     }
@@ -111,12 +118,16 @@ class ContractTest {
         assertThat(workload.getVms())
                 .extracting(Vm::pinned, Vm::antiAffinityGroups, Vm::affinityGroup)
                 .containsExactly(
-                        tuple(true, List.of("db"), null), tuple(true, List.of("db"), null), tuple(true, List.of(), "app"), tuple(false, List.of(), "app"));
+                        tuple(true, List.of("db"), null),
+                        tuple(true, List.of("db"), null),
+                        tuple(true, List.of(), "app"),
+                        tuple(false, List.of(), "app"));
     }
 
     @Test
     void faultTolerantPartnersStayApartAndASingleOneStays() throws IOException {
-        Workload workload = readRows("name,id,cpu,current_host,fault_tolerant/db,1,1,h1,yes/db,2,1,h2,yes/web,3,1,h1,yes", "");
+        Workload workload =
+                readRows("name,id,cpu,current_host,fault_tolerant/db,1,1,h1,yes/db,2,1,h2,yes/web,3,1,h1,yes", "");
 
         assertThat(workload.getVms())
                 .extracting(Vm::name, vm -> vm.antiAffinityGroups().size(), Vm::pinned)
@@ -133,7 +144,8 @@ class ContractTest {
 
         assertThat(workload.getVms())
                 .extracting(Vm::requiredLabels, Vm::allowedHosts)
-                .containsExactly(tuple(Set.of("disk=nvme", "licence=oracle"), Set.of()), tuple(Set.of(), Set.of("h1", "h2")));
+                .containsExactly(
+                        tuple(Set.of("disk=nvme", "licence=oracle"), Set.of()), tuple(Set.of(), Set.of("h1", "h2")));
         assertThat(workload.getUnplannedVms())
                 .extracting(UnplannedVm::requiredLabels, UnplannedVm::allowedHosts)
                 .containsExactly(tuple(Set.of("disk=nvme"), Set.of("h1")));
@@ -145,7 +157,8 @@ class ContractTest {
         String schema = "{vms: {Site: uniform}, hosts: {Site: uniform}}";
 
         assertThat(readFleet("name,cpu,Site/a,1,east", options, schema)).hasSize(1);
-        assertThatThrownBy(() -> readFleet("name,cpu,Site/a,1,west", options, schema)).hasMessageContaining("\"east\" in --hosts");
+        assertThatThrownBy(() -> readFleet("name,cpu,Site/a,1,west", options, schema))
+                .hasMessageContaining("\"east\" in --hosts");
     }
 
     @ParameterizedTest
@@ -155,7 +168,9 @@ class ContractTest {
         InputOptions options = createOptions("ssd=10");
 
         assertThatThrownBy(() -> readFleet(rows, options, "")).hasMessageContaining("kind of the resource \"ssd\"");
-        assertThat(readFleet(rows, options, "resources: {ssd: " + kind + "}").get(0).getUnplannedVms())
+        assertThat(readFleet(rows, options, "resources: {ssd: " + kind + "}")
+                        .get(0)
+                        .getUnplannedVms())
                 .extracting(vm -> vm.demands().get(0).intValueExact())
                 .containsExactly(expectedDemand);
     }
@@ -164,14 +179,21 @@ class ContractTest {
     void columnOfAResourceIsNotAlsoThatOfItsPrefix() throws IOException {
         InputOptions options = addHosts(createOptions("disk=4000,disk_iops=20000"), "name,disk_iops/h1,5000");
 
-        assertThat(readFleet("name,disk,disk_iops/a,100,4000", options, "").get(0).getInstance().copyCapacities()).containsExactly(4000, 5000);
+        assertThat(readFleet("name,disk,disk_iops/a,100,4000", options, "")
+                        .get(0)
+                        .getInstance()
+                        .copyCapacities())
+                .containsExactly(4000, 5000);
     }
 
     @Test
     void policyOfAClusterReplacesTheOptionsOnlyThere() throws IOException {
         List<Workload> workloads = readFleet(
                 "name,cpu,memory,cluster/a,1,1,prod/b,1,1,test",
-                createOptions("cpu=10,memory=100").withOvercommit(Map.of("cpu", "4")).withHeadroom(Map.of("memory", "10%")).withSpareHosts(1),
+                createOptions("cpu=10,memory=100")
+                        .withOvercommit(Map.of("cpu", "4"))
+                        .withHeadroom(Map.of("memory", "10%"))
+                        .withSpareHosts(1),
                 "clusters: {prod: {overcommit: {CPU: 2}, spare_hosts: 0, min_hosts: 3}, test: {headroom: {memory: 0%}}}");
 
         assertThat(workloads)

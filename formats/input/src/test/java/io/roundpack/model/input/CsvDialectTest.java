@@ -46,7 +46,7 @@ class CsvDialectTest {
     void spreadsheetDialectsGiveTheSameInstance(String text) {
         Workload workload = readCsv(text, addSchema(createOptions(HOST), "vms: {note: ignore}"));
 
-assertThat(workload.getInstance().copyCapacities()).containsExactly(16, 4096);
+        assertThat(workload.getInstance().copyCapacities()).containsExactly(16, 4096);
         assertThat(workload.getVms())
                 .extracting(Vm::name, Vm::demands)
                 .containsExactly(tuple("a", List.of(3L, 2048L)), tuple("b", List.of(4L, 512L)));
@@ -94,7 +94,7 @@ assertThat(workload.getInstance().copyCapacities()).containsExactly(16, 4096);
                 db,poweredOn,4,"8,192","1,048,576",7,esx-1
                 """, addSchema(options, "vms: {Powerstate: ignore, In Use MiB: ignore}"));
 
-assertThat(workload.computeTotalDemand(1)).isEqualByComparingTo("8");
+        assertThat(workload.computeTotalDemand(1)).isEqualByComparingTo("8");
         assertThat(workload.computeTotalDemand(2)).isEqualByComparingTo("1");
         assertThat(workload.getCurrentHostNames()).containsExactly("esx-1");
         assertThat(workload.getSource().unusedColumns()).containsExactly("Powerstate", "In Use MiB");
@@ -109,7 +109,9 @@ assertThat(workload.computeTotalDemand(1)).isEqualByComparingTo("8");
 
     @Test
     void repeatedHeaderIsSkippedAndATitleRenamesNoColumn() {
-        Workload workload = readCsv("Cluster,prod\nID,name,cpu\n1,a,1\nID,name,cpu\n2,b,1\n", addSchema(createOptions("cpu=8"), "vms: {ID: ignore}"));
+        Workload workload = readCsv(
+                "Cluster,prod\nID,name,cpu\n1,a,1\nID,name,cpu\n2,b,1\n",
+                addSchema(createOptions("cpu=8"), "vms: {ID: ignore}"));
 
         assertThat(workload.getVms()).extracting(Vm::name).containsExactly("a", "b");
         assertThat(workload.getSource().unusedColumns()).containsExactly("ID");

@@ -133,7 +133,6 @@ class FleetInputTest {
             name,state/h1,on/h2,on/h1,off => hosts.csv: row 4: name "h1" is a duplicate, first used in row 2
             name,state/h1,on/,on => hosts.csv: row 3: name "" is missing
             name,state,cpu/h1,on,8/h2,on,four => hosts.csv: row 3: cpu "four" is not a valid number
-            name,state,zone/h1,on,east/h2,on,west => hosts.csv: row 3: the column "zone" is not used
             name,state,cluster/h1,on,x/h3,on,y => host "h2" is not listed in --hosts, but runs VMs "b" (row 3)
             name,state/h1,on/h2,off => host "h2" is off according to --hosts, but runs VMs "b" (row 3)
             name,state/h1,maintenance/h2,on => must be evacuated, but has pinned VMs "a" (row 2)

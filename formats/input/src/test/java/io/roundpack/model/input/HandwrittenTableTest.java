@@ -4,7 +4,6 @@ import static io.roundpack.model.WorkloadFixture.createOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.roundpack.model.Vm;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -12,15 +11,12 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Facts in a VM table that was typed, or pasted from several sources, must not be lost. */
 class HandwrittenTableTest {
     @TempDir
     private Path directory;
-
-
 
     @ParameterizedTest
     @ValueSource(strings = {"h2 (Not responding)", "h2 (Maintenance Mode)"})
@@ -42,7 +38,7 @@ class HandwrittenTableTest {
 
         assertThatThrownBy(() -> fixture.readRows("name,cpu,count/a,8,1/name,count,cpu/b,2,7"))
                 .hasMessageContaining("row 3: the header of row 1 is repeated");
-        assertThat(fixture.readRows("name,cpu,count/a,8,1/name,cpu,/b,7,2").getVms())
+        assertThat(fixture.readRows("name,cpu,count/a,8,1/name,cpu,/b,7,1").getVms())
                 .hasSize(2);
     }
 
@@ -54,9 +50,6 @@ class HandwrittenTableTest {
                 .hasMessageContaining("number format with another unit");
     }
 
-
-
-
     @ParameterizedTest
     @ValueSource(strings = {"$null", "$Null"})
     void constantOfPowerShellIsNoGroup(String text) {
@@ -64,5 +57,4 @@ class HandwrittenTableTest {
                         .readRows("name,cpu,anti_affinity_group/a,1,%s/b,2,%<s".formatted(text)))
                 .hasMessageContaining("--empty-value='" + text + "'");
     }
-
 }

@@ -104,7 +104,9 @@ class QuantityTest {
     @ParameterizedTest
     @CsvSource({"4, 10%, 230", "1.5, 0.25, 72", "1, 0%, 64", "1, 12.5 %, 56"})
     void usableCapacityIsRoundedDownOnce(String overcommit, String headroom, long expectedCapacity) {
-        InputOptions options = createOptions("iops=64").withOvercommit(Map.of("IOPS", overcommit)).withHeadroom(Map.of("iops", headroom));
+        InputOptions options = createOptions("iops=64")
+                .withOvercommit(Map.of("IOPS", overcommit))
+                .withHeadroom(Map.of("iops", headroom));
 
         assertThat(readPair(options, "iops", 1, expectedCapacity).getInstance().getCapacity(0))
                 .isEqualTo(expectedCapacity);

@@ -41,7 +41,7 @@ class ThousandsSeparatorTest {
                 "a,2.317,h1,running/b,0.141,h2,running",
                 "a,2.048,h1,running/b,1.5,h1,stopped",
                 "a,500,h1,running/b,2.048,h9,stopped",
-                "a,500,h1,running/b,2.048,h1,completed"
+                "a,500,h1,running/b,2.048,h1,finished"
             })
     void fractionOrUnreadNumberIsAccepted(String rows) {
         assertThat(readDisks(rows).getVms()).isNotEmpty();

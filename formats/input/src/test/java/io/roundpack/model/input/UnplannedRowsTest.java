@@ -97,8 +97,8 @@ class UnplannedRowsTest {
 
     @Test
     void hostStateInTheVmTableDisconnectsTheHost() {
-        Workload workload = readRows(
-                "name,cpu,current_host,state/a,1,h1,running/b,1,h2,disconnected", createOptions("cpu=10"));
+        Workload workload =
+                readRows("name,cpu,current_host,state/a,1,h1,running/b,1,h2,disconnected", createOptions("cpu=10"));
 
         assertThat(listActions(workload, "h1")).containsExactly("h1,keep", "h2,unchanged", "b,immovable,h2,stay,");
     }
@@ -184,16 +184,13 @@ class UnplannedRowsTest {
         String rows = "name,cpu,current_host,tier,namespace/web,2,h1,a,1/web,3,h1,b,2";
         InputOptions byTier = createOptions("cpu=10", reading -> reading.setExclude(List.of("tier=b")));
 
-        
         assertThatThrownBy(() -> readRows("name,cpu,current_host,tier/web,2,h1,a/web,2,h1,b", byTier))
                 .hasMessageContaining("duplicate name");
         assertThatThrownBy(() -> readRows(
                         "name,cpu,current_host,tier,hour/web,2,h1,a,2/web,2,h1,b,2",
                         createOptions("cpu=10", reading -> reading.setExclude(List.of("tier=b", "hour=1")))))
                 .hasMessageContaining("duplicate name");
-        assertThat(readRows(rows, byTier).getVms())
-                .extracting(Vm::pinned)
-                .containsExactly(false, true);
+        assertThat(readRows(rows, byTier).getVms()).extracting(Vm::pinned).containsExactly(false, true);
         assertThatThrownBy(() -> readRows("name,cpu,current_host,team/web,2,h1,us/web,3,h1,other", EXCLUDE_OTHERS))
                 .hasMessageContaining("duplicate name");
         assertThat(listVmNames(readRows(
@@ -373,7 +370,8 @@ class UnplannedRowsTest {
     void aRowWithTheNameOfItsHostIsRefusedAndCountsIfItIsExcluded() {
         String rows = "name,cpu,current_host,team/db01,3,db01,other/a,1,db01,us/b,2,db01,us";
 
-        assertThatThrownBy(() -> readRows(rows, addSchema(createOptions("cpu=10"), "vms: {team: ignore}"))).hasMessageContaining("\"db01\" has the name of its host. Delete the row;");
+        assertThatThrownBy(() -> readRows(rows, addSchema(createOptions("cpu=10"), "vms: {team: ignore}")))
+                .hasMessageContaining("\"db01\" has the name of its host. Delete the row;");
         assertThat(readRows(rows, EXCLUDE_OTHERS).getVms())
                 .filteredOn(Vm::pinned)
                 .extracting(Vm::name)
