@@ -1,6 +1,7 @@
 package io.roundpack.formats.schema;
 
 import io.roundpack.formats.output.SchemaTree;
+import io.roundpack.model.schema.ColumnSchema;
 import io.roundpack.model.schema.InputSchema;
 import java.io.StringWriter;
 import java.util.ArrayList;
@@ -37,7 +38,10 @@ public final class SchemaDraft {
         SchemaDraft draft = new SchemaDraft();
         InputSchema.Builder schema = declared.toBuilder();
         for (Suggestion suggestion : suggestions) {
-            schema.addSchema(suggestion.declarations());
+            schema.addSchema(
+                    suggestion.needsDecision()
+                            ? clearIgnoredFields(suggestion.declarations())
+                            : suggestion.declarations());
             SchemaTree.formatSchema(suggestion.declarations()).forEach((section, entries) -> {
                 for (Object key : entries instanceof Map<?, ?> map ? map.keySet() : (List<?>) entries) {
                     List<CommentLine> comments =
@@ -55,6 +59,18 @@ public final class SchemaDraft {
         StringWriter text = new StringWriter().append(PREAMBLE);
         new Yaml(options).serialize(draft.createNode(SchemaTree.formatSchema(schema.build()), List.of()), text);
         return text.toString();
+    }
+
+    /** A column without a field does not load even after its tag is deleted. */
+    private static InputSchema clearIgnoredFields(InputSchema schema) {
+        InputSchema.Builder cleared = new InputSchema.Builder();
+        schema.vms().columns().stream()
+                .filter(ColumnSchema::isIgnored)
+                .forEach(column -> cleared.addVmColumn(new ColumnSchema(column.header(), "")));
+        schema.hosts().columns().stream()
+                .filter(ColumnSchema::isIgnored)
+                .forEach(column -> cleared.addHostColumn(new ColumnSchema(column.header(), "")));
+        return cleared.build().equals(InputSchema.EMPTY) ? schema : cleared.build();
     }
 
     private Node createNode(Object value, List<Object> path) {

@@ -9,6 +9,7 @@ import io.roundpack.model.schema.InputSchema;
 import io.roundpack.model.schema.TableSchema;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Writes suggestions as one refusal, with the options that a POSIX shell passes on unchanged. */
 public final class SuggestionOptions {
@@ -28,7 +29,16 @@ public final class SuggestionOptions {
             lines.add(
                     "  " + suggestion.subject() + (suggestion.samples().isEmpty() ? "" : ": " + suggestion.samples()));
             if (suggestion.needsDecision()) {
-                lines.add("    Needs a decision: " + suggestion.doubt());
+                boolean isIgnorable = Stream.of(
+                                suggestion.declarations().vms(),
+                                suggestion.declarations().hosts())
+                        .flatMap(table -> table.columns().stream())
+                        .allMatch(ColumnSchema::isIgnored);
+                lines.add("    Needs a decision: " + suggestion.doubt()
+                        + (isIgnorable
+                                ? " To plan without it, pass "
+                                        + String.join(" ", formatOptions(suggestion.declarations()))
+                                : ""));
             } else {
                 options.addAll(formatOptions(suggestion.declarations()));
             }

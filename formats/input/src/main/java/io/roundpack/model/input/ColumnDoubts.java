@@ -20,10 +20,10 @@ import java.util.stream.IntStream;
  */
 record ColumnDoubts(SuggestedFields fields) {
     static final String RULE =
-            "it may restrict the plan. If it does, state that in a canonical column. Then ignore this one by name.";
+            "it may restrict the plan. If it does, state that with pinned, a group, allowed_hosts, required_labels, a host's state or keep_on, or --min-hosts.";
 
     private static final String DIVISION =
-            "VMs may be unable to move between the hosts that differ in it. Map it to cluster, or ignore it by name.";
+            "VMs may be unable to move between the hosts that differ in it. Map it to cluster.";
 
     /** With fewer VMs that repeat the value of their host, a column often has one value on each host by coincidence. */
     private static final int MIN_REPEATED_COUNT = 5;
@@ -46,11 +46,10 @@ record ColumnDoubts(SuggestedFields fields) {
                 && fields.listTexts(TableKind.VMS, "anti_affinity_group").stream()
                         .anyMatch(group -> !group.isEmpty())) {
             return Optional.of(
-                    "anti-affinity separates hosts only, so a group may end in one of these. Give its VMs allowed_hosts, or ignore the column by name.");
+                    "anti-affinity separates hosts only, so a group may end in one of these. Give its VMs allowed_hosts.");
         }
         if (continuesColumn(column)) {
-            return Optional.of(
-                    "it has no header, and may continue the column before it. Join the two, or ignore it by name.");
+            return Optional.of("it has no header, and may continue the column before it. Join the two.");
         }
         return column.texts().stream().allMatch(QuantityText::isQuantity)
                         && !column.texts().stream()
@@ -74,16 +73,14 @@ record ColumnDoubts(SuggestedFields fields) {
         if (!IDENTIFIER.matcher(key).matches()
                 && fields.listHeaders(otherTable).stream()
                         .anyMatch(header -> simplifyText(header).equals(key))) {
-            return Optional.of(
-                    "both tables have it, so it may be a resource. Map it to one in both, or ignore it by name.");
+            return Optional.of("both tables have it, so it may be a resource. Map it to one in both.");
         }
         for (String resource : List.of("cpu", "memory")) {
             if (fields.hasField(otherTable, resource)
                     && !fields.hasField(column.table(), resource)
                     && !fields.isPlanned(resource)
                     && !IDENTIFIER.matcher(key).matches()) {
-                return Optional.of(
-                        "only the other table has " + resource + ". Map this column to it, or ignore it by name.");
+                return Optional.of("only the other table has " + resource + ". Map this column to it.");
             }
         }
         return Aliases.findResource(column.header())
@@ -91,7 +88,7 @@ record ColumnDoubts(SuggestedFields fields) {
                 .flatMap(resource -> fields.findHeader(column.table(), resource)
                         .filter(header -> isStricter(column, header))
                         .map(header -> "it may be the real " + resource + ", rather than " + quoteText(header)
-                                + ". Map one of the two, and ignore the other by name."));
+                                + ". If it is, map it and ignore that one."));
     }
 
     /** Returns whether a plain number of {@code column} is a higher demand or a lower capacity than that under {@code header}. */
@@ -114,13 +111,11 @@ record ColumnDoubts(SuggestedFields fields) {
                         >= column.texts().size()
                 && !fields.listTexts(TableKind.VMS, "current_host")
                         .equals(fields.listCellTexts(TableKind.VMS, column.header()))) {
-            return Optional.of(
-                    "it names hosts. Map it to current_host, pinned_host or allowed_hosts, or ignore it by name.");
+            return Optional.of("it names hosts. Map it to current_host, pinned_host or allowed_hosts.");
         }
         if (column.texts().stream().anyMatch(ValueAliases::isPowerState)
                 && !GUEST.matcher(simplifyText(column.header())).matches()) {
-            return Optional.of(
-                    "it may hold the states of the VMs. Map it and its values to state, or ignore it by name.");
+            return Optional.of("it may hold the states of the VMs. Map it and its values to state.");
         }
         return findHostAttributeDoubt(column);
     }
@@ -149,8 +144,7 @@ record ColumnDoubts(SuggestedFields fields) {
         }
         if (key.matches("(host|node|hypervisor|esx).*(cpus?|cores|mem|ram).*|cores?perhost")
                 && QuantityText.isQuantity(column.texts().get(0))) {
-            return Optional.of(
-                    "it may be the size of the hosts. State that with --host or --hosts, and ignore the column by name.");
+            return Optional.of("it may be the size of the hosts. State that with --host or --hosts.");
         }
         boolean isEvident = indexes.length - hostCount >= MIN_REPEATED_COUNT
                 || key.matches(".*(host|node|hypervisor|cluster|domain|zone|vcenter|parent|vendor|cpumodel).*");
@@ -169,8 +163,7 @@ record ColumnDoubts(SuggestedFields fields) {
         }
         if (texts.stream().allMatch(text -> text.isEmpty() || Flags.isTrue(text) || Flags.isFalse(text))
                 || texts.stream().anyMatch(ValueAliases::closesHost)) {
-            return Optional.of(
-                    "it may keep VMs off a host. Map it to state, schedulable or label, or ignore it by name.");
+            return Optional.of("it may keep VMs off a host. Map it to state, schedulable or label.");
         }
         return texts.stream()
                                 .flatMap(text -> Aliases.findPlatform(text).stream())

@@ -19,12 +19,4 @@ final class Flags {
     static boolean isFalse(String text) {
         return FALSE_WORDS.contains(text.toLowerCase(Locale.ROOT));
     }
-
-    /** Parses a cell in which no text means false. */
-    static boolean parseFlag(Cell cell) {
-        if (!isTrue(cell.text()) && !isFalse(cell.text()) && !cell.text().isEmpty()) {
-            throw cell.createError("must be true, yes or 1, or else false, no, 0 or empty.");
-        }
-        return isTrue(cell.text());
-    }
 }

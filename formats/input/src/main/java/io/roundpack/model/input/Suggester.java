@@ -92,9 +92,7 @@ final class Suggester {
                         "label " + quoteText(label.key()) + ", in which hosts differ although no VM requires it",
                         label.samples(),
                         schema.ignoreLabel(label.key()),
-                        isSite
-                                ? "VMs may be unable to cross it. Give each part its own cluster, or ignore the label by name."
-                                : "");
+                        isSite ? "VMs may be unable to cross it. Give each part its own cluster." : "");
             }
         }
         Multimaps.asMap(textsByColumn).forEach((key, texts) -> suggestValues(key.getKey(), key.getValue(), texts));
@@ -259,7 +257,7 @@ final class Suggester {
                 .allMatch(text -> Flags.isFalse(text) || text.matches("(?i)\\p{Pd}+|<?none>?|n/a|\\[]"))) {
             addMapping(column, ColumnSchema.IGNORE);
         } else {
-            addDoubt(column, ColumnDoubts.RULE);
+            addDoubt(column, "", ColumnDoubts.RULE + " Then ignore this column by name.");
         }
     }
 
@@ -313,7 +311,7 @@ final class Suggester {
                             .build());
             addSuggestion(describeColumn(table, column.header()), column.texts(), schema, "");
         } else if (doubt.isPresent()) {
-            addDoubt(column, doubt.get());
+            addDoubt(column, ColumnSchema.IGNORE, doubt.get());
         } else if (!fields.hasField(table, "name")
                 && column.texts().stream().noneMatch(QuantityText::isQuantity)
                 && isUnique(column)
@@ -523,11 +521,11 @@ final class Suggester {
                 "");
     }
 
-    private void addDoubt(Undeclared.Column column, String doubt) {
+    private void addDoubt(Undeclared.Column column, String field, String doubt) {
         addSuggestion(
                 describeColumn(column.table(), column.header()),
                 column.texts(),
-                createSchema(column.table(), new ColumnSchema(column.header(), "")),
+                createSchema(column.table(), new ColumnSchema(column.header(), field)),
                 doubt);
     }
 

@@ -4,10 +4,8 @@ import static io.roundpack.model.BadInputException.joinEntries;
 import static io.roundpack.model.BadInputException.quoteText;
 
 import com.google.common.base.CharMatcher;
-import com.google.common.collect.Lists;
 import io.roundpack.model.BadInputException;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
@@ -15,13 +13,11 @@ import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
-/** The header and data rows of a CSV file or a sheet. It records which columns were read. */
+/** The header and data rows of a CSV file or a sheet.  */
 final class Table {
     private Row header;
     private final char delimiter;
     private final List<Row> rows = new ArrayList<>();
-    private final BitSet usedColumns = new BitSet();
-    private final BitSet filteredColumns = new BitSet();
     private final Row originalHeader;
     private final List<Row> originalRows;
     private final InputErrors errors;
@@ -72,16 +68,11 @@ final class Table {
         errors = table.errors;
     }
 
-    /** Returns a table of the rows whose number passes {@code condition}, in which no column has been read. */
+    /** Returns a table of the rows whose number passes {@code condition}. */
     Table selectRows(IntPredicate condition) {
         Table selected = new Table(this);
         rows.stream().filter(row -> condition.test(row.number())).forEach(selected.rows::add);
         return selected;
-    }
-
-    /** Records that the columns which were read in {@code other}, a table with this header, are used. */
-    void copyUsedColumns(Table other) {
-        usedColumns.or(other.usedColumns);
     }
 
     /** Replaces the text of one column in the rows whose cell passes {@code condition}. */
@@ -143,15 +134,6 @@ final class Table {
         return false;
     }
 
-    /** Refuses the formulas without a value among {@code cells}, which a rule or a role is read from. */
-    void checkCalculated(List<Cell> cells) {
-        for (Cell cell : cells) {
-            if (cell.isUnreadable()) {
-                errors.addError(cell.createError("has no value."));
-            }
-        }
-    }
-
     /** Returns the header as the file has it. */
     Row getOriginalHeader() {
         return originalHeader;
@@ -174,21 +156,9 @@ final class Table {
         return header.hasColumn(name);
     }
 
-    /** Returns whether the column exists and has not been read for another purpose. */
-    boolean hasUnusedColumn(String name) {
-        return hasColumn(name) && !usedColumns.get(getColumnIndex(name));
-    }
-
     /** Returns the file's spelling of a header. */
     String getHeaderText(String name) {
         return header.fields().get(getColumnIndex(name));
-    }
-
-    /** Returns the cells under the header {@code name}, which is then not listed as unused, but can still be read. */
-    List<Cell> readFilterColumn(String name) {
-        int index = getColumnIndex(name);
-        filteredColumns.set(index);
-        return getCells(index, name);
     }
 
     /** Removes the rows with these numbers, which count as excluded. */
@@ -229,32 +199,11 @@ final class Table {
         return header.getField(index);
     }
 
-    /** Records that the column with exactly this header was read. */
-    void markUsed(String headerText) {
-        usedColumns.set(header.fields().indexOf(headerText));
-    }
-
-    /** Records that the column selected rows, so that it is not listed as unused. */
-    void markFiltered(String headerText) {
-        filteredColumns.set(header.fields().indexOf(headerText));
-    }
-
-    void renameColumn(String headerText, String name) {
-        header = header.withField(header.fields().indexOf(headerText), name);
-    }
-
     /** Appends a column whose text {@code formatter} gives for each row's number. */
     void addColumn(String name, IntFunction<String> formatter) {
         int index = header.fields().size();
         header = header.withField(index, name);
         rows.replaceAll(row -> row.withField(index, formatter.apply(row.number())));
-    }
-
-    /** Returns the cells under the header {@code name}, which messages will call {@code label}. */
-    List<Cell> readColumn(String name, String label) {
-        int index = getColumnIndex(name);
-        usedColumns.set(index);
-        return getCells(index, label);
     }
 
     List<Cell> getCells(int index, String label) {
@@ -276,29 +225,5 @@ final class Table {
                     "the column " + quoteText(name) + " is ambiguous: it matches " + joinEntries(matches) + ".");
         }
         return indexes.get(0);
-    }
-
-    /** Returns the headers of the columns that were neither read nor used by a filter. */
-    List<String> listUnusedHeaders() {
-        return streamUnusedIndexes()
-                .filter(index -> !filteredColumns.get(index))
-                .mapToObj(header.fields()::get)
-                .toList();
-    }
-
-    /** Returns the cells, until rows are removed, of each unused column whose header passes {@code condition}, labelled with that header. */
-    List<List<Cell>> listUnusedColumns(Predicate<String> condition) {
-        return streamUnusedIndexes()
-                .filter(index ->
-                        !rows.isEmpty() && condition.test(header.fields().get(index)))
-                // A view, because most tests of a column end after its first rows.
-                .mapToObj(index -> Lists.transform(rows, row -> row.getCell(index, header.getField(index))))
-                .toList();
-    }
-
-    private IntStream streamUnusedIndexes() {
-        return IntStream.range(0, header.fields().size())
-                .filter(index ->
-                        !usedColumns.get(index) && !header.fields().get(index).isEmpty());
     }
 }

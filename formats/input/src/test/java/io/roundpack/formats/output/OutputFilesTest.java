@@ -54,7 +54,7 @@ class OutputFilesTest {
             "capacities":[18]  | "capacities":[19]  | do not derive
             "demands":[16],"an | "demands":[15],"an | do not derive
             "demands":[1],     | "demands":[-1],    | must not be negative
-            "vms"              | "machines"         | the field vms is missing
+            "vms":[            | "machines":[       | the field vms is missing
             ]}]}               | ]}                 | instance.json
             """)
     void changedInstanceJsonIsRefused(String original, String replacement, String expectedMessage) {

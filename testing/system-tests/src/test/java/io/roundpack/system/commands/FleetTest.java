@@ -133,7 +133,7 @@ class FleetTest extends CommandTestBase {
 
         assertThat(solve.readStdout())
                 .containsPattern("\"east\" +memory +MiB +8192 +16384 +16256")
-                .contains("Unused columns of --hosts: \"Vendor\"");
+                .contains("Ignored columns of --hosts: \"Vendor\"");
         assertThat(solve.readStderr())
                 .contains("for that size only", "\"archive\" on \"e1\"", "Clusters without a VM to plan: \"north\"");
         assertThat(readRows("migrations.csv"))

@@ -51,6 +51,7 @@ class PlanningTest {
                 """,
                         "--host=cpu=2,memory=10GiB",
                         "--column=name=VM,current_host=Host",
+                        "--ignore-column=Owner",
                         "--overcommit=cpu=4",
                         "--headroom=memory=10%",
                         "--spare-hosts=1")
@@ -64,7 +65,7 @@ class PlanningTest {
         assertThat(solve.readStdout())
                 .containsPattern("memory +GiB +14 +10 +9\n")
                 .contains(
-                        "Unused columns: \"Owner\"",
+                        "Ignored columns: \"Owner\"",
                         "power off: 1 (\"esx-4\")",
                         "(VMs: 2, steps: 1, memory: 2 GiB)",
                         "proven minimal");

@@ -5,27 +5,21 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.InputOptions;
-import io.roundpack.model.Plan;
 import io.roundpack.model.ReadOptions;
 import io.roundpack.model.Workload;
-import io.roundpack.model.input.NextHostsCsv;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.system.harness.ExpectedFailure;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import org.dhatim.fastexcel.ConditionalFormattingExpressionRule;
 import org.dhatim.fastexcel.Workbook;
 import org.dhatim.fastexcel.Worksheet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.aggregator.ArgumentsAccessor;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -88,17 +82,6 @@ class KnownInputIssueTest {
                 .isEqualTo(readRows(misread.rows).getVms());
     }
 
-
-
-
-
-
-
-
-
-
-
-
     /** The same file is clean if a host is called Olymp. */
     @Test
     @ExpectedFailure("the file is accepted")
@@ -119,20 +102,8 @@ class KnownInputIssueTest {
                 new ReadOptions.Builder().setHostsFile(hosts.toString()).build());
     }
 
-
-
-
-
-
-
-
-
-
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "name,cpu/web,4/db,2/Exported by Ann,", "id,name,cpu/1,web,4/2,db,2/3,,"
-            })
+    @ValueSource(strings = {"name,cpu/web,4/db,2/Exported by Ann,", "id,name,cpu/1,web,4/2,db,2/3,,"})
     @ExpectedFailure("the file is refused")
     void textAroundTheTableIsAccepted(String rows) {
         assertThat(catchThrowable(() -> readRows(rows)))
@@ -163,9 +134,6 @@ class KnownInputIssueTest {
                 .isInstanceOf(BadInputException.class);
     }
 
-
-
-
     private static Worksheet addSheet(Workbook workbook, String name, String rows) {
         Worksheet sheet = workbook.newWorksheet(name);
         String[] lines = rows.split("/", -1);
@@ -191,14 +159,13 @@ class KnownInputIssueTest {
                     .strikethrough()
                     .set(new ConditionalFormattingExpressionRule("B3=32", /* stopIfTrue= */ true));
         }
-        InputOptions options = InputOptions.NONE.withReading(new ReadOptions.Builder().setSheet("VMs").setHostsFile(file.toString()).build());
+        InputOptions options = InputOptions.NONE.withReading(new ReadOptions.Builder()
+                .setSheet("VMs")
+                .setHostsFile(file.toString())
+                .build());
 
         assertThat(catchThrowable(() -> WorkloadReader.readWorkload(file, options)))
                 .as("the workbook is accepted")
                 .isInstanceOf(BadInputException.class);
     }
-
-
-
-
 }
