@@ -154,6 +154,8 @@ final class HostsReader {
     private static List<String> listHeaders(HostsTable table, List<Field> fields) {
         return fields.stream()
                 .flatMap(field -> table.binding().listColumns(field).stream())
+                .filter(column -> column.origin() != BoundColumn.Origin.SOURCE_FORMAT
+                        || table.table().hasValue(column.index()))
                 .map(BoundColumn::header)
                 .toList();
     }

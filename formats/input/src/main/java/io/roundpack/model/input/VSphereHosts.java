@@ -61,6 +61,7 @@ final class VSphereHosts {
         List<String> evcModes = List.of();
 
         String esxVersion = "";
+        int release;
         String vendor = "";
         String faultDomain = "";
         boolean lacksVmotion;
@@ -93,6 +94,7 @@ final class VSphereHosts {
             Platform platform = getPlatform(hosts.listNames().get(index));
             platform.evcModes = evcModes.get(index).stream().map(Cell::text).toList();
             platform.esxVersion = esxVersions.get(index);
+            platform.release = parseRelease(platform.esxVersion);
             Matcher vendor = CPU_VENDOR.matcher(cpuModels.get(index));
             platform.vendor = !vendor.find() ? cpuModels.get(index) : vendor.group(1) == null ? "amd" : "intel";
             platform.faultDomain = faultDomains.get(index);
@@ -154,8 +156,8 @@ final class VSphereHosts {
     }
 
     private static boolean supportsHardware(Needs needs, Platform source, Platform target) {
-        int release = parseRelease(target.esxVersion);
-        int sourceRelease = parseRelease(source.esxVersion);
+        int release = target.release;
+        int sourceRelease = source.release;
         // The updates of 6.7 have one number, and differ in their hardware versions.
         boolean isAsRecent =
                 sourceRelease > 0 && (release > sourceRelease || target.esxVersion.equals(source.esxVersion));

@@ -1,6 +1,7 @@
 package io.roundpack.model.input;
 
 import static io.roundpack.model.Names.normalizeName;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.ArrayListMultimap;
@@ -10,6 +11,7 @@ import com.google.common.collect.SetMultimap;
 import io.roundpack.model.ReadOptions;
 import java.math.BigDecimal;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,6 +30,8 @@ final class VSphereVms {
 
     /** A datastore, a network or a switch. {@code kind} is its field. */
     record SharedObject(Field kind, String name) {}
+
+    private record Use(SharedObject object, String host) {}
 
     static final class Needs {
         final Row row;
@@ -79,6 +83,7 @@ final class VSphereVms {
     private final ListMultimap<SharedObject, Set<String>> listedHosts = ArrayListMultimap.create();
 
     private final SetMultimap<SharedObject, String> usingHosts = HashMultimap.create();
+    private final Map<Use, Optional<Set<String>>> connectedHosts = new HashMap<>();
 
     VSphereVms(Table table, Binding binding, List<DetailSheet> sheets, ReadOptions options) {
         this.binding = binding;
@@ -180,19 +185,29 @@ final class VSphereVms {
         return Optional.ofNullable(needsByRow.get(row));
     }
 
-    /**
-     * Returns whether {@code targetHost} has an object that a VM on {@code sourceHost} uses. A datastore that no sheet lists may be local,
-     * so only the hosts whose VMs use it are known to have it. A network or a switch that no sheet lists is of the other kind, standard or
-     * distributed, and the VM's other object then decides.
-     */
+    /** Returns whether {@code targetHost} has an object that a VM on {@code sourceHost} uses. */
     boolean hasObject(String targetHost, SharedObject object, String sourceHost) {
-        List<Set<String>> lists = listedHosts.get(object);
-        boolean isDatastore = object.kind.equals(VSphereFields.DATASTORE);
-        if (lists.stream().noneMatch(hosts -> hosts.contains(sourceHost))) {
-            return !isDatastore || usingHosts.containsEntry(object, targetHost);
+        return connectedHosts
+                .computeIfAbsent(new Use(object, sourceHost), this::findConnectedHosts)
+                .map(hosts -> hosts.contains(targetHost))
+                .orElse(true);
+    }
+
+    /**
+     * Returns nothing if the object restricts no host. A datastore that no sheet lists may be local, so only the hosts whose VMs use it are
+     * known to have it. A network or a switch that no sheet lists is of the other kind, standard or distributed, and the VM's other object
+     * then decides.
+     */
+    private Optional<Set<String>> findConnectedHosts(Use use) {
+        List<Set<String>> lists = listedHosts.get(use.object);
+        boolean isDatastore = use.object.kind.equals(VSphereFields.DATASTORE);
+        if (lists.stream().noneMatch(hosts -> hosts.contains(use.host))) {
+            return isDatastore ? Optional.of(usingHosts.get(use.object)) : Optional.empty();
         }
         // vPort has a row for each host, whereas namesakes in vDatastore are different datastores.
-        return lists.stream()
-                .anyMatch(hosts -> hosts.contains(targetHost) && (!isDatastore || hosts.contains(sourceHost)));
+        return Optional.of(lists.stream()
+                .filter(hosts -> !isDatastore || hosts.contains(use.host))
+                .flatMap(Set::stream)
+                .collect(toSet()));
     }
 }

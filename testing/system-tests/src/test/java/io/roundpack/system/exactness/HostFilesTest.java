@@ -44,7 +44,7 @@ class HostFilesTest {
             name,state,cpu,disk,cluster
             h1,on,12,100,P
             h2,on,12,100,P
-            h3,on,16,200,P
+            h3,on,12,200,P
             o1,off,12,100,P
             m1,maintenance,8,50,P
             x1,disconnected,8,50,P

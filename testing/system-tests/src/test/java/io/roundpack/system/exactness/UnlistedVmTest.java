@@ -8,6 +8,7 @@ import io.roundpack.model.BadInputException;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.Plan;
 import io.roundpack.model.ReadOptions;
+import io.roundpack.model.Workload;
 import io.roundpack.model.input.NextHostsCsv;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.system.harness.ExpectedFailure;
@@ -54,7 +55,7 @@ class UnlistedVmTest {
 
     /** Each host has 64 GiB and a system VM of 32 GiB. The listed VMs grow from 24 GiB to 40 GiB in total. */
     @Test
-    void memoryOfASystemVmIsCheckedOnTheSecondNight(@TempDir Path directory) throws IOException {
+    void memoryOfASystemVmIsReservedOnTheSecondNight(@TempDir Path directory) throws IOException {
         String rows = "VM,CPUs,Memory,Host\na,2,4096,h1\nb,2,8192,h2\nc,3,12288,h3";
         Path vms = Files.writeString(directory.resolve("vms.csv"), rows);
         Path hosts = Files.writeString(
@@ -66,12 +67,11 @@ class UnlistedVmTest {
                 .build());
         Plan plan = new Plan(WorkloadReader.readWorkload(vms, options), List.of("h1", "h2", "h3"));
         Files.writeString(vms, rows.replace("4096", "20480"));
-        assertThatThrownBy(() -> WorkloadReader.readWorkload(vms, options)).hasMessageContaining("could overload it");
-
         Files.write(hosts, NextHostsCsv.formatHosts(List.of(plan)));
+        Workload workload = WorkloadReader.readWorkload(vms, options);
 
-        assertThat(catchThrowable(() -> WorkloadReader.readWorkload(vms, options)))
-                .as("the second night is accepted")
-                .isInstanceOf(BadInputException.class);
+        assertThatThrownBy(() -> new Plan(workload, List.of("h1", "h1", "h1")))
+                .isInstanceOf(BadInputException.class)
+                .hasMessageContaining("memory");
     }
 }
