@@ -194,7 +194,8 @@ record RunSetup(
     private static boolean isFinal(Stop stop) {
         return stop.reason() == StopReason.OPTIMAL
                 || stop.reason() == StopReason.TARGET_DECIDED
-                || stop.reason() == StopReason.MAX_MOVES;
+                || stop.reason() == StopReason.MAX_MOVES
+                || stop.reason() == StopReason.EXISTING_HOSTS;
     }
 
     /** A resume in another directory of the run may have extended it. Keeps the deadline if the cluster does not respond. */

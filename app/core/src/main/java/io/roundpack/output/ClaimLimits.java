@@ -21,7 +21,7 @@ public final class ClaimLimits {
     public static RunDefinition.Builder setFields(
             RunDefinition.Builder definition, ProblemRecord problem, Workload workload) {
         MigrationRecord migration = PackingRecords.parseMessage(MigrationRecord.parser(), problem.getMigration());
-        boolean movesLimited = migration.hasMaxMoves() || migration.getGoal().hasHostPrice();
+        boolean movesLimited = limitsMoves(problem);
         if (ExactDemands.isRounded(workload)) {
             definition.setBoundLimit(ArithmeticBound.computeBound(workload));
         }
@@ -29,6 +29,12 @@ public final class ClaimLimits {
         return definition
                 .setMovesLimited(movesLimited)
                 .setSharesLimits(movesLimited && migration.getGoal().getSharesLimits());
+    }
+
+    /** Returns whether {@code problem} has a limit or a price of moves. */
+    static boolean limitsMoves(ProblemRecord problem) {
+        MigrationRecord migration = PackingRecords.parseMessage(MigrationRecord.parser(), problem.getMigration());
+        return migration.hasMaxMoves() || migration.getGoal().hasHostPrice();
     }
 
     /** Derives the fields that a release up to 0.3.0 did not write. */

@@ -329,7 +329,8 @@ public final class ResultBuilder {
                 stop.reason() == StopReason.TARGET_DECIDED
                                 && result.getPlannedSizeAnswer().orElseThrow() != RunResult.Answer.UNKNOWN
                         ? stop
-                        : stop.limitClaim(round, result.getHostCount(), result.getLowerBound());
+                        : stop.limitClaim(
+                                round, result.getHostCount(), result.getLowerBound(), ClaimLimits.limitsMoves(problem));
         };
     }
 

@@ -42,13 +42,17 @@ public record Stop(StopReason reason, String cause) {
     /**
      * Returns the stop of a result that may claim less than the driver's last {@code round}. A driver knows neither the
      * delivered plan nor the exact demands.
+     *
+     * @param movesLimited whether the run has a limit or a price of moves
      */
-    public Stop limitClaim(RoundReport round, int hostCount, int lowerBound) {
+    public Stop limitClaim(RoundReport round, int hostCount, int lowerBound, boolean movesLimited) {
         if (reason != StopReason.OPTIMAL && reason != StopReason.TARGET_DECIDED) {
             return this;
         } else if (lowerBound < round.lowerBound()) {
             return new Stop(StopReason.ROUNDED_DEMANDS, cause);
         }
-        return hostCount > round.incumbentObjective() ? new Stop(StopReason.MAX_MOVES, cause) : this;
+        return hostCount > round.incumbentObjective()
+                ? new Stop(movesLimited ? StopReason.MAX_MOVES : StopReason.EXISTING_HOSTS, cause)
+                : this;
     }
 }

@@ -123,6 +123,7 @@ record PlanGoal(MigrationRecord record) {
     Comparator<Score> orderScores(int maxHostCount) {
         GoalRecord goal = record.getGoal();
         return Comparator.<Score>comparingInt(score -> Math.max(0, score.moveCount - getMaxMoves()))
+                .thenComparingInt(Score::missingCount)
                 .thenComparingInt(score -> Math.max(0, score.hostCount - maxHostCount))
                 .thenComparing(BY_OBSTACLES)
                 .thenComparingDouble(

@@ -78,7 +78,7 @@ record RunSummary(
         CheckedBound bound = status.bound().orElseThrow();
         RoundReport round = status.lastRound().orElseThrow();
         return bound.status() == CheckedBound.Status.OWED
-                ? stop.limitClaim(round, round.incumbentObjective(), bound.hostCount())
+                ? stop.limitClaim(round, round.incumbentObjective(), bound.hostCount(), /* movesLimited= */ false)
                 : stop;
     }
 
@@ -95,7 +95,8 @@ record RunSummary(
             stop = stop.map(value -> value.limitClaim(
                     lastRound.get(),
                     hostCount.orElse(lastRound.get().incumbentObjective()),
-                    bound.orElseThrow().hostCount()));
+                    bound.orElseThrow().hostCount(),
+                    status.getMovesLimited()));
         }
         return new RunSummary(
                 status.getRunId(),
@@ -121,7 +122,8 @@ record RunSummary(
         Optional<Stop> limited = stop.map(value -> value.limitClaim(
                 lastRound.orElseThrow(),
                 local.hostCount.orElseThrow(),
-                local.bound.orElseThrow().hostCount()));
+                local.bound.orElseThrow().hostCount(),
+                local.stop.orElseThrow().reason() != StopReason.EXISTING_HOSTS));
         return new RunSummary(
                 runId,
                 active,
@@ -158,7 +160,8 @@ record RunSummary(
     private static boolean describesPlan(Stop stop) {
         return stop.reason() == StopReason.OPTIMAL
                 || stop.reason() == StopReason.TARGET_DECIDED
-                || stop.reason() == StopReason.MAX_MOVES;
+                || stop.reason() == StopReason.MAX_MOVES
+                || stop.reason() == StopReason.EXISTING_HOSTS;
     }
 
     String getState() {
@@ -166,8 +169,14 @@ record RunSummary(
             return active ? "running" : "interrupted";
         }
         return switch (stop.get().reason()) {
-            case OPTIMAL, DEADLINE, MAX_ROUNDS, MAX_WORKER_SECONDS, TARGET_DECIDED, MAX_MOVES, ROUNDED_DEMANDS ->
-                "finished";
+            case OPTIMAL,
+                    DEADLINE,
+                    MAX_ROUNDS,
+                    MAX_WORKER_SECONDS,
+                    TARGET_DECIDED,
+                    MAX_MOVES,
+                    EXISTING_HOSTS,
+                    ROUNDED_DEMANDS -> "finished";
             case CANCELLED -> "cancelled";
             case DEADLINE_WITHOUT_SEARCH, TASKS_FAILED, FAILED -> "failed";
             case CLUSTER_UNREACHABLE, DETACHED -> "interrupted";

@@ -21,8 +21,11 @@ final class StopText {
             case MAX_WORKER_SECONDS -> "The limit on worker-seconds was reached.";
             case TARGET_DECIDED -> "It is known whether --max-hosts hosts of the planned size suffice.";
             case MAX_MOVES ->
-                "A placement on fewer hosts is known, but no plan for it was found within --max-moves,"
+                "A placement on fewer hosts is known, but no executable plan for it was found within --max-moves,"
                         + " or it has more moves than --power-off-price or --fewest-moves accept.";
+            case EXISTING_HOSTS ->
+                "A placement on fewer hosts is known, but every plan that was found for it needs a host that does not exist,"
+                        + " or the storage of stopped VMs.";
             case ROUNDED_DEMANDS -> "The search has ended, but its bound is proven only for the rounded demands.";
             case CANCELLED ->
                 (stop.isRemoteCancellation() ? stop.cause() : "The run was cancelled.")
@@ -44,7 +47,14 @@ final class StopText {
             case DEADLINE_WITHOUT_SEARCH, TASKS_FAILED, FAILED, CLUSTER_UNREACHABLE -> true;
             case CANCELLED -> stop.isRemoteCancellation();
             case DETACHED -> stop.equals(Stop.INCOMPLETE_COPY);
-            case OPTIMAL, DEADLINE, MAX_ROUNDS, MAX_WORKER_SECONDS, TARGET_DECIDED, MAX_MOVES, ROUNDED_DEMANDS -> false;
+            case OPTIMAL,
+                    DEADLINE,
+                    MAX_ROUNDS,
+                    MAX_WORKER_SECONDS,
+                    TARGET_DECIDED,
+                    MAX_MOVES,
+                    EXISTING_HOSTS,
+                    ROUNDED_DEMANDS -> false;
         };
     }
 
@@ -53,6 +63,7 @@ final class StopText {
         return reason == StopReason.OPTIMAL
                 || reason == StopReason.TARGET_DECIDED
                 || reason == StopReason.MAX_MOVES
+                || reason == StopReason.EXISTING_HOSTS
                 || reason == StopReason.ROUNDED_DEMANDS;
     }
 

@@ -24,7 +24,8 @@ class RunSummaryTest {
         status.getLastManifestBuilder().getRefinementBuilder().setDeliveredObjective(10);
 
         assertThat(RunSummary.fromCluster(status.build()).toFields())
-                .containsAllEntriesOf(Map.of("status", "feasible", "hosts", 10, "gap", 2, "stop_reason", "max_moves"));
+                .containsAllEntriesOf(
+                        Map.of("status", "feasible", "hosts", 10, "gap", 2, "stop_reason", "existing_hosts"));
     }
 
     @Test

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roundpack.store.DirectoryRunStore;
 import io.roundpack.system.harness.Distribution;
-import io.roundpack.system.harness.ExpectedFailure;
 import io.roundpack.verifier.ledger.LedgerAudit;
 import io.roundpack.verifier.output.AuditedOutput;
 import java.io.IOException;
@@ -293,7 +292,6 @@ class UnplannedRowRunTest extends CommandTestBase {
     }
 
     @Test
-    @ExpectedFailure("No plan was found within --max-moves")
     void exchangesForStorageMeetASharedLimitOnMoves() throws IOException {
         String rows = """
                 web-%1$s,20,100,%1$s1,running,%1$s
