@@ -24,27 +24,27 @@ import org.junit.jupiter.params.provider.CsvSource;
 class HostFilesTest {
     /** The excluded rows keep h1 and h3 on, and the only plan with two moves takes b to h3 and d to h1. */
     private static final String VMS = """
-            name,cpu,disk,current_host,state,team,cluster
-            a,7,10,h1,running,x,P
-            b,3,10,h2,running,x,P
-            d,2,10,m1,running,x,P
-            foreign1,2,10,h1,running,y,P
-            foreign3,8,10,h3,running,y,P
-            vCLS-1,1,1,h1,running,x,P
-            vCLS-2,1,1,h2,running,x,P
-            s1,4,60,h1,stopped,x,P
-            s2,4,60,h2,stopped,x,P
-            s3,4,10,h1,stopped,x,P
-            s4,4,500,m1,stopped,x,P
-            stuck,2,5,m1,running,y,P
-            lost,2,5,x1,running,x,P
+            name,cpu,disk,current_host,state,team,cluster,allowed_hosts
+            a,7,10,h1,running,x,P,
+            b,3,10,h2,running,x,P,
+            d,2,10,m1,running,x,P,h1;m1
+            foreign1,2,10,h1,running,y,P,
+            foreign3,8,10,h3,running,y,P,
+            vCLS-1,1,1,h1,running,x,P,
+            vCLS-2,1,1,h2,running,x,P,
+            s1,4,60,h1,stopped,x,P,
+            s2,4,60,h2,stopped,x,P,
+            s3,4,10,h1,stopped,x,P,
+            s4,4,500,m1,stopped,x,P,
+            stuck,2,5,m1,running,y,P,
+            lost,2,5,x1,running,x,P,
             """;
 
     private static final String HOSTS = """
             name,state,cpu,disk,cluster
             h1,on,12,100,P
             h2,on,12,100,P
-            h3,on,12,200,P
+            h3,on,16,200,P
             o1,off,12,100,P
             m1,maintenance,8,50,P
             x1,disconnected,8,50,P
