@@ -1,0 +1,137 @@
+package io.roundpack.system.exactness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.hash.Hashing;
+import io.roundpack.store.DirectoryRunStore;
+import io.roundpack.system.harness.ProcessHarness;
+import io.roundpack.verifier.VerificationException;
+import io.roundpack.verifier.ledger.LedgerAudit;
+import io.roundpack.verifier.output.AuditedOutput;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Both checkers reject edits of a run on hosts of several sizes, with rules on where a VM may run. */
+class HostRuleFilesTest {
+    /** The only plan on three hosts with one move takes plain to large, and keeps the empty host kept on. */
+    private static final String VMS = """
+            name,cpu,memory,disk,current_host,required_labels,allowed_hosts,state
+            wide,12,8,0,large,,,running
+            oracle,2,30,0,licensed,licence=oracle,,running
+            listed,2,8,0,large,,large;small,running
+            plain,2,40,0,small,,,running
+            archive,1,1,10,small,licence=oracle,,stopped
+            """;
+
+    private static final String HOSTS = """
+            name,cpu,memory,disk,labels,keep_on
+            large,16,64,100,,
+            small,8,48,100,,
+            licensed,8,40,100,licence=oracle,
+            kept,4,16,100,,true
+            """;
+
+    private static ProcessHarness harness;
+    private static Path original;
+
+    @TempDir
+    Path copy;
+
+    @BeforeAll
+    static void solveInput(@TempDir Path directory) throws IOException {
+        harness = new ProcessHarness(directory);
+        original = directory.resolve("run");
+        harness.runCommand(
+                "solve",
+                Files.writeString(directory.resolve("vms.csv"), VMS),
+                List.of("--hosts", Files.writeString(directory.resolve("hosts.csv"), HOSTS), "--output", original),
+                List.of("--overcommit=cpu=4", "--workers=1"));
+        auditFiles(original);
+        assertThat(harness.startStandaloneChecker(original).expectExit(0).readStdout())
+                .contains("on 3 hosts", "At least 3 hosts are needed");
+    }
+
+    @AfterAll
+    static void stopProcesses() {
+        harness.close();
+    }
+
+    private static void auditFiles(Path directory) throws IOException {
+        var unused = AuditedOutput.auditFiles(
+                directory, LedgerAudit.auditRun(DirectoryRunStore.openReadOnly(original.resolve("store"))));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            placement.csv    | wide,large          | wide,licensed                  | physical
+            placement.csv    | oracle,licensed     | oracle,small                   | required_labels
+            placement.csv    | listed,large        | listed,kept                    | allowed_hosts
+            placement.csv    | plain,large         | plain,kept                     | overloaded
+            migrations.csv   | plain,small,large   | wide,large,licensed            | physical
+            migrations.csv   | plain,small,large   | oracle,licensed,kept           | required_labels
+            migrations.csv   | plain,small,large   | listed,large,kept              | allowed_hosts
+            migrations.csv   | plain,small,large   | plain,small,kept               | capacity x overcommit
+            hosts.csv        | kept,keep           | kept,power_off                 | hosts.csv
+            hosts.csv        | kept,keep           | kept,spare                     | hosts.csv
+            hosts.csv        | small,power_off\\w* | small,keep                     | hosts.csv
+            unplanned.csv    | relocate,licensed   | relocate,large                 | violates a
+            result.json      | ("hosts"\\D*)3      | $12                            | hosts is 2
+            """)
+    void bothCheckersRejectAnEditedFile(String fileName, String pattern, String replacement, String expectedMessage)
+            throws IOException {
+        copyWithEdit(fileName, pattern, replacement);
+
+        assertThatThrownBy(() -> auditFiles(copy))
+                .isInstanceOf(VerificationException.class)
+                .hasMessageContaining(expectedMessage);
+        assertThat(harness.startStandaloneChecker(copy).expectExit(1).readStderr())
+                .contains(expectedMessage);
+    }
+
+    /** The standalone checker reads no ledger, so it derives the host types that the certificate needs from the rules. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            root-prices.json | "bound":3                   | "bound":5         | does not follow
+            root-prices.json | "steps":.*\\]               | "steps":[]        | open node
+            instance.json    | ,"keep_on":true             | ''                | hosts is 3
+            instance.json    | \\[4,16,100\\]              | [16,64,100]       | does not follow
+            instance.json    | "hosts":\\["small"\\]       | "hosts":[]        | must name each host
+            instance.json    | "vm_items":\\[0,1,2,3\\]    | "vm_items":[0,0,2,3] | no rule ties
+            """)
+    void bothCheckersRejectAFalseBound(String fileName, String pattern, String replacement, String expectedMessage)
+            throws IOException {
+        copyWithEdit(fileName, pattern, replacement);
+
+        assertThatThrownBy(() -> auditFiles(copy)).isInstanceOf(VerificationException.class);
+        assertThat(harness.startStandaloneChecker(copy).expectExit(1).readStderr())
+                .contains(expectedMessage);
+    }
+
+    /** Also updates the file's hash in result.json, which would otherwise reveal the edit. */
+    private void copyWithEdit(String fileName, String pattern, String replacement) throws IOException {
+        try (Stream<Path> files = Files.list(original)) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                Files.copy(file, copy.resolve(file.getFileName()));
+            }
+        }
+        Path file = copy.resolve(fileName);
+        assertThat(file).content().containsPattern(pattern);
+        String oldHash = hashFile(file);
+        Files.writeString(file, Files.readString(file).replaceFirst(pattern, replacement));
+        Path result = copy.resolve("result.json");
+        Files.writeString(result, Files.readString(result).replace(oldHash, hashFile(file)));
+    }
+
+    private static String hashFile(Path file) throws IOException {
+        return Hashing.sha256().hashBytes(Files.readAllBytes(file)).toString();
+    }
+}
