@@ -24,6 +24,7 @@ import io.roundpack.store.RunReader;
 import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.ledger.AuditedRun;
 import io.roundpack.verifier.ledger.ProofChecker.ProofCounts;
+import io.roundpack.verifier.output.ArithmeticBound;
 import io.roundpack.verifier.output.AuditedOutput;
 import io.roundpack.verifier.output.FleetAudit;
 import io.roundpack.verifier.output.MoveBoundCheck;
@@ -175,11 +176,12 @@ public final class VerifyCommand implements Callable<Integer> {
         checkMoveClaims(run, output);
         int hostCount = output.plan().getHostCount();
         printFormatted(
-                "Verified: %d hosts, lower bound %d, %s%s. The bound %s.",
+                "Verified: %d hosts, lower bound %d, %s%s%s. The bound %s.",
                 hostCount,
                 lowerBound,
                 hostCount == lowerBound ? "optimal" : "gap " + (hostCount - lowerBound),
                 dependsOnRounding && !coversExactDemands ? " for the rounded demands" : "",
+                ArithmeticBound.limitToAnySize(workload, lowerBound) < lowerBound ? " for the smallest host size" : "",
                 needsSearch && !full
                         ? "holds if the recorded searches were correct"
                         : "is proved independently of the solver");
@@ -232,7 +234,7 @@ public final class VerifyCommand implements Callable<Integer> {
     private static void printAudit(AuditedRun run, AuditedOutput output) {
         Plan plan = output.plan();
         printFormatted(
-                "Checked the placement: %,d VMs on %,d hosts meet every usable capacity, group, pin and host state.",
+                "Checked the placement: %,d VMs on %,d hosts meet every usable capacity, group, pin, host rule and host state.",
                 plan.getWorkload().getVms().size(), plan.getHostCount());
         printFormatted(
                 "Checked the ledger of rounds 0 to %d: hashes, manifest chain, incumbents, coverage of each tree's root, bound arithmetic.",

@@ -4,12 +4,15 @@ import static io.roundpack.verifier.certificate.PackingRulesTest.proveCertificat
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.TextFormat;
 import io.roundpack.model.HostSupply;
 import io.roundpack.model.Instance;
 import io.roundpack.model.PackingRecords;
+import io.roundpack.records.ledger.NodeCertificate;
 import io.roundpack.records.packing.BoundCertificate;
+import io.roundpack.records.packing.CountProofStep;
 import io.roundpack.records.packing.HostCountStep;
 import io.roundpack.records.packing.HostTypeArgument;
 import io.roundpack.records.packing.HostTypeCut;
@@ -138,6 +141,39 @@ class HostTypeArgumentsTest {
         assertThatThrownBy(() -> proveArgument(
                         "root", 1, "cuts {prices {prices:[1,1] UNIT_CLAIMS " + countClaim + "}} steps {cut:0}"))
                 .hasMessageContaining("either all claims");
+    }
+
+    /** Each stream has one step, the Lagrangian bound of the capacity row. */
+    @ParameterizedTest
+    @CsvSource({"3, 2, ''", "2, 2, no rule closes", "3, 1, no rule closes"})
+    void provesTheCountTreeOfEachClaimOnItsOwnEnvelope(int largeThreshold, int mediumThreshold, String expectedMessage)
+            throws IOException {
+        BoundCertificate certificate = TextFormat.parse(
+                "host_types {cuts {prices {prices:[1,0] claims {host_types:2 threshold:" + largeThreshold
+                        + " tree {order:0 count_branching {}}} claims {host_types:3 threshold:" + mediumThreshold
+                        + " tree {order:0 count_branching {}}}}}}",
+                BoundCertificate.class);
+        CountClaim claim = (CountClaim) parseRules(PROBLEM)
+                .checkArithmetic(NodeCertificate.newBuilder()
+                        .setCertificate(certificate.toByteString())
+                        .build())
+                .orElseThrow();
+        CountProofStep capacityStep = TextFormat.parse("price_multiplier:4 rows:0 multipliers:1", CountProofStep.class);
+        List<Integer> claimIndexes = new ArrayList<>();
+
+        Throwable failure = catchThrowable(() -> claim.provePaths(
+                (instance, unused) -> (path, sink) -> {
+                    claimIndexes.add(path.get(0).getChildIndex());
+                    sink.accept(capacityStep);
+                },
+                List.of(List.of())));
+
+        if (expectedMessage.isEmpty()) {
+            assertThat(failure).isNull();
+            assertThat(claimIndexes).containsExactly(0, 1);
+        } else {
+            assertThat(failure).hasMessageContaining(expectedMessage);
+        }
     }
 
     @Test

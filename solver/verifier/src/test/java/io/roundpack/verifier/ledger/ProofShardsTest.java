@@ -71,6 +71,18 @@ class ProofShardsTest {
     }
 
     @Test
+    void theShardsOfACertificateForHostTypesCoverTheTreeOfEachClaim() throws IOException {
+        String argument = "host_types {cuts {prices {" + "claims {tree {count_branching {}}} ".repeat(3) + "}}}";
+        SubtreeList firstClaims = encodeSubtree(parsePaths("0:0/3").get(0), 2);
+        SubtreeList lastClaim = encodeSubtree(parsePaths("0:2/3 5:0/2").get(0), 2);
+
+        assertThat(listShards(argument, List.of(firstClaims, lastClaim)))
+                .extracting(ProofShardsTest::listPaths)
+                .containsExactly(parsePaths("0:0/3"), parsePaths("0:1/3, 0:2/3"));
+        assertThatThrownBy(() -> listShards(argument, List.of(firstClaims))).hasMessageContaining("not covered");
+    }
+
+    @Test
     void listsEveryShardOfALargePricingTree() throws IOException {
         ByteString certificate = TextFormat.parse("bound:2 prices {prices:1 order:0}", BoundCertificate.class)
                 .toByteString();
@@ -95,8 +107,11 @@ class ProofShardsTest {
     }
 
     private static List<ProofTask> listShards(List<SubtreeList> closedSubtrees) throws IOException {
-        BoundCertificate certificate =
-                TextFormat.parse("bound:2 prices {prices:1 order:0 count_branching {}}", BoundCertificate.class);
+        return listShards("prices {prices:1 order:0 count_branching {}}", closedSubtrees);
+    }
+
+    private static List<ProofTask> listShards(String argument, List<SubtreeList> closedSubtrees) throws IOException {
+        BoundCertificate certificate = TextFormat.parse("bound:2 " + argument, BoundCertificate.class);
         StoredBound bound = new StoredBound(
                 NodeCertificate.newBuilder()
                         .setBound(2)

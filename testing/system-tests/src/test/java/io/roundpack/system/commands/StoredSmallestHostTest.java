@@ -16,7 +16,8 @@ class StoredSmallestHostTest extends CommandTestBase {
     void bothCheckersAcceptItsRunBeforeAndAfterAResume() throws IOException {
         copyDirectory(RELEASE_DIRECTORY.resolve("unequal-hosts"));
 
-        assertThat(harness.runCommand("verify", output, "--full").readStdout()).contains("Verified: 4 hosts");
+        assertThat(harness.runCommand("verify", output, "--full").readStdout())
+                .contains("Verified: 4 hosts, lower bound 4, optimal for the smallest host size.");
         harness.startStandaloneChecker(output).expectExit(0);
         harness.runCommand("resume", output);
 
