@@ -25,7 +25,7 @@ class HostFilesTest {
     /** The excluded rows keep h1 and h3 on, and the only plan with two moves takes b to h3 and d to h1. */
     private static final String VMS = """
             name,cpu,disk,current_host,state,team,cluster,allowed_hosts
-            a,7,10,h1,running,x,P,
+            a,7,10,h1,running,x,P,h1
             b,3,10,h2,running,x,P,
             d,2,10,m1,running,x,P,h1;m1
             foreign1,2,10,h1,running,y,P,
