@@ -1,6 +1,7 @@
 package io.roundpack.api;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.roundpack.output.OutputDirectory;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 
@@ -25,6 +26,13 @@ final class CpuPermit implements AutoCloseable {
     static CpuPermit acquire(Duration remainingTime) {
         return new CpuPermit(
                 Uninterruptibles.tryAcquireUninterruptibly(PERMITS, remainingTime.dividedBy(REMAINING_TIME_DIVISOR)));
+    }
+
+    /** As {@link #acquire(Duration)}, for the publication of the result of {@code directory}. A deadline that has passed can no longer be missed. */
+    static CpuPermit acquire(OutputDirectory directory) {
+        Duration remainingTime =
+                Duration.ofMillis(directory.getRunFile().getDeadlineUnixMillis() - System.currentTimeMillis());
+        return acquire(remainingTime.isNegative() ? RunDeadlines.LATE_SPARE_TIME : remainingTime);
     }
 
     @Override

@@ -98,7 +98,9 @@ final class FleetDelivery {
                     directory.invalidateTotals();
                 }
                 if (!hadTotals || delivery.refutesBound() || !ResultFiles.hasHadResult(runPaths.get(cluster))) {
-                    new ResultFiles(getRunDirectory(cluster)).publishResult(delivery);
+                    try (CpuPermit unused = CpuPermit.acquire(getRunDirectory(cluster))) {
+                        new ResultFiles(getRunDirectory(cluster)).publishResult(delivery);
+                    }
                 }
                 return delivery;
             });

@@ -132,13 +132,12 @@ final class FleetDirectory implements Closeable {
             throws IOException {
         lock.runWrite(() -> {
             try (FileTransaction transaction = new FileTransaction(path)) {
-                stageTotals(
-                        transaction,
-                        fleet,
-                        ClusterTasks.runForEachCluster(
-                                this,
-                                cluster -> new ResultFiles(runDirectories.get(cluster))
-                                        .stageResult(transaction, results.get(cluster))));
+                stageTotals(transaction, fleet, ClusterTasks.runForEachCluster(this, cluster -> {
+                    try (CpuPermit unused = CpuPermit.acquire(runDirectories.get(cluster))) {
+                        return new ResultFiles(runDirectories.get(cluster))
+                                .stageResult(transaction, results.get(cluster));
+                    }
+                }));
                 lock.checkHeld();
                 for (OutputDirectory runDirectory : runDirectories) {
                     runDirectory.checkLock();

@@ -153,7 +153,7 @@ public final class Run implements Closeable {
     public RunResult solve(ProgressListener listener) throws IOException, InterruptedException {
         Delivery delivery = produceResult(listener, estimateOutputDelay());
         RunResult result;
-        try (CpuPermit unused = CpuPermit.acquire(RunDeadlines.getRemainingTime(setupDeadlines.cutoff()))) {
+        try (CpuPermit unused = CpuPermit.acquire(directory)) {
             result = new ResultFiles(directory).publishResult(delivery);
         }
         awaitListener();

@@ -13,6 +13,7 @@ import io.roundpack.model.Plan;
 import io.roundpack.model.SkippedCluster;
 import io.roundpack.model.input.NextHostsCsv;
 import io.roundpack.output.RunResult;
+import io.roundpack.output.Stop;
 import io.roundpack.planning.ClaimText;
 import io.roundpack.planning.InputSummary;
 import io.roundpack.planning.MoveText;
@@ -79,7 +80,7 @@ record FleetPresenter(RunPresenter presenter, Path directory) {
         presenter.printReportPath(directory);
         StopReason reason = results.stream()
                 .map(RunResult::stop)
-                .min(Comparator.comparingInt(stop -> FleetFiles.rankStopReason(stop.formatReason())))
+                .min(Comparator.comparing(Stop::formatReason, FleetFiles.STOP_REASON_ORDER))
                 .orElseThrow()
                 .reason();
         presenter.printLine((StopText.isFinal(reason) ? "To verify:    " : "To resume:    ")

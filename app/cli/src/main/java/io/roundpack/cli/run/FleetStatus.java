@@ -86,7 +86,7 @@ final class FleetStatus {
                 runs.stream().map(run -> run.summary().toFields()).toList();
         Map<String, Object> fields = new LinkedHashMap<>(runFields.stream()
                 .min(Comparator.<Map<String, Object>>comparingInt(run -> STATES.indexOf(run.get("state")))
-                        .thenComparingInt(run -> FleetFiles.rankStopReason(String.valueOf(run.get("stop_reason")))))
+                        .thenComparing(run -> String.valueOf(run.get("stop_reason")), FleetFiles.STOP_REASON_ORDER))
                 .orElseThrow());
         fields.keySet().retainAll(List.of("state", "stop_reason", "cause", "remaining_seconds"));
         if (runFields.stream().allMatch(run -> run.containsKey("hosts"))) {

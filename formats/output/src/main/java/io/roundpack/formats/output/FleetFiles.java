@@ -87,6 +87,10 @@ public final class FleetFiles {
             "max_worker_seconds",
             "max_rounds");
 
+    /** Orders values of stop_reason. The totals, the status and the summary of a fleet all state the first one of any cluster. */
+    public static final Comparator<String> STOP_REASON_ORDER =
+            Comparator.comparingInt(FleetFiles::rankStopReason).thenComparing(Comparator.naturalOrder());
+
     private static final JSON CODEC =
             JSON.std.with(JSON.Feature.USE_BIG_DECIMAL_FOR_FLOATS, JSON.Feature.PRETTY_PRINT_OUTPUT);
 
@@ -135,8 +139,7 @@ public final class FleetFiles {
         return deriveFiles(clusters, index);
     }
 
-    /** Orders values of stop_reason. The totals, the status and the summary of a fleet all state the first one of any cluster. */
-    public static int rankStopReason(String stopReason) {
+    private static int rankStopReason(String stopReason) {
         // The other final reasons, such as max_moves, precede only optimal.
         if (RESUMABLE_STOP_REASONS.contains(stopReason)) {
             return RESUMABLE_STOP_REASONS.indexOf(stopReason) - RESUMABLE_STOP_REASONS.size();
@@ -247,9 +250,9 @@ public final class FleetFiles {
             total.put(ANY_SIZE_BOUND_FIELD, sumAnySizeBounds(results));
         }
         // Releases up to 0.7.0 ranked only optimal below the other reasons.
+        Comparator<String> order = hasIds ? STOP_REASON_ORDER : Comparator.comparing("optimal"::equals);
         JsonFields worstStop = results.stream()
-                .min(Comparator.<JsonFields>comparingInt(result ->
-                                Math.max(hasIds ? Integer.MIN_VALUE : 0, rankStopReason(result.getText("stop_reason"))))
+                .min(Comparator.<JsonFields, String>comparing(result -> result.getText("stop_reason"), order)
                         .thenComparing(result -> result.getText("cause").isEmpty()))
                 .orElseThrow();
         total.put("stop_reason", worstStop.getText("stop_reason"));
