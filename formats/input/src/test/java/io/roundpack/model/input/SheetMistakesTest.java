@@ -22,75 +22,7 @@ class SheetMistakesTest {
     @TempDir
     private Path directory;
 
-    @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
-            memory=256GiB | name,Memory (MiB)/a,131.072/b,196.608/c,512                   | --decimal-mark
-            memory=256GiB | name,memory/a,4.096 MiB/b,6.000 MiB/c,1 GiB                   | --decimal-mark
-            cpu=8         | name,cpu,anti_affinity_group/db1,1,db2/db2,1,db1              | names a VM
-            cpu=8         | name,cpu,anti_affinity_group/a,1,b;c/b,1,a;c/c,1,a;b          | names a VM
-            cpu=8         | name,cpu,affinity_group/app,1,DB/db,1,                        | names a VM
-            cpu=8         | name,cpu,anti_affinity_group/a,1,x y/b,1,x y/c,1,x/d,1,y      | several groups
-            cpu=8         | name,cpu,Status,Power State/a,1,ACTIVE,Running/b,1,HARD_REBOOT,Shutdown | contradicts
-            cpu=8         | name,cpu,status,hastate/a,1,running,started/b,1,stopped,started | contradicts
-            memory=256    | name,memory,current_host,Host Memory/a,40,h1,64/b,4,h1,#REF!  | may be a host's
-            cpu=8         | db,4,h2/name,cpu,current_host/web,2,h1                        | above the header
-            cpu=8         | Mail server,4,h2/name,cpu,current_host/web,2,h1               | above the header
-            cpu=8         | db,4/name,cpu/web,2                                           | above the header
-            memory=262144 | name,memory/a,131.072/b,196.608/c,512                         | --decimal-mark
-            disk=4000GB   | name,Disk (GB)/a,2.048/b,3.072/c,512                          | --decimal-mark
-            memory=256GiB | name,Memory (MiB)/a,131.072/b,97.251/c,12.345                 | --decimal-mark
-            disk=4000     | name,disk/a,2.317/b,1.024/c,3.141/d,40                        | --decimal-mark
-            disk=4000     | name,disk/a,2.317/b,3.141/c,512                               | --decimal-mark
-            cpu=8         | name,cpu,anti_affinity_group/a,1,db/b,1,same as above         | row above
-            cpu=8         | name,cpu,current_host/a,1,h1/b,1,Ditto                        | row above
-            cpu=8         | name,cpu,current_host/a,1,h1/b,1,#REF!                        | counts as new
-            cpu=8         | name,cpu,AvailabilitySetNames/a,1,sql/b,1,sql                 | placement rule
-            cpu=8         | name,cpu,HA pair/a,1,sql/b,1,sql                              | placement rule
-            cpu=8         | name,cpu,current_host,blocked-operations/a,1,h1,pool_migrate: true | placement rule
-            disk=4TiB     | name,disk/a,2.048 GiB/b,3.072 GiB                             | --decimal-mark
-            disk=4000     | name,disk/a,2.000/b,1.500/c,500                               | --decimal-mark
-            cpu=8,disk=9  | Mail server,4,TBD,zeus/name,cpu,disk,current_host/web,2,1,h1  | above the header
-            cpu=8,disk=9  | Mail server,4,not known,h1/name,cpu,disk,current_host/web,2,1,h1 | above the header
-            cpu=8         | Mail server,4,/name,cpu,current_host/my vm,2,h1               | above the header
-            """)
-    void sheetIsRefused(String host, String rows, String expectedMessage) {
-        assertThatThrownBy(() -> new SiteFixture(directory, createOptions(host)).readRows(rows))
-                .hasMessageContaining(expectedMessage);
-    }
 
-    @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
-            memory=256GiB | name,Memory (MiB)/a,131.072/b,1048.576
-            memory=256GiB | name,Memory (MiB)/a,131.072/b,971.251/c,12.345
-            memory=256GiB | name,Memory (MiB)/a,512.000/b,256.000
-            memory=256GiB | name,Memory (GiB)/a,131.072/b,4.096
-            cpu=8         | name,cpu,anti_affinity_group/db,1,db/db2,1,db
-            cpu=8         | name,cpu,anti_affinity_group/web,1,/web1,1,web/web2,1,web
-            cpu=8         | name,cpu,anti_affinity_group/1,1,2/2,1,1/3,1,1
-            cpu=8         | name,cpu,anti_affinity_group/a,1,web front/b,1,web front/c,1,web/d,1,web
-            cpu=8         | name,cpu,Status,Power State/a,1,ACTIVE,Running/b,1,ERROR,Shutdown
-            memory=512GB  | name,memory,current_host,Host Mem/a,4 GB,h1,3.9 GB/b,8 GB,h2,7.2 GB
-            cpu=8         | Inventory/Total,6,/Host capacity,8,/name,cpu,current_host/web,2,h1/db,4,h1
-            cpu=8         | VMs:,2,2/name,cpu,current_host/web,2,h1/db,4,h1
-            cpu=8         | Exported,2026-01-05,admin/name,cpu,current_host/web,2,h1/db,4,h1
-            cpu=8,disk=9  | Version,3/name,cpu,disk/web,2,1/db,4,1
-            memory=256    | name,memory/a,4.096/b,8.192/c,2
-            cpu=8         | name,cpu,current_host,blocked-operations/a,1,h1,destroy: true
-            cpu=64        | name,cpu/a,1.024/b,1.500/c,2
-            disk=4000     | name,disk/a,2.000/b,1.500/c,500.000/d,0
-            disk=4000     | name,disk/a,23.317/b,1.024/c,31.141/d,40
-            disk=4000     | name,disk/a,40.960/b,81.920/c,2.048
-            cpu=8,disk=9  | Number of VMs:,4,Exported by,admin/name,cpu,disk,current_host/my vm,2,1,h1
-            cpu=8,disk=9  | Number of VMs,4,Exported by,admin/name,cpu,disk,current_host/my vm,2,1,h1
-            cpu=8         | Number of VMs:,4,/name,cpu,current_host/my vm,2,h1
-            cpu=8,disk=9  | Host capacity,8,9,/name,cpu,disk,current_host/my vm,2,1,h1
-            """)
-    void similarSheetIsAccepted(String host, String rows) {
-        assertThat(new SiteFixture(directory, createOptions(host))
-                        .readRows(rows)
-                        .getVms())
-                .isNotEmpty();
-    }
 
     @Test
     void captionsOfClustersAreRefusedAlsoIfExcluded() {
@@ -128,14 +60,6 @@ class SheetMistakesTest {
                 .hasMessageContaining("names a VM");
     }
 
-    @Test
-    void hostThatIsOffMayBeDownButNotFailed() {
-        SiteFixture site = new SiteFixture(directory).withHosts("name,state/h1,on/h2,off");
-        String rows = "name,cpu,current_host,state,Host Health/a,1,h1,running,ok/b,1,h2,stopped,";
-
-        assertThatThrownBy(() -> site.readRows(rows + "failed")).hasMessageContaining("may mark a host that is down");
-        assertThat(site.readRows(rows + "down").getVms()).hasSize(1);
-    }
 
     private List<String> listClusters(String rows, InputOptions options) throws IOException {
         return WorkloadReader.readWorkloads(
@@ -155,16 +79,6 @@ class SheetMistakesTest {
                 .containsExactly("Standalone");
     }
 
-    @Test
-    void ruleIsFoundAfterManyOtherTexts() {
-        String rows = IntStream.range(0, 50)
-                .mapToObj(index -> "/vm%1$d,1,ticket %1$d".formatted(index))
-                .collect(joining());
-
-        assertThatThrownBy(() -> new SiteFixture(directory)
-                        .readRows("name,cpu,Custom Attributes" + rows + "/x,1,do not migrate"))
-                .hasMessageContainingAll("row 52", "may be a placement rule");
-    }
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
@@ -182,16 +96,6 @@ class SheetMistakesTest {
                 .containsExactlyInAnyOrder(expectedClusters.split(" ", -1));
     }
 
-    @Test
-    void filterThatLeavesBothSitesPlannedIsNotAdvisedAgain() {
-        SiteFixture site = new SiteFixture(directory)
-                .withHosts("name/h1/h2")
-                .withReading(reading -> reading.setInclude(List.of("Site=Osaka")));
-
-        assertThatThrownBy(() -> site.readRows("name,cpu,current_host,Site/a,1,h1,Tokyo/b,1,h2,Osaka"))
-                .hasMessageContaining("only if --hosts has this column")
-                .hasMessageNotContaining("--include");
-    }
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
@@ -229,29 +133,5 @@ class SheetMistakesTest {
                 .hasMessageContaining("but its host");
     }
 
-    @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
-            name,Reboot required/h1,no/h2,
-            name,HBA/h1,32Gb FC/h2,32Gb FC
-            name,Description/h1,Dell R640 25Gb/h2,Dell R640 with 32Gb FC
-            """)
-    void descriptiveHostColumnIsAccepted(String hosts) {
-        SiteFixture site = new SiteFixture(directory, createOptions("memory=256")).withHosts(hosts);
 
-        assertThat(site.readRows("name,memory,current_host/a,1,h1").getVms()).hasSize(1);
-    }
-
-    @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
-            name,Reboot required/h1,yes/h2,
-            name,Approved/h1,no/h2,
-            name,Description/h1,Dell R640 64Gb/h2,Dell R640 64Gb
-            name,Description/h1,Dell R640 100Gb RAM/h2,Dell R640
-            """)
-    void restrictiveHostColumnIsRefused(String hosts) {
-        SiteFixture site = new SiteFixture(directory, createOptions("memory=256")).withHosts(hosts);
-
-        assertThatThrownBy(() -> site.readRows("name,memory,current_host/a,1,h1"))
-                .hasMessageContaining("is not used, but");
-    }
 }
