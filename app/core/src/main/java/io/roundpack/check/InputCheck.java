@@ -4,10 +4,10 @@ import static io.roundpack.verifier.VerificationException.checkCondition;
 
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
+import io.roundpack.formats.hosts.NextHostsCsv;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Workload;
-import io.roundpack.model.input.NextHostsCsv;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.output.AuditedOutput;

@@ -1,7 +1,7 @@
 package io.roundpack.output;
 
+import io.roundpack.formats.hosts.NextHostsCsv;
 import io.roundpack.model.Plan;
-import io.roundpack.model.input.NextHostsCsv;
 import io.roundpack.store.FileTransaction;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.roundpack.engine.CommittedRun;
+import io.roundpack.formats.hosts.NextHostsCsv;
 import io.roundpack.formats.output.FleetFiles;
 import io.roundpack.formats.output.PlanCsv;
 import io.roundpack.model.Plan;
-import io.roundpack.model.input.NextHostsCsv;
 import io.roundpack.output.proto.ResultRecord;
 import io.roundpack.planning.PlanRisks;
 import io.roundpack.planning.RunReports;

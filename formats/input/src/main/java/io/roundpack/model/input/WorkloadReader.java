@@ -4,7 +4,17 @@ import static io.roundpack.model.BadInputException.joinEntries;
 import static io.roundpack.model.BadInputException.quoteText;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.roundpack.formats.advice.Aliases;
+import io.roundpack.formats.binding.Declarations;
+import io.roundpack.formats.binding.VmFields;
+import io.roundpack.formats.fleet.BoundInput;
+import io.roundpack.formats.fleet.FleetBuilder;
+import io.roundpack.formats.fleet.TableReader;
+import io.roundpack.formats.fleet.VbpParser;
+import io.roundpack.formats.hosts.HostsFile;
 import io.roundpack.formats.schema.SchemaDraft;
+import io.roundpack.formats.table.InputFile;
+import io.roundpack.formats.table.SizeLimits;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.InputSource;

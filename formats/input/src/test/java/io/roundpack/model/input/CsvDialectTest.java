@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.roundpack.formats.table.SizeLimits;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.Vm;

@@ -3,6 +3,7 @@ package io.roundpack.model.input;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import io.roundpack.formats.hosts.NextHostsCsv;
 import io.roundpack.formats.output.InstanceJson;
 import io.roundpack.formats.schema.SchemaYaml;
 import io.roundpack.model.Host;

@@ -1,7 +1,6 @@
 package io.roundpack.model.input;
 
 import static io.roundpack.model.WorkloadFixture.createOptions;
-import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,8 +19,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SheetMistakesTest {
     @TempDir
     private Path directory;
-
-
 
     @Test
     void captionsOfClustersAreRefusedAlsoIfExcluded() {
@@ -60,7 +56,6 @@ class SheetMistakesTest {
                 .hasMessageContaining("names a VM");
     }
 
-
     private List<String> listClusters(String rows, InputOptions options) throws IOException {
         return WorkloadReader.readWorkloads(
                         Files.writeString(directory.resolve("vms.csv"), rows.replace('/', '\n')), options)
@@ -79,7 +74,6 @@ class SheetMistakesTest {
                 .containsExactly("Standalone");
     }
 
-
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             Name,Parent,IsStandalone/h1,Lab,True/h2,Lab,True/h3,Prod,False | h1 h2 Prod
@@ -95,7 +89,6 @@ class SheetMistakesTest {
                         createOptions("cpu=8", reading -> reading.setHostsFile(file.toString()))))
                 .containsExactlyInAnyOrder(expectedClusters.split(" ", -1));
     }
-
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
@@ -132,6 +125,4 @@ class SheetMistakesTest {
         assertThatThrownBy(() -> site.readRows("name,cpu,current_host,cluster/a,1,h1,Prod/b,1,h2,Prod"))
                 .hasMessageContaining("but its host");
     }
-
-
 }

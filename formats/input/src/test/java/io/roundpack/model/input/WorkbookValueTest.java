@@ -5,6 +5,7 @@ import static io.roundpack.model.input.WorkbookFixture.editPart;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.roundpack.formats.table.SizeLimits;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.ReadOptions;
 import io.roundpack.model.Vm;

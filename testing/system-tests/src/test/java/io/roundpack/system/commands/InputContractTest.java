@@ -39,9 +39,15 @@ class InputContractTest {
 
         assertThat(harness.runCommand(solve).readStdout())
                 .contains("Ignored columns: \"<Owner>\"", "Ignored columns of --hosts: \"Serial\"");
-        assertThat(harness.resolvePath("run/placement.csv")).content().contains("web,h2", "db,h2").doesNotContain("old");
-        assertThat(harness.resolvePath("run/report.html")).content().contains("Ignored columns: &quot;&lt;Owner&gt;&quot;");
+        assertThat(harness.resolvePath("run/placement.csv"))
+                .content()
+                .contains("web,h2", "db,h2")
+                .doesNotContain("old");
+        assertThat(harness.resolvePath("run/report.html"))
+                .content()
+                .contains("Ignored columns: &quot;&lt;Owner&gt;&quot;");
         Files.delete(schema);
-        assertThat(harness.runCommand("verify", "run", "--input", "vms.csv").readStdout()).contains("yield instance.json");
+        assertThat(harness.runCommand("verify", "run", "--input", "vms.csv").readStdout())
+                .contains("yield instance.json");
     }
 }

@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.roundpack.formats.hosts.NextHostsCsv;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.Plan;
 import io.roundpack.model.ReadOptions;
 import io.roundpack.model.Workload;
-import io.roundpack.model.input.NextHostsCsv;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.system.harness.ExpectedFailure;
 import java.io.IOException;

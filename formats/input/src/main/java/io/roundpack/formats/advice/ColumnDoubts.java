@@ -1,0 +1,181 @@
+package io.roundpack.formats.advice;
+
+import static io.roundpack.model.BadInputException.quoteText;
+import static io.roundpack.model.Names.simplifyText;
+
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Streams;
+import com.google.common.primitives.Doubles;
+import io.roundpack.formats.binding.TableKind;
+import io.roundpack.formats.binding.Undeclared;
+import io.roundpack.formats.table.Flags;
+import io.roundpack.formats.table.NumberParser;
+import io.roundpack.formats.table.QuantityText;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/**
+ * Finds the undeclared columns without an alias that a refusal must not advise to ignore, because their values may restrict the plan. The
+ * user can still ignore each by name, and a column that passes is refused all the same until it is declared.
+ */
+record ColumnDoubts(SuggestedFields fields) {
+    static final String RULE =
+            "it may restrict the plan. If it does, state that with pinned, a group, allowed_hosts, required_labels, a host's state or keep_on, or --min-hosts.";
+
+    private static final String DIVISION =
+            "VMs may be unable to move between the hosts that differ in it. Map it to cluster.";
+
+    /** With fewer VMs that repeat the value of their host, a column often has one value on each host by coincidence. */
+    private static final int MIN_REPEATED_COUNT = 5;
+
+    private static final Pattern IDENTIFIER =
+            Pattern.compile(".*(id|no|number|seq|item|index|year|vlan|price|cost|version|rack|ip|ipv4|mask|date)");
+    private static final Pattern FAILURE_DOMAIN = Pattern.compile("rack|enclosure|chassis|(failure|fault)domain");
+    private static final Pattern USAGE =
+            Pattern.compile(".*(used|usage|free|util|percent|pct|load|speed|hz|model|type|socket|thread|slot|per).*");
+    private static final Pattern GUEST =
+            Pattern.compile(".*(guest|tools|agent|service|backup|replica|monitor|link|job|task|desired|action|last).*");
+
+    Optional<String> findDoubt(Undeclared.Column column) {
+        if (column.texts().stream().anyMatch(text -> Aliases.mentionsRestriction(column.table(), text))) {
+            return Optional.of(RULE);
+        }
+        if (column.table() == TableKind.HOSTS
+                && column.texts().size() > 1
+                && FAILURE_DOMAIN.matcher(simplifyText(column.header())).matches()
+                && fields.listTexts(TableKind.VMS, "anti_affinity_group").stream()
+                        .anyMatch(group -> !group.isEmpty())) {
+            return Optional.of(
+                    "anti-affinity separates hosts only, so a group may end in one of these. Give its VMs allowed_hosts.");
+        }
+        if (continuesColumn(column)) {
+            return Optional.of("it has no header, and may continue the column before it. Join the two.");
+        }
+        return column.texts().stream().allMatch(QuantityText::isQuantity)
+                        && !column.texts().stream()
+                                .allMatch(text -> text.matches("[01]") && column.table() == TableKind.HOSTS)
+                ? findQuantityDoubt(column).or(() -> findHostAttributeDoubt(column))
+                : column.table() == TableKind.VMS ? findVmDoubt(column) : findHostDoubt(column);
+    }
+
+    private boolean continuesColumn(Undeclared.Column column) {
+        List<String> headers = fields.listHeaders(column.table());
+        int index = headers.indexOf(column.header());
+        return index > 0
+                && column.header().equals("column " + (index + 1))
+                && (Aliases.isRuleHeader(headers.get(index - 1))
+                        || column.texts().stream().allMatch(NumberParser::isInteger));
+    }
+
+    private Optional<String> findQuantityDoubt(Undeclared.Column column) {
+        String key = simplifyText(column.header());
+        TableKind otherTable = column.table() == TableKind.VMS ? TableKind.HOSTS : TableKind.VMS;
+        if (!IDENTIFIER.matcher(key).matches()
+                && fields.listHeaders(otherTable).stream()
+                        .anyMatch(header -> simplifyText(header).equals(key))) {
+            return Optional.of("both tables have it, so it may be a resource. Map it to one in both.");
+        }
+        for (String resource : List.of("cpu", "memory")) {
+            if (fields.hasField(otherTable, resource)
+                    && !fields.hasField(column.table(), resource)
+                    && !fields.isPlanned(resource)
+                    && !IDENTIFIER.matcher(key).matches()) {
+                return Optional.of("only the other table has " + resource + ". Map this column to it.");
+            }
+        }
+        return Aliases.findResource(column.header())
+                .filter(resource -> !USAGE.matcher(key).matches())
+                .flatMap(resource -> fields.findHeader(column.table(), resource)
+                        .filter(header -> isStricter(column, header))
+                        .map(header -> "it may be the real " + resource + ", rather than " + quoteText(header)
+                                + ". If it is, map it and ignore that one."));
+    }
+
+    /** Returns whether a plain number of {@code column} is a higher demand or a lower capacity than that under {@code header}. */
+    private boolean isStricter(Undeclared.Column column, String header) {
+        return Streams.zip(
+                        fields.listCellTexts(column.table(), column.header()).stream()
+                                .map(text -> Optional.ofNullable(Doubles.tryParse(text))),
+                        fields.listCellTexts(column.table(), header).stream()
+                                .map(text -> Optional.ofNullable(Doubles.tryParse(text))),
+                        (number, planned) -> number.isPresent()
+                                && planned.isPresent()
+                                && (column.table() == TableKind.VMS
+                                        ? number.get() > planned.get()
+                                        : number.get() < planned.get()))
+                .anyMatch(isStricter -> isStricter);
+    }
+
+    private Optional<String> findVmDoubt(Undeclared.Column column) {
+        if (2 * column.texts().stream().filter(fields::namesHosts).count()
+                        >= column.texts().size()
+                && !fields.listTexts(TableKind.VMS, "current_host")
+                        .equals(fields.listCellTexts(TableKind.VMS, column.header()))) {
+            return Optional.of("it names hosts. Map it to current_host, pinned_host or allowed_hosts.");
+        }
+        if (column.texts().stream().anyMatch(ValueAliases::isPowerState)
+                && !GUEST.matcher(simplifyText(column.header())).matches()) {
+            return Optional.of("it may hold the states of the VMs. Map it and its values to state.");
+        }
+        return findHostAttributeDoubt(column);
+    }
+
+    /** A column of the VM table that has one value on each host describes the hosts. */
+    private Optional<String> findHostAttributeDoubt(Undeclared.Column column) {
+        List<String> hosts = fields.listTexts(TableKind.VMS, "current_host");
+        if (column.table() != TableKind.VMS || hosts.isEmpty()) {
+            return Optional.empty();
+        }
+        List<String> texts = fields.listCellTexts(TableKind.VMS, column.header());
+        List<String> clusters = fields.listTexts(TableKind.VMS, "cluster");
+        SetMultimap<String, String> textsByHost = HashMultimap.create();
+        SetMultimap<String, String> textsByCluster = HashMultimap.create();
+        int[] indexes = IntStream.range(0, hosts.size())
+                .filter(index -> !hosts.get(index).isEmpty())
+                .toArray();
+        for (int index : indexes) {
+            textsByHost.put(hosts.get(index), texts.get(index));
+            textsByCluster.put(clusters.isEmpty() ? "" : clusters.get(index), texts.get(index));
+        }
+        String key = simplifyText(column.header());
+        int hostCount = textsByHost.keySet().size();
+        if (textsByHost.size() > hostCount || key.matches(".*(rack|owner|id|ip|address|serial|version|build)")) {
+            return Optional.empty();
+        }
+        if (key.matches("(host|node|hypervisor|esx).*(cpus?|cores|mem|ram).*|cores?perhost")
+                && QuantityText.isQuantity(column.texts().get(0))) {
+            return Optional.of("it may be the size of the hosts. State that with --host or --hosts.");
+        }
+        boolean isEvident = indexes.length - hostCount >= MIN_REPEATED_COUNT
+                || key.matches(".*(host|node|hypervisor|cluster|domain|zone|vcenter|parent|vendor|cpumodel).*");
+        if (key.matches("(host|node|hypervisor).*") && column.texts().stream().anyMatch(ValueAliases::closesHost)) {
+            return Optional.of(RULE);
+        }
+        return isEvident && textsByCluster.size() > textsByCluster.keySet().size()
+                ? Optional.of(DIVISION)
+                : Optional.empty();
+    }
+
+    private Optional<String> findHostDoubt(Undeclared.Column column) {
+        Set<String> texts = new HashSet<>(fields.listCellTexts(TableKind.HOSTS, column.header()));
+        if (texts.size() < 2) {
+            return Optional.empty();
+        }
+        if (texts.stream().allMatch(text -> text.isEmpty() || Flags.isTrue(text) || Flags.isFalse(text))
+                || texts.stream().anyMatch(ValueAliases::closesHost)) {
+            return Optional.of("it may keep VMs off a host. Map it to state, schedulable or label.");
+        }
+        return texts.stream()
+                                .flatMap(text -> Aliases.findPlatform(text).stream())
+                                .distinct()
+                                .count()
+                        > 1
+                ? Optional.of(DIVISION)
+                : Optional.empty();
+    }
+}

@@ -1,0 +1,85 @@
+package io.roundpack.formats.binding;
+
+import static io.roundpack.model.Names.normalizeName;
+
+import io.roundpack.formats.table.Cell;
+import io.roundpack.formats.table.LabelChecker;
+import io.roundpack.formats.table.Table;
+import io.roundpack.model.ReadOptions;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The meanings of a table's columns.
+ *
+ * @param columns those of the fields, without the resources
+ * @param resourceColumns one for each resource that the table has
+ * @param ignoredHeaders the columns with a value that the user's schema or options ignore
+ */
+public record Binding(
+        TableKind kind, List<BoundColumn> columns, List<BoundColumn> resourceColumns, List<String> ignoredHeaders) {
+    public List<BoundColumn> listColumns(Field field) {
+        return columns.stream()
+                .filter(column -> column.field().name().equals(field.name()))
+                .toList();
+    }
+
+    /** Returns the column of a field that is not repeatable. */
+    public Optional<BoundColumn> findColumn(Field field) {
+        return listColumns(field).stream().findFirst();
+    }
+
+    public Optional<BoundColumn> findResourceColumn(String resource) {
+        return resourceColumns.stream()
+                .filter(column -> normalizeName(column.field().name()).equals(normalizeName(resource)))
+                .findFirst();
+    }
+
+    public BoundColumn getResourceColumn(String resource) {
+        return findResourceColumn(resource).orElseThrow();
+    }
+
+    /** Returns the index of a field's column, or -1. */
+    public int findIndex(Field field) {
+        return findColumn(field).map(BoundColumn::index).orElse(-1);
+    }
+
+    public Optional<List<Cell>> readCells(Table table, Field field) {
+        return findColumn(field).map(column -> column.readCells(table));
+    }
+
+    /** Returns the name of each VM, which is row-N in a table without names. */
+    public List<Cell> readNames(Table table) {
+        return readCells(table, VmFields.NAME)
+                .orElseGet(() -> table.getRows().stream()
+                        .map(row -> new Cell(row.number(), VmFields.NAME.name(), "row-" + row.number(), false))
+                        .toList());
+    }
+
+    /** Returns the unchecked current host of each VM. */
+    public List<Optional<String>> listHostTexts(Table table, ReadOptions options) {
+        return readCells(table, VmFields.CURRENT_HOST)
+                .map(cells -> cells.stream()
+                        .map(cell -> Optional.of(cell.text()).filter(text -> !LabelChecker.isEmpty(text, options)))
+                        .toList())
+                .orElse(Collections.nCopies(table.getRows().size(), Optional.empty()));
+    }
+
+    public List<String> listResourceNames() {
+        return resourceColumns.stream().map(column -> column.field().name()).toList();
+    }
+
+    /** Reports the values of the enumerations that are undeclared in the rows of {@code table}. */
+    public void checkValues(Table table, List<String> emptyValues, Undeclared undeclared) {
+        for (BoundColumn column : columns) {
+            if (!column.field().values().isEmpty()) {
+                table.listDistinctTexts(column.index()).stream()
+                        .filter(text -> column.findValue(text).isEmpty()
+                                && !text.equals(LabelChecker.KUBERNETES_NONE)
+                                && !emptyValues.contains(text))
+                        .forEach(text -> undeclared.addValue(kind, column, text));
+            }
+        }
+    }
+}

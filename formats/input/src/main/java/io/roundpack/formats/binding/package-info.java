@@ -1,0 +1,5 @@
+/** Gives each column its declared meaning, and collects what is undeclared. */
+@NullMarked
+package io.roundpack.formats.binding;
+
+import org.jspecify.annotations.NullMarked;

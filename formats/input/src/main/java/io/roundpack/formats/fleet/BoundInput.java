@@ -1,0 +1,53 @@
+package io.roundpack.formats.fleet;
+
+import io.roundpack.formats.advice.Suggester;
+import io.roundpack.formats.binding.Undeclared;
+import io.roundpack.formats.hosts.HostsFile;
+import io.roundpack.formats.hosts.Sources;
+import io.roundpack.formats.schema.Suggestion;
+import io.roundpack.formats.schema.SuggestionOptions;
+import io.roundpack.formats.table.InputErrors;
+import io.roundpack.formats.table.InputFile;
+import io.roundpack.formats.vms.VmTable;
+import io.roundpack.model.InputOptions;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * All tables of an input after binding, and before any cell is parsed.
+ *
+ * @param errors those of the rows of the VM table
+ */
+public record BoundInput(
+        InputOptions options, VmTable vms, Sources sources, Undeclared undeclared, InputErrors errors) {
+    public static BoundInput bindFile(Path path, InputFile file, InputOptions typedOptions) {
+        InputOptions options =
+                InputFile.prefixErrors(path, () -> Sources.completeOptions(path.toAbsolutePath(), file, typedOptions));
+        Undeclared undeclared = new Undeclared();
+        InputErrors errors = new InputErrors();
+        Sources sources = new Sources(file, options, undeclared);
+        return InputFile.prefixErrors(path, () -> {
+            VmTable vms = VmTable.bindFile(file, options, sources.listResourceNames(), undeclared, errors);
+            sources.checkDeclarations(vms.match(), vms.table(), vms.binding(), undeclared);
+            return new BoundInput(options, vms, sources, undeclared, errors);
+        });
+    }
+
+    public List<Suggestion> listSuggestions(boolean isDraft) {
+        return new Suggester(options, undeclared, isDraft).listSuggestions();
+    }
+
+    /** Returns this input if all of it is declared, and else refuses it with every suggestion. */
+    public BoundInput checkDeclarations() {
+        List<Suggestion> suggestions = listSuggestions(/* isDraft= */ false);
+        if (suggestions.isEmpty()) {
+            return this;
+        }
+        vms.checkHeader(options, suggestions);
+        throw SuggestionOptions.createRefusal(suggestions, vms.resemblesRvTools(options));
+    }
+
+    public HostsFile readHosts() {
+        return sources.readHosts(vms.table(), vms.binding(), errors);
+    }
+}

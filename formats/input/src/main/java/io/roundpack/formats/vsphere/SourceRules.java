@@ -1,0 +1,98 @@
+package io.roundpack.formats.vsphere;
+
+import static java.util.stream.Collectors.toSet;
+
+import io.roundpack.formats.binding.Binding;
+import io.roundpack.formats.binding.VmFields;
+import io.roundpack.formats.table.Flags;
+import io.roundpack.formats.table.InputErrors;
+import io.roundpack.formats.table.Row;
+import io.roundpack.formats.table.RowException;
+import io.roundpack.formats.vms.RowFilter;
+import io.roundpack.model.BadInputException;
+import io.roundpack.model.ReadOptions;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The rules that a source format derives for the rows of the VM table, by their numbers.
+ *
+ * @param errors those of the VM table
+ */
+public record SourceRules(
+        Binding binding,
+        VSphereVms vms,
+        VSphereHosts hosts,
+        ClusterRules clusterRules,
+        ReadOptions options,
+        InputErrors errors) {
+    public record Rules(List<String> affinityGroups, List<String> antiAffinityGroups, boolean pinned) {}
+
+    /** Returns the groups and the pin of a row, and reports its invalid rules. So call it only for the rows that matter. */
+    public Rules getRules(int row) {
+        vms.findNeeds(row).ifPresent(needs -> checkRow(needs.row));
+        ClusterRules.Groups groups = clusterRules.getGroups(row, errors);
+        return new Rules(
+                groups.affinity(),
+                groups.antiAffinity(),
+                vms.findNeeds(row)
+                        .filter(needs -> needs.isPinned && !needs.host.isEmpty())
+                        .isPresent());
+    }
+
+    private void checkRow(Row row) {
+        VSphereFields.VM_FIELDS.stream()
+                .flatMap(field -> binding.listColumns(field).stream())
+                .map(column -> row.getCell(column.index(), column.header()))
+                .filter(cell -> cell.isUnreadable() || RowFilter.isFormulaError(cell.text()))
+                .forEach(cell -> errors.addError(cell.createError("is the error of a formula.")));
+        if (!DetailSheet.getText(binding, row, VSphereFields.POWER_STATE).equalsIgnoreCase("poweredOn")) {
+            return;
+        }
+        if (Flags.isTrue(DetailSheet.getText(binding, row, VSphereFields.TEMPLATE))) {
+            errors.addError(
+                    new RowException(row.number(), "running template", "the row is a template, but is powered on."));
+        }
+        if (binding.findColumn(VmFields.CURRENT_HOST).isPresent()
+                && DetailSheet.getText(binding, row, VmFields.CURRENT_HOST).isEmpty()
+                && !options.emptyValues().contains("")) {
+            errors.addError(new RowException(
+                    row.number(),
+                    "running without host",
+                    "the VM is powered on, but has no host, which a plan could then power off. Fill in the host, or pass"
+                            + " --empty-value= if the VM is new."));
+        }
+    }
+
+    /** vSphere keeps the VMs that it runs on each host in and below the resource pool ESX Agents. */
+    public boolean isAgent(int row) {
+        return vms.findNeeds(row)
+                .filter(needs -> (DetailSheet.getText(binding, needs.row, VSphereFields.RESOURCE_POOL) + "/")
+                        .contains("ESX Agents/"))
+                .isPresent();
+    }
+
+    /**
+     * Returns the allowed hosts of a row, which are empty if all of {@code clusterHosts} are.
+     *
+     * @param allowedHosts those that the row states, in the same form
+     * @throws BadInputException if no host is left
+     */
+    public Set<String> restrictHosts(int row, Set<String> allowedHosts, Collection<String> clusterHosts) {
+        List<String> compatibleHosts = vms.findNeeds(row)
+                .filter(needs -> clusterHosts.contains(needs.host))
+                .map(needs -> hosts.listCompatibleHosts(needs, clusterHosts))
+                .orElse(null);
+        if (compatibleHosts == null || compatibleHosts.size() == clusterHosts.size()) {
+            return allowedHosts;
+        }
+        Set<String> remainingHosts = compatibleHosts.stream()
+                .filter(host -> allowedHosts.isEmpty() || allowedHosts.contains(host))
+                .collect(toSet());
+        if (remainingHosts.isEmpty()) {
+            throw BadInputException.forRow(row, "vSphere cannot migrate the VM to any of its allowed_hosts.");
+        }
+        return remainingHosts;
+    }
+}
