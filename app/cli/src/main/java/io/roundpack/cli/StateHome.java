@@ -1,8 +1,11 @@
 package io.roundpack.cli;
 
+import com.google.common.base.Joiner;
 import com.google.common.base.Strings;
 import com.google.common.net.HostAndPort;
+import com.google.protobuf.ByteString;
 import io.roundpack.rpc.Credentials;
+import io.roundpack.store.AtomicFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,6 +43,11 @@ public final class StateHome {
     /** Returns the file that lists that cluster's masters, one per line. */
     public static Path getMastersFile() {
         return getClusterDirectory().resolve("masters");
+    }
+
+    public static void writeLocalMasters(List<HostAndPort> masters) throws IOException {
+        AtomicFiles.writeFile(
+                getMastersFile(), ByteString.copyFromUtf8(Joiner.on('\n').join(masters) + "\n"));
     }
 
     public static List<HostAndPort> readLocalMasters() throws IOException {

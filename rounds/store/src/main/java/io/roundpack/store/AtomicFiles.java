@@ -82,7 +82,11 @@ public final class AtomicFiles {
      * on NFS too: the file is published by a hard link, which unlike a rename never overwrites.
      */
     public static boolean createFile(Path file, ByteString content) throws IOException {
-        boolean created = linkFile(file, content::writeTo);
+        return createFile(file, content::writeTo);
+    }
+
+    public static boolean createFile(Path file, ContentWriter content) throws IOException {
+        boolean created = linkFile(file, content);
         syncPath(getDirectory(file));
         return created;
     }

@@ -8,8 +8,13 @@ import picocli.CommandLine.ExitCode;
 
 @Command(
         name = "cluster",
-        description = "Start or stop a cluster on this machine, or show the nodes of any cluster.",
-        subcommands = {ClusterStartCommand.class, ClusterStatusCommand.class},
+        description = "Start or stop a cluster on this machine, or show, back up or restore any cluster.",
+        subcommands = {
+            ClusterStartCommand.class,
+            ClusterStatusCommand.class,
+            ClusterBackupCommand.class,
+            ClusterRestoreCommand.class
+        },
         footer = {
             "  roundpack cluster start",
             "  roundpack solve instance.vbp --output runs/test --cluster 127.0.0.1:7400",

@@ -1,9 +1,7 @@
 package io.roundpack.cli.node;
 
-import com.google.common.base.Joiner;
 import com.google.common.base.Stopwatch;
 import com.google.common.net.HostAndPort;
-import com.google.protobuf.ByteString;
 import io.roundpack.api.Backend;
 import io.roundpack.api.SolveOptions;
 import io.roundpack.batch.cluster.local.MachineCapacity;
@@ -16,7 +14,6 @@ import io.roundpack.runtime.WorkerHeap;
 import io.roundpack.service.client.ClusterClient;
 import io.roundpack.service.client.ClusterSnapshot;
 import io.roundpack.service.proto.WorkerGroup;
-import io.roundpack.store.AtomicFiles;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
@@ -48,7 +45,7 @@ final class ClusterStartCommand implements Callable<Integer> {
     private static final int MAX_SLOTS_PER_PROCESS = 8;
 
     private static final int MAX_PORT = 65_535;
-    private static final String MASTER_PREFIX = "master-";
+    static final String MASTER_PREFIX = "master-";
 
     @Option(names = "--masters", paramLabel = "1|3", description = "Fixed when the cluster is created. Default: 1.")
     private @Nullable Integer masterCount;
@@ -108,6 +105,12 @@ final class ClusterStartCommand implements Callable<Integer> {
         return ExitCode.OK;
     }
 
+    static void validateMasterCount(@Nullable Integer masterCount) {
+        if (masterCount != null && masterCount != 1 && masterCount != 3) {
+            throw new BadInputException("--masters (" + masterCount + ") must be 1 or 3.");
+        }
+    }
+
     private void validateOptions() throws IOException {
         var unused = scheduler.toSchedulerOptions();
         if (workerCount != null && (workerCount < 0 || workerCount > SolveOptions.MAX_WORKER_COUNT)) {
@@ -117,14 +120,13 @@ final class ClusterStartCommand implements Callable<Integer> {
         if (firstPort != null && (firstPort < 1 || firstPort > MAX_PORT)) {
             throw new BadInputException("--port (" + firstPort + ") must be between 1 and " + MAX_PORT + ".");
         }
-        if (masterCount != null && masterCount != 1 && masterCount != 3) {
-            throw new BadInputException("--masters (" + masterCount + ") must be 1 or 3.");
-        }
+        validateMasterCount(masterCount);
         int storedCount = StateHome.readLocalMasters().size();
         if (masterCount != null && masterCount != storedCount && Files.exists(StateHome.getMastersFile())) {
             throw new BadInputException("--masters (" + masterCount + ") differs from the " + storedCount
                     + " of the cluster in " + StateHome.getClusterDirectory()
-                    + ". Stop it and delete that directory with its runs, or set ROUNDPACK_HOME to another directory.");
+                    + ". Set ROUNDPACK_HOME to another directory. To take the runs along, use cluster backup, and cluster"
+                    + " restore with --masters.");
         }
     }
 
@@ -145,9 +147,7 @@ final class ClusterStartCommand implements Callable<Integer> {
                 // The port is in use, so the next one is tried.
             }
         }
-        AtomicFiles.writeFile(
-                StateHome.getMastersFile(),
-                ByteString.copyFromUtf8(Joiner.on('\n').join(masters) + "\n"));
+        StateHome.writeLocalMasters(masters);
         return masters;
     }
 

@@ -85,6 +85,7 @@ public final class MasterNode implements Closeable {
 
             List<BindableService> services = new ArrayList<>(batchMaster.getServices());
             services.add(replica.getService());
+            services.add(replica.getBackupService());
             services.add(new RunService(
                     supervisor,
                     new RunQueries(catalog, function, supervisor, watches),

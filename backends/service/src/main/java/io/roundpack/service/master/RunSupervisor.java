@@ -111,12 +111,20 @@ final class RunSupervisor implements LeadershipListener, Closeable {
         return findDrivers().map(DriverPool::countQueuedRuns).orElse(0);
     }
 
-    /** Fails the calling RPC with NOT_FOUND if there is no such run. */
+    /** Fails the calling RPC with NOT_FOUND if there is no such run. Only a tombstone shows that it was deleted. */
     RunInfo getRun(String runId) throws IOException {
-        return catalog.findRun(runId)
-                .orElseThrow(() -> Status.NOT_FOUND
-                        .withDescription("The cluster has no run " + runId + ".")
-                        .asRuntimeException());
+        Optional<RunInfo> run = catalog.findRun(runId);
+        if (run.isEmpty()) {
+            throw Status.NOT_FOUND
+                    .withDescription(
+                            catalog.peekTombstone(runId)
+                                    ? "Run " + runId + " has been deleted from its cluster."
+                                    : "The cluster has no run " + runId + " and no record of its deletion. It may have"
+                                            + " been restored from a backup that is older than the run, or be another"
+                                            + " cluster.")
+                    .asRuntimeException();
+        }
+        return run.get();
     }
 
     void submitRun(SubmitRunRequest request, Deadline deadline) throws IOException {

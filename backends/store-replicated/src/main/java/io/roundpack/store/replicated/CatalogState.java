@@ -62,6 +62,10 @@ final class CatalogState {
 
     /** Immutable, so that callers read it without the lock. */
     record Run(RunHeader header, ImmutableList<CommittedRound> rounds) {
+        static Run fromMessage(CatalogSnapshot.Run message) {
+            return new Run(message.getHeader(), ImmutableList.copyOf(message.getRoundsList()));
+        }
+
         long getNumber() {
             return header.getRunNumber();
         }
@@ -140,7 +144,7 @@ final class CatalogState {
         List<Command> commands = List.of(entry);
         if (entry.hasBatch()) {
             commands = entry.getBatch().getCommandsList();
-            // Only a leader of format 1 completes them.
+            // Only a leader of format 1 has completed them.
             List.copyOf(reservations).forEach(run -> removeRun(run.getRunNumber()));
         }
         runNumberFloor =
@@ -272,7 +276,7 @@ final class CatalogState {
         deletedRunIds.addAll(snapshot.getDeletedRunIdsList());
         List.copyOf(runsByNumber.keySet()).forEach(this::removeRun);
         for (CatalogSnapshot.Run run : snapshot.getRunsList()) {
-            putRun(new Run(run.getHeader(), ImmutableList.copyOf(run.getRoundsList())));
+            putRun(Run.fromMessage(run));
             observeClock(run.getHeader().getCreatedMillis());
         }
         if (snapshot.hasLastClockMillis()) {
@@ -317,11 +321,27 @@ final class CatalogState {
         if (command.hasClockRecord()) {
             observeCommandClock(record.getClockMillis());
         }
+        if (record.getSuspensionMillis() > 0) {
+            postponeMissedDeadlines(record);
+        }
         if (record.getUnconfirmedOutageMillis() > 0) {
             for (RunHeader run : List.copyOf(closedRuns)) {
                 setClosedMillis(
                         run,
                         Math.min(record.getClockMillis(), run.getClosedMillis() + record.getUnconfirmedOutageMillis()));
+            }
+        }
+    }
+
+    /**
+     * A deadline within a suspension has been missed whether or not its run ends now, and the suspension may be only a jump
+     * of the hardware clock. So that run keeps the time that it had left. See journal/suspension-and-deadlines.md.
+     */
+    private void postponeMissedDeadlines(ClockRecord record) {
+        for (RunHeader run : List.copyOf(openRuns)) {
+            long overdueMillis = record.getClockMillis() - run.getDeadlineMillis();
+            if (overdueMillis >= 0 && overdueMillis < record.getSuspensionMillis()) {
+                putHeader(run.toBuilder().setDeadlineMillis(run.getDeadlineMillis() + record.getSuspensionMillis()));
             }
         }
     }
@@ -335,9 +355,12 @@ final class CatalogState {
     }
 
     private void setClosedMillis(RunHeader header, long closedMillis) {
+        putHeader(header.toBuilder().setClosedMillis(closedMillis));
+    }
+
+    private void putHeader(RunHeader.Builder header) {
         putRun(new Run(
-                header.toBuilder().setClosedMillis(closedMillis).build(),
-                findRun(header.getRunNumber()).orElseThrow().rounds()));
+                header.build(), findRun(header.getRunNumber()).orElseThrow().rounds()));
     }
 
     /** Keeps the last reading and not the highest, since the clock of an earlier release could go back. */

@@ -55,6 +55,8 @@ final class ClusterClock {
     private final Optional<SuspensionDetector> suspensionDetector;
 
     private long suspensionCount;
+    /** The part of {@code unconfirmedOutageMillis} for which this machine was suspended. */
+    private long suspensionMillis;
 
     ClusterClock(ReplicaOptions options, InstantSource wallClock, Supplier<Optional<Uptime>> uptimeClock) {
         masterIndex = options.masterIndex();
@@ -127,6 +129,7 @@ final class ClusterClock {
         ClockRecord.Builder record = ClockRecord.newBuilder()
                 .setClockMillis(readMonotonicMillis() + offset)
                 .setUnconfirmedOutageMillis(unconfirmedOutageMillis)
+                .setSuspensionMillis(suspensionMillis)
                 .putAllSkewMillisByMaster(history.record().getSkewMillisByMasterMap());
         Map<Integer, Long> wallOffsets = readWallOffsets();
         wallOffsets.forEach((index, wallOffset) -> record.putSkewMillisByMaster(index, offset - wallOffset));
@@ -145,6 +148,8 @@ final class ClusterClock {
     synchronized void markRecorded(Command command) {
         unconfirmedOutageMillis =
                 Math.max(0, unconfirmedOutageMillis - command.getClockRecord().getUnconfirmedOutageMillis());
+        suspensionMillis =
+                Math.max(0, suspensionMillis - command.getClockRecord().getSuspensionMillis());
     }
 
     /** Returns how often this clock has advanced by a suspension, which outdates every deadline in monotonic time. */
@@ -175,6 +180,7 @@ final class ClusterClock {
             clusterOffset += suspendedMillis;
             // The kernel may take this time from one hardware clock, for both the wall clock and the uptime.
             unconfirmedOutageMillis += suspendedMillis;
+            suspensionMillis += suspendedMillis;
             suspensionCount++;
         }
         return clusterOffset;

@@ -15,10 +15,12 @@ final class ClusterIdentity {
     private static final Logger LOGGER = LoggerFactory.getLogger(ClusterIdentity.class);
 
     private final DataDirectory directory;
+    private final MemberBinding binding;
     private volatile String clusterId = "";
     private volatile DirectoryOrigin origin = DirectoryOrigin.ORIGIN_UNVERIFIED;
 
-    ClusterIdentity(DataDirectory directory) {
+    ClusterIdentity(DataDirectory directory, MemberBinding binding) {
+        this.binding = binding;
         this.directory = directory;
         try {
             clusterId = directory.readClusterId();
@@ -38,6 +40,10 @@ final class ClusterIdentity {
         clusterId = newClusterId;
     }
 
+    MemberBinding getBinding() {
+        return binding;
+    }
+
     DirectoryOrigin getOrigin() {
         return origin;
     }
@@ -53,7 +59,7 @@ final class ClusterIdentity {
     /** Removes the log and the cluster clock from the reply of a master that may belong to another cluster. */
     ProbeReply filterReply(ProbeReply reply) {
         DirectoryOrigin peerOrigin = resolveOrigin(reply.getClusterId(), reply.getOrigin());
-        if (peerOrigin == DirectoryOrigin.ORIGIN_VERIFIED && isDivergedCopy(reply)) {
+        if (peerOrigin == DirectoryOrigin.ORIGIN_VERIFIED && (isDivergedCopy(reply) || binding.sharesSource(reply))) {
             peerOrigin = DirectoryOrigin.ORIGIN_UNVERIFIED;
         }
         ProbeReply.Builder filtered = reply.toBuilder().setOrigin(peerOrigin);
@@ -79,11 +85,13 @@ final class ClusterIdentity {
         }
     }
 
-    /** Equal ids prove nothing, since a copy of a cluster keeps its id. */
-    private DirectoryOrigin resolveOrigin(String otherClusterId, DirectoryOrigin defaultOrigin) {
+    boolean namesOtherCluster(String otherClusterId) {
         String ownClusterId = clusterId;
-        return ownClusterId.isEmpty() || otherClusterId.isEmpty() || ownClusterId.equals(otherClusterId)
-                ? defaultOrigin
-                : DirectoryOrigin.ORIGIN_FOREIGN;
+        return !ownClusterId.isEmpty() && !otherClusterId.isEmpty() && !ownClusterId.equals(otherClusterId);
+    }
+
+    /** Equal ids prove nothing, since copies of the data directories keep the id. */
+    private DirectoryOrigin resolveOrigin(String otherClusterId, DirectoryOrigin defaultOrigin) {
+        return namesOtherCluster(otherClusterId) ? DirectoryOrigin.ORIGIN_FOREIGN : defaultOrigin;
     }
 }

@@ -24,7 +24,15 @@ import org.apache.ratis.server.protocol.TermIndex;
 
 /** The layout of a master's data directory, which one process holds locked. */
 final class DataDirectory implements Closeable {
-    private static final int FORMAT_VERSION = 2;
+    static final String FORMAT_FILE = "format";
+    static final String LOCK_FILE = "lock";
+    static final String APPLIED_FILE = "applied";
+    static final String CLUSTER_ID_FILE = "cluster-id";
+    static final String RAFT_DIRECTORY = "raft";
+    static final String SEGMENT_DIRECTORY = "packs";
+    static final String FORMAT_1_DIRECTORY = "runs";
+    static final int FORMAT_VERSION = 2;
+
     private static final int MIN_FREE_BYTES_FOR_LOG = 16 << 20;
     /** Enough for a new segment of the log, and so for an election and a change of the members. */
     private static final int MIN_FREE_BYTES_FOR_ELECTION = 2 << 20;
@@ -33,9 +41,7 @@ final class DataDirectory implements Closeable {
     private static final int MIN_FREE_BYTES_FOR_LOADING = 32 << 10;
 
     private static final int RESERVE_FILE_BYTES = 2 * MIN_FREE_BYTES_FOR_ELECTION;
-    private static final String APPLIED_FILE = "applied";
     private static final String RESERVE_FILE = "reserve";
-    private static final String CLUSTER_ID_FILE = "cluster-id";
 
     private final Path root;
     private final long reservedBytes;
@@ -47,7 +53,7 @@ final class DataDirectory implements Closeable {
         root = options.dataDirectory();
         reservedBytes = options.reservedBytes();
         AtomicFiles.createDirectories(root);
-        lockChannel = FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        lockChannel = FileChannel.open(getLockFile(), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         try {
             if (!FileLocks.tryLock(lockChannel, root, /* shared= */ false)) {
                 throw new IOException("Another master is using the data directory " + root);
@@ -59,17 +65,29 @@ final class DataDirectory implements Closeable {
         }
     }
 
+    Path getRoot() {
+        return root;
+    }
+
+    Path getLockFile() {
+        return root.resolve(LOCK_FILE);
+    }
+
+    Path getReserveFile() {
+        return root.resolve(RESERVE_FILE);
+    }
+
     Path getRaftDirectory() {
-        return root.resolve("raft");
+        return root.resolve(RAFT_DIRECTORY);
     }
 
     Path getSegmentDirectory() {
-        return root.resolve("packs");
+        return root.resolve(SEGMENT_DIRECTORY);
     }
 
     /** Format 1 has a directory of pack files in it for each run, named by the run's number. */
     Path getFormat1Directory() {
-        return root.resolve("runs");
+        return root.resolve(FORMAT_1_DIRECTORY);
     }
 
     boolean holdsPacks() throws IOException {
@@ -79,6 +97,11 @@ final class DataDirectory implements Closeable {
             }
         }
         return false;
+    }
+
+    /** A directory that has neither a log nor packs belongs to no cluster and to no member. */
+    boolean isEmpty() throws IOException {
+        return Files.notExists(getRaftDirectory()) && !holdsPacks();
     }
 
     void checkSpaceForPacks() throws IOException {
@@ -105,7 +128,7 @@ final class DataDirectory implements Closeable {
 
     /** Takes the space that {@link #checkWritable} can release, unless the disk is full. */
     void createReserveFile() throws IOException {
-        Path file = root.resolve(RESERVE_FILE);
+        Path file = getReserveFile();
         if (file.toFile().length() < RESERVE_FILE_BYTES && findSpaceProblem().isEmpty()) {
             // A file system may compress zeros.
             byte[] content = new byte[RESERVE_FILE_BYTES];
@@ -124,7 +147,7 @@ final class DataDirectory implements Closeable {
      */
     void checkWritable(FileSyncer syncer, boolean mayUseReserve) throws IOException {
         if (mayUseReserve && getFreeBytes() < MIN_FREE_BYTES_FOR_ELECTION) {
-            Files.deleteIfExists(root.resolve(RESERVE_FILE));
+            Files.deleteIfExists(getReserveFile());
         }
         if (!mayUseReserve || getFreeBytes() < MIN_FREE_BYTES_FOR_LOADING) {
             checkFreeSpace(MIN_FREE_BYTES_FOR_LOG);
@@ -154,15 +177,15 @@ final class DataDirectory implements Closeable {
 
     /** The result has no cause, since the failure of a start reports only its root cause. */
     IOException addAppliedFileRemedy(IOException error) {
-        return new IOException(("%s. To start with the entries that the log still has, as in the backup of a running"
-                        + " master, delete %s. Any later commits are then lost")
-                .formatted(error.getMessage(), root.resolve(APPLIED_FILE)));
+        return new IOException(("%s. Keep this directory. `roundpack cluster restore %s --allow-incomplete` copies the"
+                        + " commits that its log still has to a new one")
+                .formatted(error.getMessage(), root));
     }
 
-    /** Returns the empty string if the directory has no id. One that has neither a log nor packs belongs to no cluster. */
+    /** Returns the empty string if the directory has no id. */
     String readClusterId() throws IOException {
         Path file = root.resolve(CLUSTER_ID_FILE);
-        if (Files.notExists(getRaftDirectory()) && !holdsPacks()) {
+        if (isEmpty()) {
             Files.deleteIfExists(file);
         }
         return Files.notExists(file)
@@ -220,7 +243,7 @@ final class DataDirectory implements Closeable {
                 throw new IOException(root + " holds no cluster, and the master was not started to create one");
             }
         }
-        Path file = root.resolve("format");
+        Path file = root.resolve(FORMAT_FILE);
         MasterFormat expected = MasterFormat.newBuilder()
                 .setVersion(FORMAT_VERSION)
                 .setMasterCount(options.getMasterCount())

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Compares the logs of masters with one cluster id, which a cluster that is started from a backup keeps. See
+ * Compares the logs of masters with one cluster id, which a cluster that is started from copies of their directories keeps. See
  * journal/bug-directory-of-a-restored-copy.md.
  */
 final class LogHistories {

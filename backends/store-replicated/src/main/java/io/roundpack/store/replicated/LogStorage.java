@@ -45,6 +45,10 @@ final class LogStorage {
     /** A log that cannot be opened, read or written may be intact, as when the process has no file descriptor left. */
     static final long ACCESS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
+    static final String LOG_DIRECTORY = "current";
+    static final String SNAPSHOT_DIRECTORY = "sm";
+    static final String COMMITTED_FILE = "committed";
+
     private static final Logger LOGGER = LoggerFactory.getLogger(LogStorage.class);
 
     private final DataDirectory directory;
@@ -72,17 +76,25 @@ final class LogStorage {
         this.syncer = syncer;
         this.directory = directory;
         isSingleMaster = masterCount == 1;
-        groupDirectory = directory
-                .getRaftDirectory()
-                .resolve(RaftSettings.GROUP_ID.getUuid().toString());
-        logDirectory = groupDirectory.resolve("current");
-        snapshotDirectory = groupDirectory.resolve("sm");
+        groupDirectory = getGroupDirectory(directory.getRoot());
+        logDirectory = groupDirectory.resolve(LOG_DIRECTORY);
+        snapshotDirectory = groupDirectory.resolve(SNAPSHOT_DIRECTORY);
         receiveDirectory = groupDirectory.resolve("tmp");
-        committedEntryFile = new EntryFile(groupDirectory.resolve("committed"));
+        committedEntryFile = new EntryFile(groupDirectory.resolve(COMMITTED_FILE));
         membersFile = new MembersFile(logDirectory.resolve("raft-meta.conf"), masterCount);
-        voteFile = new VoteFile(logDirectory.resolve("raft-meta"), groupDirectory.resolve("term"));
+        voteFile = new VoteFile(getVotePath(directory.getRoot()), groupDirectory.resolve("term"));
         checkpoint = new LogCheckpoint(groupDirectory);
         appliedEntry = directory.readAppliedEntry().orElse(RecoveryGuard.EMPTY_LOG);
+    }
+
+    static Path getGroupDirectory(Path dataDirectory) {
+        return dataDirectory
+                .resolve(DataDirectory.RAFT_DIRECTORY)
+                .resolve(RaftSettings.GROUP_ID.getUuid().toString());
+    }
+
+    static Path getVotePath(Path dataDirectory) {
+        return getGroupDirectory(dataDirectory).resolve(LOG_DIRECTORY).resolve("raft-meta");
     }
 
     /** Returns false if {@code error} says nothing about the content of a file, as when none can be opened. */
@@ -209,7 +221,7 @@ final class LogStorage {
 
     /** With one that is damaged, or that a full disk has left empty, Ratis would neither load nor prune any snapshot. */
     void deleteUnreadableHashFiles() throws IOException {
-        for (Path hashFile : listSnapshotFiles(SimpleStateMachineStorage.SNAPSHOT_MD5_REGEX)) {
+        for (Path hashFile : listSnapshotFiles(snapshotDirectory, SimpleStateMachineStorage.SNAPSHOT_MD5_REGEX)) {
             try {
                 MD5FileUtil.readStoredMd5ForFile(hashFile.resolveSibling(MoreFiles.getNameWithoutExtension(hashFile))
                         .toFile());
@@ -425,11 +437,15 @@ final class LogStorage {
     }
 
     Optional<Path> findLatestSnapshot() throws IOException {
-        return listSnapshotFiles(SimpleStateMachineStorage.SNAPSHOT_REGEX).stream()
+        return findLatestSnapshot(snapshotDirectory);
+    }
+
+    static Optional<Path> findLatestSnapshot(Path snapshotDirectory) throws IOException {
+        return listSnapshotFiles(snapshotDirectory, SimpleStateMachineStorage.SNAPSHOT_REGEX).stream()
                 .max(Comparator.comparingLong(LogStorage::parseSnapshotIndex));
     }
 
-    private List<Path> listSnapshotFiles(Pattern namePattern) throws IOException {
+    private static List<Path> listSnapshotFiles(Path snapshotDirectory, Pattern namePattern) throws IOException {
         return Files.notExists(snapshotDirectory)
                 ? List.of()
                 : MoreFiles.listFiles(snapshotDirectory).stream()

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Membership {
     private static final Logger LOGGER = LoggerFactory.getLogger(Membership.class);
-    /** No run has this number. Earlier releases stop at an empty command and at a new kind of command. */
+    /** No run has this number. */
     private static final Command NO_OP_COMMAND = Command.newBuilder()
             .setRunNumber(-1)
             .setDeleteRun(Command.DeleteRun.getDefaultInstance())

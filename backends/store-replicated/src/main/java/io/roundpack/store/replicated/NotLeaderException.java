@@ -4,7 +4,7 @@ import java.io.IOException;
 
 /** This master is not the leader, or has stopped leading during the call. The outcome of a write is unknown. */
 public final class NotLeaderException extends IOException {
-    NotLeaderException(String message) {
+    public NotLeaderException(String message) {
         super(message);
     }
 }

@@ -23,6 +23,9 @@ import org.slf4j.LoggerFactory;
  */
 final class OriginVerifier {
     private static final Logger LOGGER = LoggerFactory.getLogger(OriginVerifier.class);
+    /** No master can tell which directory the operator needs, so no remedy discards one. */
+    private static final String REMEDY = ". Delete no data directory, since each may hold the only copy of some runs."
+            + " Start each master with its own directory of the cluster that is to continue, or with a new, empty one";
 
     /** What one peer's reply says about this directory. */
     private enum Evidence {
@@ -33,6 +36,8 @@ final class OriginVerifier {
         NO_COMMON_RUN,
         /** The peer has this id, and an entry that this log contradicts. That entry need not be committed. */
         OTHER_HISTORY,
+        /** The peer has this id, but no peer has reached the fork term that this directory has recorded. */
+        BEFORE_FORK,
         /** The peer's log is empty. */
         EMPTY_PEER,
         /** The peer may have packs, and this master has none to compare. */
@@ -81,8 +86,16 @@ final class OriginVerifier {
             identity.storeClusterId(node.getState().getClusterId());
         }
         settled |= node.getGuard().findTermBound().isPresent();
-        if (reportDivergedPeers(node)) {
+        if (reportDuplicatePeers(node) || reportDivergedPeers(node)) {
             return;
+        }
+        if (node.getGuard().isCaughtUp()) {
+            identity.getBinding()
+                    .confirmDirectory(
+                            peers.stream()
+                                    .flatMap(peer -> peer.findRecentReply().stream())
+                                    .toList(),
+                            node.findLeaderTerm());
         }
         if (settled) {
             setOrigin(DirectoryOrigin.ORIGIN_VERIFIED, "");
@@ -95,20 +108,33 @@ final class OriginVerifier {
         }
     }
 
-    /**
-     * Returns the id that the leader should commit if the catalog has none. A master of an earlier release would drop it
-     * from its snapshots, so there is no new one while such a master answers.
-     */
+    /** Returns the id that the leader should commit if the catalog has none; empty until it has taken a peer's id. */
     Optional<String> proposeClusterId() {
         if (!identity.getClusterId().isEmpty()) {
             return Optional.of(identity.getClusterId());
         }
-        boolean hasEarlierRelease = peers.stream()
-                .flatMap(peer -> peer.getLastProbe().stream())
-                .anyMatch(probe -> !probe.reply().hasClusterId());
-        return hasEarlierRelease || !listVerifiedPeerIds().isEmpty()
+        return !listVerifiedPeerIds().isEmpty()
                 ? Optional.empty()
                 : Optional.of(UUID.randomUUID().toString());
+    }
+
+    /** Sets the origin and returns true if this starting master and a peer have copies of one directory. */
+    private boolean reportDuplicatePeers(RaftNode node) {
+        for (Peer peer : peers) {
+            if (node.getGuard().findTermBound().isEmpty()
+                    && peer.getLastProbe()
+                            .filter(probe -> identity.getBinding().sharesSource(probe.reply()))
+                            .isPresent()) {
+                setOrigin(
+                        DirectoryOrigin.ORIGIN_UNVERIFIED,
+                        "The data directories of this master and of " + peer
+                                + " are copies of one directory. To start a"
+                                + " cluster from a backup, run `roundpack cluster restore` for one master, and start the"
+                                + " others with new, empty directories");
+                return true;
+            }
+        }
+        return false;
     }
 
     /**
@@ -138,15 +164,14 @@ final class OriginVerifier {
                         ? DirectoryOrigin.ORIGIN_VERIFIED
                         : DirectoryOrigin.ORIGIN_UNVERIFIED,
                 "This master and " + undecidedPeer
-                        + " hold different commits, so one of their data directories is from a"
-                        + " cluster that was started from a backup. Move that one away");
+                        + " hold different commits, so a second cluster was started from copies of the data directories"
+                        + REMEDY);
         return true;
     }
 
     private String describeMissingEntries() {
         return "The log in " + options.dataDirectory() + " lacks entries that the other two masters hold,"
-                + " as that of a cluster started from a backup does. Start this master with its own directory, or move"
-                + " this one away";
+                + " as after a second cluster was started from copies of the data directories" + REMEDY;
     }
 
     private void compareWithPeers(RaftNode node) throws IOException {
@@ -169,19 +194,19 @@ final class OriginVerifier {
             setOrigin(
                     DirectoryOrigin.ORIGIN_FOREIGN,
                     "The data directory " + options.dataDirectory() + " belongs to another cluster than those of the"
-                            + " other two masters. Start this master with its own directory, or with an empty one");
+                            + " other two masters" + REMEDY);
         } else if (evidence.contains(Evidence.OTHER_HISTORY)) {
             resolveHistoryConflict(node, evidence);
         } else if (conflictCount > 0) {
             setOrigin(
                     DirectoryOrigin.ORIGIN_UNVERIFIED,
                     "The data directories of this master and of " + peers.get(evidence.indexOf(Evidence.OTHER_CLUSTER))
-                            + " are from different clusters");
+                            + " are from different clusters" + REMEDY);
         } else if (evidence.contains(Evidence.NO_COMMON_RUN)) {
             setOrigin(
                     DirectoryOrigin.ORIGIN_UNVERIFIED,
                     "The data directories of this master and of " + peers.get(evidence.indexOf(Evidence.NO_COMMON_RUN))
-                            + " have no run in common. Move away the one that is from another cluster or is an old copy");
+                            + " have no run in common" + REMEDY);
         } else if (identity.getClusterId().isEmpty() && listVerifiedPeerIds().size() > 1) {
             setOrigin(DirectoryOrigin.ORIGIN_UNVERIFIED, "The other two masters are in different clusters");
         } else if (isEmpty(ownLog)
@@ -189,12 +214,31 @@ final class OriginVerifier {
                 || Collections.frequency(evidence, Evidence.EMPTY_PEER) == peers.size()) {
             // The guard lets no empty log form a quorum without the others.
             setOrigin(DirectoryOrigin.ORIGIN_VERIFIED, "");
+        } else if (evidence.contains(Evidence.BEFORE_FORK)) {
+            setOrigin(DirectoryOrigin.ORIGIN_UNVERIFIED, describeUnconfirmedFork());
         } else {
             setOrigin(DirectoryOrigin.ORIGIN_UNVERIFIED, "");
             if (evidence.contains(Evidence.NO_OWN_PACKS) && supervisor.replaceUnverifiedLog()) {
                 identity.storeClusterId("");
             }
         }
+    }
+
+    /** A quorum has committed an entry in the fork term, so another master of this directory's cluster has reached it. */
+    private boolean isForkConfirmed() {
+        long forkTerm = identity.getBinding().getForkTerm();
+        return options.startMode() == StartMode.TRUST_DISK
+                || peers.stream()
+                        .flatMap(peer -> peer.getLastProbe().stream())
+                        .map(Peer.Probe::unfilteredReply)
+                        .anyMatch(reply -> reply.getLog().getTerm() >= forkTerm
+                                && !identity.namesOtherCluster(reply.getClusterId()));
+    }
+
+    private String describeUnconfirmedFork() {
+        return "The log in " + options.dataDirectory() + " continues a cluster that was started from copies of the data"
+                + " directories in term " + identity.getBinding().getForkTerm() + ", and no other master that answers"
+                + " has taken part in that" + REMEDY;
     }
 
     private Evidence compareWithPeer(Peer peer, RaftNode node, LogState ownLog) throws IOException {
@@ -213,9 +257,10 @@ final class OriginVerifier {
             return Evidence.NONE;
         }
         // A run may have been submitted to two clusters.
-        Evidence matchEvidence = reply.getContradictsCaller() ? Evidence.OTHER_CLUSTER : Evidence.SAME_CLUSTER;
-        boolean earlierRelease = !reply.hasClusterId();
-        if ((earlierRelease || reply.getHoldsPacks()) && sharesRun(peer)) {
+        Evidence matchEvidence = reply.getContradictsCaller()
+                ? Evidence.OTHER_CLUSTER
+                : isForkConfirmed() ? Evidence.SAME_CLUSTER : Evidence.BEFORE_FORK;
+        if (reply.getHoldsPacks() && sharesRun(peer)) {
             return matchEvidence;
         }
         if (!reply.hasLog()) {
@@ -225,24 +270,29 @@ final class OriginVerifier {
             return Evidence.EMPTY_PEER;
         }
         // The packs of a deleted run are gone, but its id is remembered.
-        if (!earlierRelease
-                && !Collections.disjoint(Set.copyOf(node.readHistory().getRunIdsList()), peer.listKnownRunIds())) {
+        if (!Collections.disjoint(
+                Set.copyOf(node.readHistory().getRunIdsList()),
+                peer.readHistory().getRunIdsList())) {
             return matchEvidence;
         }
         if (store.holdsPacks()) {
             return reply.getClusterId().isEmpty() ? Evidence.NO_COMMON_RUN : Evidence.OTHER_CLUSTER;
         }
-        // Two masters without packs have no run to lose. An earlier release does not say whether it has any.
-        return earlierRelease || reply.getHoldsPacks() ? Evidence.NO_OWN_PACKS : Evidence.SAME_CLUSTER;
+        // Two masters without packs have no run to lose.
+        return reply.getHoldsPacks() ? Evidence.NO_OWN_PACKS : Evidence.SAME_CLUSTER;
     }
 
-    private static Evidence compareHistories(Peer peer, ProbeReply reply, RaftNode node) throws IOException {
+    private Evidence compareHistories(Peer peer, ProbeReply reply, RaftNode node) throws IOException {
         if (!reply.hasLog()) {
             return Evidence.NONE;
         }
-        return LogHistories.findConflict(node.readHistory(), peer.readHistory()) != Conflict.NONE
-                ? Evidence.OTHER_HISTORY
-                : Evidence.SAME_CLUSTER;
+        if (LogHistories.findConflict(node.readHistory(), peer.readHistory()) != Conflict.NONE) {
+            return Evidence.OTHER_HISTORY;
+        }
+        if (isForkConfirmed()) {
+            return Evidence.SAME_CLUSTER;
+        }
+        return isEmpty(reply.getLog()) ? Evidence.EMPTY_PEER : Evidence.BEFORE_FORK;
     }
 
     /** One master's entries may be uncommitted, so only those that both others hold count against this log. */
@@ -260,6 +310,10 @@ final class OriginVerifier {
                         node.readHistory(),
                         LogHistories.intersectHistories(
                                 peers.get(0).readHistory(), peers.get(1).readHistory()));
+        if (conflict == Conflict.NONE && !isForkConfirmed()) {
+            setOrigin(DirectoryOrigin.ORIGIN_UNVERIFIED, describeUnconfirmedFork());
+            return;
+        }
         settled = conflict == Conflict.NONE;
         diverged = !settled;
         String description = describeMissingEntries();

@@ -3,6 +3,7 @@ package io.roundpack.store.replicated;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
+import io.roundpack.rpc.Rpc;
 import io.roundpack.store.BlobId;
 import io.roundpack.store.BlobUnavailableException;
 import io.roundpack.store.replicated.proto.FetchPackRequest;
@@ -66,6 +67,23 @@ final class PackFetcher {
                 throw e;
             }
             return receivedPacks.get(0).pack().readBlob(id);
+        }
+    }
+
+    /** Reads a pack from another master if the local copy is missing or damaged. Returns empty if no master sends it. */
+    Optional<RunPack> readPack(PackKey key) throws InterruptedIOException {
+        try {
+            return Optional.of(new RunPack(key.runNumber(), store.readPack(key.runNumber(), key.id())));
+        } catch (IOException localError) {
+            List<RunPack> receivedPacks = new ArrayList<>();
+            try {
+                var unused = restorePacks(List.of(key.toRequest(Rpc.MAX_MESSAGE_BYTES)), receivedPacks::add);
+            } catch (InterruptedIOException e) {
+                throw e;
+            } catch (IOException e) {
+                LOGGER.warn("Cannot store pack {}: {}", key.id(), e.toString());
+            }
+            return receivedPacks.stream().findFirst();
         }
     }
 

@@ -48,12 +48,12 @@ final class PackStore {
     private static final Logger LOGGER = LoggerFactory.getLogger(PackStore.class);
 
     /** Small, because the removal of one pack rewrites its whole segment. */
-    private static final int SEGMENT_BYTES = 16 << 20;
+    static final int SEGMENT_BYTES = 16 << 20;
 
     /** Commits wait for one such write. */
     private static final int COMPACTION_WRITE_BYTES = 1 << 20;
 
-    private static final String SEGMENT_SUFFIX = ".segment";
+    static final String SEGMENT_SUFFIX = ".segment";
     private static final int MAX_INDEXED_RUN_COUNT = 8192;
 
     private final DataDirectory directory;
@@ -62,7 +62,7 @@ final class PackStore {
     private final FileVersions versions = new FileVersions();
     private final ReadWatchdog readWatchdog = new ReadWatchdog();
     private final PackWriteMonitor writeMonitor = new PackWriteMonitor(Ticker.systemTicker());
-    /** The intact packs whose damaged header waits for free space. */
+    /** The intact packs whose damaged header waits for a write to succeed. */
     private final Set<StoredEntry> deferredRepairs = ConcurrentHashMap.newKeySet();
 
     private final Set<Path> unreadableSegments = ConcurrentHashMap.newKeySet();
@@ -337,20 +337,19 @@ final class PackStore {
     }
 
     /** A start finds a pack only by its header. If that is damaged, appends the intact {@code pack} again. */
-    private void repairHeader(StoredEntry entry, Pack pack) throws IOException {
+    private void repairHeader(StoredEntry entry, Pack pack) {
         try {
             checkHeader(entry);
         } catch (IOException e) {
             LOGGER.warn("Rewriting pack {}: {}", entry.id(), e.toString());
             try {
                 directory.checkSpaceForCompaction(pack.content().size());
-            } catch (IOException spaceError) {
+                Path file = entry.location().file();
+                closeSegment(file);
+                movePacks(file, Lists.newArrayList(new NewEntry(entry.runNumber(), entry.id(), pack.content())));
+            } catch (IOException writeError) {
                 deferredRepairs.add(entry);
-                return;
             }
-            Path file = entry.location().file();
-            closeSegment(file);
-            movePacks(file, Lists.newArrayList(new NewEntry(entry.runNumber(), entry.id(), pack.content())));
         }
     }
 
@@ -561,7 +560,7 @@ final class PackStore {
         }
     }
 
-    private static SortedMap<Long, Path> listNumberedFiles(Path parent, String suffix) throws IOException {
+    static SortedMap<Long, Path> listNumberedFiles(Path parent, String suffix) throws IOException {
         SortedMap<Long, Path> filesByNumber = new TreeMap<>();
         try (Stream<Path> files = Files.list(parent)) {
             files.forEach(file -> {

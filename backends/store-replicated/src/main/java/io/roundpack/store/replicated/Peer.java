@@ -22,7 +22,6 @@ import io.grpc.stub.ClientCalls;
 import io.roundpack.rpc.Credentials;
 import io.roundpack.rpc.Rpc;
 import io.roundpack.store.replicated.proto.FetchPackRequest;
-import io.roundpack.store.replicated.proto.ListKnownRunsRequest;
 import io.roundpack.store.replicated.proto.LogHistory;
 import io.roundpack.store.replicated.proto.LogState;
 import io.roundpack.store.replicated.proto.PackBatch;
@@ -91,8 +90,10 @@ final class Peer implements AutoCloseable {
     private volatile @Nullable Probe lastProbe;
     private volatile String probeError = "";
     private volatile boolean absent;
-    /** Whether the last reply was from a copy of this cluster. A failed probe does not reset it. */
+    /** Whether the last reply with a log was from a copy of this cluster. A failed probe does not reset it. */
     private volatile boolean diverged;
+    /** Whether any reply has had a log, without which the two histories have not been compared. */
+    private volatile boolean compared;
 
     private volatile long lastReplyNanos = System.nanoTime();
     private long lastLogNanos = System.nanoTime();
@@ -195,7 +196,10 @@ final class Peer implements AutoCloseable {
             lastReplyNanos = probe.receivedNanos();
             // Publishing the probe can end this master's recovery, by which time it must have the peer's clocks.
             clock.observeProbe(probe);
-            diverged = identity.isDivergedCopy(reply);
+            if (reply.hasLog()) {
+                diverged = identity.isDivergedCopy(reply);
+                compared = true;
+            }
             lastProbe = probe;
             probeError = "";
             timeoutCount = 0;
@@ -258,7 +262,7 @@ final class Peer implements AutoCloseable {
                 ClientCalls.futureUnaryCall(controlChannel.newCall(method, callOptions), message.build());
         try {
             return Waiting.awaitResult(reply, Waiting.CHECK_INTERVAL, whileWaiting)
-                    .getPayload()
+                    .getReply()
                     .toByteArray();
         } catch (IOException e) {
             reply.cancel(true);
@@ -266,7 +270,11 @@ final class Peer implements AutoCloseable {
         }
     }
 
-    Future<PutPackReply> putPacks(List<RunPack> packs) {
+    /** Fails unless the peer is known to share this master's history, since its copies count towards a majority. */
+    Future<PutPackReply> putPacks(List<RunPack> packs) throws IOException {
+        if (!compared || diverged) {
+            throw new IOException("its log is not known to have the history of this master's");
+        }
         PackBatch batch = PackBatch.newBuilder()
                 .addAllPacks(Lists.transform(packs, RunPack::toMessage))
                 .setClusterId(identity.getClusterId())
@@ -288,12 +296,6 @@ final class Peer implements AutoCloseable {
                             return Optional.empty();
                         },
                         MoreExecutors.directExecutor());
-    }
-
-    List<String> listKnownRunIds() throws IOException {
-        return Waiting.awaitResult(
-                        trackTransfer(createPackStub().listKnownRuns(ListKnownRunsRequest.getDefaultInstance())))
-                .getRunIdsList();
     }
 
     LogHistory readHistory() throws IOException {

@@ -401,6 +401,9 @@ final class RaftNode implements Closeable {
         RaftPeerId candidateId = RaftPeerId.valueOf(request.getServerRequest().getRequestorId());
         RequestVoteReplyProto reply =
                 server.requestVote(isCurrentMember(candidateId) ? request : delegateVote(request));
+        if (reply.getServerReply().getSuccess()) {
+            guard.reserveVote(request);
+        }
         if (request.getPreVote() && reply.getServerReply().getSuccess()) {
             // Unlike the election that follows, a pre-vote that times out is repeated for the same term.
             recordTerm(request.getCandidateTerm() + 1);
@@ -416,13 +419,12 @@ final class RaftNode implements Closeable {
      * journal/bug-intact-log-discarded.md.
      */
     private RequestVoteRequestProto delegateVote(RequestVoteRequestProto request) throws IOException {
-        long term = request.getCandidateTerm();
-        // The term is read after the reservation, so no vote request of this master's in that term can have left.
         if (TermIndex.valueOf(request.getCandidateLastEntry()).compareTo(getLastEntry()) <= 0
-                || !(request.getPreVote() || (guard.reserveVote(term) && term > getCurrentTerm()))) {
+                || (!request.getPreVote() && request.getCandidateTerm() <= getCurrentTerm())) {
             throw new IOException(
                     request.getServerRequest().getRequestorId().toStringUtf8() + " is excluded from the quorum");
         }
+        guard.reserveVote(request);
         return request.toBuilder()
                 .setServerRequest(request.getServerRequest().toBuilder()
                         .setRequestorId(server.getId().toByteString()))

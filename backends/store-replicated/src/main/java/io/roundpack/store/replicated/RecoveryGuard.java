@@ -57,8 +57,10 @@ final class RecoveryGuard {
     /** The own vote requests that it has withheld for a peer with the blobs, since any master last led. */
     private long withheldRequestCount;
 
-    /** The highest term in which this master may have given its own vote to a candidate outside its configuration. */
-    private long delegatedTerm;
+    /** The highest term in which a vote of this master may have left the process. */
+    private long voteTerm;
+
+    private String votedCandidateId = "";
 
     private String problem = "Waiting for the other masters";
 
@@ -89,8 +91,8 @@ final class RecoveryGuard {
             problem = "All masters have empty data directories, and none was started to create the cluster";
         } else if (emptyCount == 2 && newestEntry.getIndex() >= newestEntry.getTerm()) {
             // A shorter log can be the start of a new cluster, in which each leader has appended one entry.
-            problem = "Two masters have empty data directories, so commits may be lost. To continue from the third,"
-                    + " copy its data directory to one of them";
+            problem = "Two masters have empty data directories, so commits may be lost. Check their mounts. To"
+                    + " continue without them, stop the third master and run `roundpack cluster restore` on its directory";
         } else {
             lowerBounds(computeBounds(logs));
         }
@@ -140,13 +142,11 @@ final class RecoveryGuard {
     /** Guards a vote request that this master sends, and in which it votes for itself. */
     synchronized void checkCandidacy(RequestVoteRequestProto request) throws IOException {
         checkVote(request);
-        if (!request.getPreVote() && request.getCandidateTerm() <= delegatedTerm) {
-            throw new IOException("This master has reserved its vote in term " + delegatedTerm + " for another");
-        }
         TermIndex ownEntry = TermIndex.valueOf(request.getCandidateLastEntry());
         if (!caughtUp && hasLivePeerWithEntry(ownEntry) && ++withheldRequestCount <= MAX_WITHHELD_REQUEST_COUNT) {
             throw new IOException("A restarted master leaves the election to one that already holds the blobs");
         }
+        reserveVote(request);
     }
 
     /** Returns whether a responsive peer has caught up, and has a log that is at least as new as {@code entry}. */
@@ -154,11 +154,21 @@ final class RecoveryGuard {
         return livePeerEntries.stream().anyMatch(peerEntry -> peerEntry.compareTo(entry) >= 0);
     }
 
-    /** Ends this master's own candidacy up to {@code term}. Returns false if the term's vote was reserved before. */
-    synchronized boolean reserveVote(long term) {
-        boolean isFirst = term > delegatedTerm;
-        delegatedTerm = Math.max(delegatedTerm, term);
-        return isFirst;
+    /**
+     * Must precede every message that carries this master's vote for the sender of {@code request}. Ratis 3.3.0 can vote
+     * twice in a term, since it starts an election without the lock under which it grants votes (RATIS-2761).
+     */
+    synchronized void reserveVote(RequestVoteRequestProto request) throws IOException {
+        if (request.getPreVote()) {
+            return;
+        }
+        String candidateId = request.getServerRequest().getRequestorId().toStringUtf8();
+        if (request.getCandidateTerm() < voteTerm
+                || (request.getCandidateTerm() == voteTerm && !candidateId.equals(votedCandidateId))) {
+            throw new IOException("This master has voted for " + votedCandidateId + " in term " + voteTerm);
+        }
+        voteTerm = request.getCandidateTerm();
+        votedCandidateId = candidateId;
     }
 
     /** Guards a vote request that this master receives. */

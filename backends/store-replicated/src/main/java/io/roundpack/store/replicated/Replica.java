@@ -90,13 +90,14 @@ public final class Replica implements Closeable {
         this.options = options;
         directory = new DataDirectory(options, freeSpaceReader);
         try {
+            identity = new ClusterIdentity(
+                    directory, new MemberBinding(directory, RaftSettings.getPeerId(options.masterIndex())));
             store = new PackStore(directory);
         } catch (IOException | RuntimeException e) {
             directory.close();
             throw e;
         }
         clock = new ClusterClock(options, wallClock, uptimeClock);
-        identity = new ClusterIdentity(directory);
         peers = IntStream.range(0, options.getMasterCount())
                 .filter(index -> index != options.masterIndex())
                 .mapToObj(index ->
@@ -128,6 +129,10 @@ public final class Replica implements Closeable {
 
     public BindableService getService() {
         return new ReplicationService(options, supervisor, directory, store, clock, identity, peers);
+    }
+
+    public BindableService getBackupService() {
+        return new BackupService(catalogLog, fetcher, options.getMasterCount());
     }
 
     /** Loads the log and joins the cluster in the background. {@link #close} does not notify {@code listener}. */

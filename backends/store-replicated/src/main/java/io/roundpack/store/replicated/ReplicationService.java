@@ -7,8 +7,6 @@ import io.grpc.stub.StreamObserver;
 import io.roundpack.store.BlobId;
 import io.roundpack.store.PackId;
 import io.roundpack.store.replicated.proto.FetchPackRequest;
-import io.roundpack.store.replicated.proto.ListKnownRunsReply;
-import io.roundpack.store.replicated.proto.ListKnownRunsRequest;
 import io.roundpack.store.replicated.proto.LogHistory;
 import io.roundpack.store.replicated.proto.PackBatch;
 import io.roundpack.store.replicated.proto.PackContent;
@@ -75,12 +73,11 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
             peers.stream().filter(Peer::isAbsent).map(Peer::getMasterIndex).forEach(reply::addAbsentIndexes);
             supervisor
                     .findNode()
-                    .ifPresentOrElse(
-                            node -> reply.setLog(node.describeLog())
-                                    .addAllRecentTerms(node.getTermHistory().listRecentRecords())
-                                    .setContradictsCaller(
-                                            node.getTermHistory().contradictsRecords(request.getRecentTermsList())),
-                            () -> reply.setLoadingLog(supervisor.isLoading()));
+                    .ifPresent(node -> reply.setLog(node.describeLog())
+                            .addAllRecentTerms(node.getTermHistory().listRecentRecords())
+                            .setContradictsCaller(
+                                    node.getTermHistory().contradictsRecords(request.getRecentTermsList())));
+            identity.getBinding().describeBinding(reply);
             clock.describeClocks(reply);
             return reply.build();
         });
@@ -127,11 +124,6 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
     }
 
     @Override
-    public void putPack(PackContent request, StreamObserver<PutPackReply> observer) {
-        putPacks(PackBatch.newBuilder().addPacks(request).build(), observer);
-    }
-
-    @Override
     public void fetchPack(FetchPackRequest request, StreamObserver<PackContent> observer) {
         sendReply(observer, () -> {
             long runNumber = request.getRunNumber();
@@ -154,15 +146,6 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
     }
 
     @Override
-    public void listKnownRuns(ListKnownRunsRequest request, StreamObserver<ListKnownRunsReply> observer) {
-        sendReply(
-                observer,
-                () -> ListKnownRunsReply.newBuilder()
-                        .addAllRunIds(getNode().readHistory().getRunIdsList())
-                        .build());
-    }
-
-    @Override
     public void readHistory(ReadHistoryRequest request, StreamObserver<LogHistory> observer) {
         sendReply(observer, () -> getNode().readHistory());
     }
@@ -176,11 +159,8 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
             identity.checkSender(message.getClusterId());
             clock.observeRequest(message);
             RaftNode node = getNode();
-            ByteString request = message.getRequest().isEmpty() ? message.getPayload() : message.getRequest();
-            byte[] reply = handler.handleRequest(node, request.toByteArray());
-            return RaftMessage.newBuilder()
-                    .setPayload(ByteString.copyFrom(reply))
-                    .build();
+            byte[] reply = handler.handleRequest(node, message.getRequest().toByteArray());
+            return RaftMessage.newBuilder().setReply(ByteString.copyFrom(reply)).build();
         });
     }
 

@@ -76,6 +76,10 @@ final class VoteFile {
 
     /** The restored vote names no master, so Ratis grants no further one in that term. */
     void restoreTerm(long term) throws IOException {
+        writeTerm(file, term);
+    }
+
+    static void writeTerm(Path file, long term) throws IOException {
         AtomicFiles.writeFile(file, ("term=" + term + "\nvotedFor=unknown\n").getBytes(ISO_8859_1));
     }
 

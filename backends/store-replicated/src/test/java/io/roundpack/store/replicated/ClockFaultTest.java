@@ -122,13 +122,30 @@ class ClockFaultTest extends ReplicaFixture {
         createClosedRun();
         int announcementCount = cluster.getAnnouncementCount();
 
+        cluster.simulateSuspension(Duration.ofMinutes(20));
+
+        ReplicaCluster.waitUntil(() -> cluster.getAnnouncementCount() > announcementCount);
+        assertElapsedTime(Duration.ofMinutes(20), Duration.ZERO);
+        cluster.stopAll();
+        cluster.startAll(StartMode.JOIN);
+        assertElapsedTime(Duration.ofMinutes(20), Duration.ZERO);
+    }
+
+    /** The kernel adds the jump to both the wall clock and the uptime. */
+    @Test
+    void jumpOfTheHardwareClockDuringASuspensionEndsNoRun() throws IOException {
+        startCluster(1);
+        createClosedRun();
+        int announcementCount = cluster.getAnnouncementCount();
+
         cluster.simulateSuspension(Duration.ofDays(40));
 
         ReplicaCluster.waitUntil(() -> cluster.getAnnouncementCount() > announcementCount);
-        assertElapsedTime(Duration.ofDays(40), Duration.ZERO);
+        assertElapsedTime(Duration.ZERO, Duration.ZERO);
         cluster.stopAll();
+        cluster.setClockOffset(0, Duration.ofDays(-40));
         cluster.startAll(StartMode.JOIN);
-        assertElapsedTime(Duration.ofDays(40), Duration.ZERO);
+        assertElapsedTime(Duration.ZERO, Duration.ZERO);
     }
 
     @Test

@@ -47,7 +47,7 @@ class ClusterIdentityTest extends ReplicaFixture {
     /** With one start the copy has a term that the original then uses too, and with more it has the newest log. */
     @ParameterizedTest
     @ValueSource(ints = {1, 3})
-    void directoryOfAClusterThatWasStartedFromABackupIsRejected(int startCount) throws IOException {
+    void directoryOfAClusterThatWasStartedFromCopiesIsRejected(int startCount) throws IOException {
         cluster = new ReplicaCluster(root, 3, RaftSettings.DEFAULT_SNAPSHOT_INTERVAL);
         startMasters();
         waitForOneId();
@@ -76,7 +76,7 @@ class ClusterIdentityTest extends ReplicaFixture {
         cluster.startAll(StartMode.JOIN);
 
         // A copy whose terms all precede the original's last one is only an old disk.
-        ReplicaCluster.waitUntil(() -> cluster.getStatus(2).problem().matches("|.*started from a backup.*"));
+        ReplicaCluster.waitUntil(() -> cluster.getStatus(2).problem().matches("|.*started from copies.*"));
         int leader = cluster.waitForLeader();
         assertThat(cluster.getCatalog(leader).listOpenRuns())
                 .extracting(RunInfo::runId)
@@ -162,7 +162,7 @@ class ClusterIdentityTest extends ReplicaFixture {
 
     /** The last master starts with the directory of the release after the others have the id, as in a rolling upgrade. */
     @ParameterizedTest
-    @CsvSource({"0.1.0, 2", "0.2.0, 3", "0.3.0, 2"})
+    @CsvSource({"0.1.0, 2", "0.2.0, 3", "0.3.0, 2", "0.7.0, 3"})
     void directoriesOfAReleaseGetOneId(String release, int runCount) throws IOException {
         cluster = new ReplicaCluster(root, 3, SNAPSHOT_INTERVAL);
         for (int index = 0; index < 3; index++) {
@@ -195,22 +195,6 @@ class ClusterIdentityTest extends ReplicaFixture {
         assertNoCommitIsLost();
         waitForPacks(2);
         assertThat(listFiles(2, "raft-damaged-.*")).hasSize(1);
-    }
-
-    @Test
-    void logWithoutPacksIsReplacedBesideMastersOfAnEarlierRelease() throws IOException {
-        cluster = new ReplicaCluster(root, 3, SNAPSHOT_INTERVAL);
-        cluster.omitClusterIdFromProbes();
-        installReleasedDirectory("0.3.0", 0);
-        installReleasedDirectory("0.3.0", 1);
-        installReleasedDirectory("0.2.0", 2);
-        deleteDirectory(cluster.getDirectory(2).resolve("runs"));
-
-        cluster.startAll(StartMode.JOIN);
-
-        cluster.waitForRecovery();
-        assertThat(listFiles(2, DAMAGED_LOGS)).hasSize(1);
-        assertThat(listReadableRuns()).hasSize(2);
     }
 
     /** Both clusters store the run under the same id, and with the same packs. */

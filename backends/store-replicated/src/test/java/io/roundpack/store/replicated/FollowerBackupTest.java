@@ -1,6 +1,5 @@
 package io.roundpack.store.replicated;
 
-import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import io.roundpack.store.replicated.proto.ReplicationGrpc;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
@@ -21,12 +20,7 @@ class FollowerBackupTest extends ReplicaFixture {
         cluster.stopMasterGracefully(follower);
 
         cluster.stopAll();
-        copyDirectory(cluster.getDirectory(follower), root.resolve("backup"));
-        for (int index = 0; index < 3; index++) {
-            deleteDirectory(cluster.getDirectory(index));
-            copyDirectory(root.resolve("backup"), cluster.getDirectory(index));
-        }
-        cluster.startAll(StartMode.JOIN);
+        restoreCluster(cluster.getDirectory(follower), 3, /* allowsGaps= */ false);
         assertNoCommitIsLost();
     }
 }

@@ -102,17 +102,17 @@ class LogFaultTest extends ReplicaFixture {
     @Test
     void singleMasterNamesTheRemedyForALogThatWasCopiedBeforeACommit() throws IOException {
         startWithoutSnapshots(1);
-        Path appliedFile = cluster.getDirectory(0).resolve("applied");
         byte[] earlierLog = Files.readAllBytes(findOpenSegment(0));
         var unused = openLeaderStore().acquireEpoch();
         cluster.stopAll();
         Files.write(findOpenSegment(0), earlierLog);
 
-        assertThatThrownBy(() -> cluster.startAll(StartMode.JOIN)).hasMessageContaining("delete " + appliedFile);
+        assertThatThrownBy(() -> cluster.startAll(StartMode.JOIN)).hasMessageContaining("--allow-incomplete");
 
         cluster.stopAll();
-        Files.delete(appliedFile);
-        cluster.startAll(StartMode.JOIN);
+        assertThatThrownBy(() -> restoreCluster(cluster.getDirectory(0), 1, /* allowsGaps= */ false))
+                .hasMessageContaining("applied names entry");
+        restoreCluster(cluster.getDirectory(0), 1, /* allowsGaps= */ true);
         assertNoCommitIsLost();
     }
 

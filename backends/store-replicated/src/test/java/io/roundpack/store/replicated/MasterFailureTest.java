@@ -118,17 +118,14 @@ class MasterFailureTest extends ReplicaFixture {
     @Test
     void twoEmptyDisksWaitForTheOperator() throws IOException {
         int leader = startCluster(3);
-        int copied = (leader + 1) % 3;
         cluster.stopAll();
-        deleteDirectory(cluster.getDirectory(copied));
+        deleteDirectory(cluster.getDirectory((leader + 1) % 3));
         deleteDirectory(cluster.getDirectory((leader + 2) % 3));
 
         cluster.startAll(StartMode.CREATE);
         ReplicaCluster.waitUntil(() -> cluster.getStatus(leader).problem().contains("Two masters have empty"));
         cluster.stopAll();
-        deleteDirectory(cluster.getDirectory(copied));
-        copyDirectory(cluster.getDirectory(leader), cluster.getDirectory(copied));
-        cluster.startAll(StartMode.JOIN);
+        restoreCluster(cluster.getDirectory(leader), 3, /* allowsGaps= */ false);
 
         cluster.waitForRecovery();
         assertNoCommitIsLost();

@@ -104,6 +104,23 @@ class PackStoreTest {
         assertThat(listIntactRuns()).containsExactly(1L, 2L, 3L);
     }
 
+    /** A quota or another program can fail a write although the disk has reported free space. */
+    @Test
+    void packWithADamagedHeaderStaysReadableIfItsRepairFails() throws IOException {
+        byte[] content = Files.readAllBytes(segment);
+        content[content.length / 3] ^= 1;
+        Files.write(segment, content);
+        Files.createDirectory(segment.resolveSibling("2.segment"));
+
+        assertThat(store.readPack(2, createPack(2).pack().id()).content())
+                .isEqualTo(createPack(2).pack().content());
+
+        assertThat(store.holdsPack(2, createPack(2).pack().id())).isTrue();
+        store.checkChangedFiles();
+        store = new PackStore(directory);
+        assertThat(listIntactRuns()).containsExactly(1L, 2L, 3L);
+    }
+
     @Test
     void packIsRecoveredAfterARestartOnlyIfTheDamagedByteIsInItsHeader() throws IOException {
         byte[] content = Files.readAllBytes(segment);

@@ -11,6 +11,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
@@ -41,12 +42,23 @@ class RecoveryGuardTest {
     void reservedVoteEndsOwnCandidacyInItsTerm() throws IOException {
         observeLogs(NEWEST_ENTRY);
 
-        assertThat(guard.reserveVote(7)).isTrue();
+        guard.reserveVote(createRivalRequest(7));
 
-        assertThat(guard.reserveVote(7)).isFalse();
         assertThatThrownBy(() -> guard.checkCandidacy(createVoteRequest(7, NEWEST_ENTRY)))
                 .isInstanceOf(IOException.class);
         guard.checkCandidacy(createVoteRequest(8, NEWEST_ENTRY));
+    }
+
+    @Test
+    void ownCandidacyEndsOtherVotesUpToItsTerm() throws IOException {
+        observeLogs(NEWEST_ENTRY);
+
+        guard.checkCandidacy(createVoteRequest(8, NEWEST_ENTRY));
+
+        guard.checkCandidacy(createVoteRequest(8, NEWEST_ENTRY));
+        assertThatThrownBy(() -> guard.reserveVote(createRivalRequest(7))).isInstanceOf(IOException.class);
+        assertThatThrownBy(() -> guard.reserveVote(createRivalRequest(8))).isInstanceOf(IOException.class);
+        guard.reserveVote(createRivalRequest(9));
     }
 
     @Test
@@ -176,6 +188,13 @@ class RecoveryGuardTest {
         return RequestVoteRequestProto.newBuilder()
                 .setCandidateTerm(term)
                 .setCandidateLastEntry(lastEntry.toProto())
+                .build();
+    }
+
+    private static RequestVoteRequestProto createRivalRequest(long term) {
+        return createVoteRequest(term, NEWEST_ENTRY).toBuilder()
+                .setServerRequest(RaftRpcRequestProto.newBuilder()
+                        .setRequestorId(RaftSettings.getPeerId(1).toByteString()))
                 .build();
     }
 

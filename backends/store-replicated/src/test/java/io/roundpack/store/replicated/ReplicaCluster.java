@@ -81,7 +81,6 @@ final class ReplicaCluster implements AutoCloseable {
     private final AtomicLong fetchBytes = new AtomicLong();
     private final AtomicLong maxFetchBytes = new AtomicLong();
     private volatile boolean probesOmitClusterClock;
-    private volatile boolean probesOmitClusterId;
     private volatile FileSyncer syncListener = path -> {};
     private final Map<Integer, Integer> machineByMaster = new ConcurrentHashMap<>();
     private final AtomicInteger bootCount = new AtomicInteger();
@@ -205,13 +204,13 @@ final class ReplicaCluster implements AutoCloseable {
         termByLeader.remove(index);
     }
 
-    /** Stops all masters at one instant, so that none is excluded. */
     /** Like {@link #stopMaster}, with the steps that a master takes at SIGTERM. */
     void stopMasterGracefully(int index) throws IOException {
         replicas.get(index).fetchPacksOfLog();
         stopMaster(index);
     }
 
+    /** Stops all masters at one instant, so that none is excluded. */
     void stopAll() throws IOException {
         List<Replica> running = List.copyOf(replicas.values());
         replicas.clear();
@@ -257,6 +256,7 @@ final class ReplicaCluster implements AutoCloseable {
 
     void restoreCalls(int callee, MethodDescriptor<?, ?> method) {
         failingEndpoints.remove(new Endpoint(callee, method));
+        stalledEndpoints.remove(new Endpoint(callee, method));
     }
 
     /** The calls of {@code method} that reach {@code callee} before {@link #healNetwork} are never answered. */
@@ -277,11 +277,6 @@ final class ReplicaCluster implements AutoCloseable {
     /** No probe reply has the cluster clock, as if the leader that set it had failed before the next probe. */
     void omitClusterClockFromProbes() {
         probesOmitClusterClock = true;
-    }
-
-    /** Each master takes the others for masters of release 0.3.0 or earlier. */
-    void omitClusterIdFromProbes() {
-        probesOmitClusterId = true;
     }
 
     /** Returns the most bytes that unfinished replies to fetches have held at one time. */
@@ -354,6 +349,22 @@ final class ReplicaCluster implements AutoCloseable {
 
     RunCatalog getCatalog(int index) {
         return replicas.get(index).getCatalog();
+    }
+
+    ReplicationGrpc.AsyncService getService(int index) {
+        return (ReplicationGrpc.AsyncService) replicas.get(index).getService();
+    }
+
+    BackupReport downloadBackup(int index, Path file) throws IOException {
+        Server server = Rpc.startServer(
+                HostAndPort.fromParts("127.0.0.1", 0),
+                credentials,
+                List.of(replicas.get(index).getBackupService()));
+        try {
+            return BackupFile.downloadBackup(HostAndPort.fromParts("127.0.0.1", server.getPort()), credentials, file);
+        } finally {
+            server.shutdownNow();
+        }
     }
 
     ReplicaStatus getStatus(int index) {
@@ -467,9 +478,6 @@ final class ReplicaCluster implements AutoCloseable {
         if (probesOmitClusterClock) {
             filtered.clearClusterClockMillis();
         }
-        if (probesOmitClusterId) {
-            filtered.clearClusterId().clearHoldsPacks();
-        }
         return filtered.build();
     }
 
@@ -485,7 +493,7 @@ final class ReplicaCluster implements AutoCloseable {
                         .build()
                         .toByteArray();
                 observer.onNext(RaftMessage.newBuilder()
-                        .setPayload(ByteString.copyFrom(reply))
+                        .setReply(ByteString.copyFrom(reply))
                         .build());
                 observer.onCompleted();
             } else {

@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
@@ -178,6 +179,21 @@ abstract class ReplicaFixture {
         cluster.stopMaster(index);
         deleteDirectory(cluster.getDirectory(index));
         copyDirectory(root.resolve("backup"), cluster.getDirectory(index));
+    }
+
+    /** Replaces the stopped cluster by a new one from {@code backup}, and keeps its directories as {@code replaced-INDEX}. */
+    void restoreCluster(Path backup, int masterCount, boolean allowsGaps) throws IOException {
+        Path restoredDirectory = root.resolve("restored");
+        var unused = ClusterRestore.restoreBackup(backup, restoredDirectory, OptionalInt.of(masterCount), allowsGaps);
+        cluster.close();
+        for (int index = 0; index < 3; index++) {
+            if (Files.exists(cluster.getDirectory(index))) {
+                Files.move(cluster.getDirectory(index), root.resolve("replaced-" + index));
+            }
+        }
+        cluster = new ReplicaCluster(root, masterCount, SNAPSHOT_INTERVAL);
+        Files.move(restoredDirectory, cluster.getDirectory(masterCount - 1));
+        cluster.startAll(StartMode.JOIN);
     }
 
     void assertNeverLeader(Integer... indexes) {

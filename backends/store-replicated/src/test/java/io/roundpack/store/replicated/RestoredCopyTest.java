@@ -1,18 +1,25 @@
 package io.roundpack.store.replicated;
 
+import static io.roundpack.store.RunStoreContract.createBlob;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
+import io.roundpack.store.replicated.proto.ReplicationGrpc;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A directory of a cluster that was started from a backup meets only one master with the original's later commits. */
+/** A directory of a cluster that was started from copies of all directories meets those of the original. */
 class RestoredCopyTest extends ReplicaFixture {
     private static final String CONFLICT_PROBLEM = "hold different commits";
 
@@ -68,7 +75,7 @@ class RestoredCopyTest extends ReplicaFixture {
 
         joinMasters(1, 2);
 
-        waitForProblem(1, "started from a backup");
+        waitForProblem(1, "started from copies");
         assertRecoveryWithEmptyDisk(1);
     }
 
@@ -103,8 +110,131 @@ class RestoredCopyTest extends ReplicaFixture {
 
         ReplicaCluster.waitUntil(() -> cluster.getStatus(0).role() != ReplicaStatus.Role.FAILED);
         assertNeverLeader(1);
-        waitForProblem(1, "started from a backup");
+        waitForProblem(1, "started from copies");
         assertRecoveryWithEmptyDisk(1);
+    }
+
+    /** Without the fork term, masters 1 and 2 would see the same as if master 2 had returned with an old disk. */
+    @Test
+    void copyDoesNotTakeOverWhileTheOnlyCurrentMasterIsDown() throws IOException {
+        commitWithoutMaster2();
+        runTrialWithoutMaster(0);
+        installDirectory("common", 2);
+
+        joinMasters(1, 2);
+
+        waitForProblem(1, "no other master that answers has taken part");
+        assertNeverLeader(1, 2);
+        installDirectory("original", 0);
+        joinMasters(0);
+        assertRecoveryWithEmptyDisk(1);
+    }
+
+    /** Master 0 looks like an old disk of the copy that ends in uncommitted entries. */
+    @Test
+    void copyErasesNoCommitOfAMasterThatCrashedBeforeItRecordedTheCommit() throws IOException {
+        commitWithoutMaster2();
+        Path committedFile =
+                cluster.getDirectory(0).relativize(listFiles(0, "committed").get(0));
+        Files.copy(
+                root.resolve("common-0").resolve(committedFile),
+                root.resolve("original-0").resolve(committedFile),
+                StandardCopyOption.REPLACE_EXISTING);
+        for (int index = 0; index < 3; index++) {
+            // A term with a leader in both clusters would reveal the copy.
+            VoteFile.writeTerm(LogStorage.getVotePath(cluster.getDirectory(index)), 1000);
+        }
+        runTrialWithoutMaster(2);
+        installDirectory("original", 0);
+        installDirectory("common", 2);
+
+        cluster.startAll(StartMode.JOIN);
+
+        waitForProblem(1, "started from copies");
+        assertNeverLeader(1);
+        assertRecoveryWithEmptyDisk(1);
+    }
+
+    /** Master 2 runs in the copy and reaches only the leader of the original, whose other follower stores no packs. */
+    @Test
+    void divergedMasterDoesNotCountAsAHolderOfPacks() throws Exception {
+        commitWithoutMaster2();
+        cluster.startAll(StartMode.JOIN);
+        cluster.getCatalog(cluster.waitForRecovery()).createRun("trial", ByteString.EMPTY, List.of(), TIME_LIMIT);
+        waitForAppliedEntries(2);
+        cluster.isolateMaster(2);
+        for (int index = 0; index < 2; index++) {
+            cluster.stopMaster(index);
+            installDirectory("original", index);
+        }
+        joinMasters(0, 1);
+        int leader = cluster.waitForLeader();
+        int follower = 1 - leader;
+        cluster.connectMasters(leader, 2);
+        cluster.failCalls(follower, ReplicationGrpc.getPutPacksMethod());
+        waitForProblem(leader, CONFLICT_PROBLEM);
+        FutureTask<RunInfo> submission = new FutureTask<>(() -> cluster.getCatalog(leader)
+                .createRun("new", ByteString.EMPTY, List.of(createBlob("input")), TIME_LIMIT));
+
+        new Thread(submission).start();
+
+        assertThatThrownBy(() -> submission.get(ELECTION_WINDOW.toMillis(), TimeUnit.MILLISECONDS))
+                .isInstanceOf(TimeoutException.class);
+        cluster.restoreCalls(follower, ReplicationGrpc.getPutPacksMethod());
+        assertThat(submission.get().runId()).isEqualTo("new");
+    }
+
+    @Test
+    void directoriesThatWereAllMovedContinueAndTolerateAnOldDisk() throws IOException {
+        startCluster(3);
+        cluster.stopAll();
+        saveDirectories("moved");
+        installDirectories("moved");
+        cluster.startAll(StartMode.JOIN);
+        cluster.waitForRecovery();
+        commitRounds(1);
+        waitForAppliedEntries(1);
+        saveDisk(1);
+        cluster.stopMaster(2);
+        cluster.waitForExclusion(2);
+        commitRounds(1);
+        restoreDisk(1);
+        cluster.stopAll();
+
+        joinMasters(0, 1);
+
+        assertNoCommitIsLost();
+    }
+
+    /** Saves the directories as "common" before that commit and as "original" after it, and installs copies of the first. */
+    private void commitWithoutMaster2() throws IOException {
+        startCluster(3);
+        waitForOneId();
+        for (int index = 0; index < 3; index++) {
+            waitForPacks(index);
+            waitForAppliedEntries(index);
+        }
+        cluster.stopAll();
+        saveDirectories("common");
+        cluster.startAll(StartMode.JOIN);
+        cluster.waitForRecovery();
+        cluster.stopMaster(2);
+        cluster.waitForExclusion(2);
+        commitRounds(1);
+        cluster.stopAll();
+        for (int index = 0; index < 3; index++) {
+            Files.move(cluster.getDirectory(index), root.resolve("original-" + index));
+            copyDirectory(root.resolve("common-" + index), cluster.getDirectory(index));
+        }
+    }
+
+    private void runTrialWithoutMaster(int index) throws IOException {
+        cluster.startAll(StartMode.JOIN);
+        cluster.waitForRecovery();
+        cluster.stopMaster(index);
+        cluster.waitForExclusion(index);
+        cluster.getCatalog(cluster.waitForLeader()).createRun("trial", ByteString.EMPTY, List.of(), TIME_LIMIT);
+        cluster.stopAll();
     }
 
     @Test

@@ -136,6 +136,20 @@ class NetworkedClusterTest {
     }
 
     @Test
+    void aMasterThatWasRestoredToALowerEpochIsNotFenced() throws Exception {
+        Master master = startMaster(ANY_PORT);
+        startWorker(new WordCount(), master);
+        Job laterJob = WordCount.createJob(25, 4, TIMEOUT);
+        WordCount.assertComplete(laterJob, master.backend().runJob(laterJob));
+        master.server().shutdownNow().awaitTermination();
+        Job job = WordCount.createJob(2, 4, TIMEOUT);
+
+        JobResult result = startMaster(master.address()).backend().runJob(job);
+
+        WordCount.assertComplete(job, result);
+    }
+
+    @Test
     void aWorkerStopsItsAttemptsAndReconnectsWhenItsMasterRestarts() throws Exception {
         Master master = startMaster(ANY_PORT);
         BlockingWordCount function = new BlockingWordCount();

@@ -10,24 +10,27 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a deposed leader from using a worker's slots: the first attempt of an owner's new epoch stops the attempts of
- * its older epochs, from whichever master they came.
+ * its older epochs, from whichever master they came. An epoch fences only while the session that has announced it lasts,
+ * since a cluster that is restored from a backup continues from lower epochs.
  */
 final class EpochFence {
     private static final Logger LOGGER = LoggerFactory.getLogger(EpochFence.class);
     private static final int MAX_OWNER_COUNT = 1024;
 
-    private final Map<String, Long> ownerEpochs = CacheBuilder.newBuilder()
+    private record Announcement(long epoch, MasterSession session) {}
+
+    private final Map<String, Announcement> announcementByOwner = CacheBuilder.newBuilder()
             .maximumSize(MAX_OWNER_COUNT)
-            .<String, Long>build()
+            .<String, Announcement>build()
             .asMap();
     private final Set<RunningAttempt> attempts = new HashSet<>();
 
     /** Stops the attempts of superseded epochs, which may include {@code attempt}. */
-    synchronized void addAttempt(RunningAttempt attempt) {
+    synchronized void addAttempt(RunningAttempt attempt, MasterSession session) {
         attempts.add(attempt);
         OpenJob job = attempt.job;
-        if (job.getEpoch() > ownerEpochs.getOrDefault(job.getOwner(), Long.MIN_VALUE)) {
-            ownerEpochs.put(job.getOwner(), job.getEpoch());
+        if (!announcementByOwner.containsKey(job.getOwner()) || job.getEpoch() > getHighestEpoch(job)) {
+            announcementByOwner.put(job.getOwner(), new Announcement(job.getEpoch(), session));
             LOGGER.info("First attempt of epoch {} of {}", job.getEpoch(), job.getOwner());
         }
         for (RunningAttempt other : attempts) {
@@ -41,7 +44,14 @@ final class EpochFence {
         attempts.remove(attempt);
     }
 
+    synchronized void removeSession(MasterSession session) {
+        announcementByOwner
+                .values()
+                .removeIf(announcement -> announcement.session().equals(session));
+    }
+
     synchronized long getHighestEpoch(OpenJob job) {
-        return ownerEpochs.getOrDefault(job.getOwner(), job.getEpoch());
+        Announcement announcement = announcementByOwner.get(job.getOwner());
+        return announcement == null ? job.getEpoch() : announcement.epoch();
     }
 }

@@ -67,6 +67,7 @@ final class MasterSession implements StreamObserver<MasterMessage> {
             context.fetcher().masterChannels.remove(masterId, channel);
             channel.shutdownNow();
             attempts.values().forEach(RunningAttempt::stopAttempt);
+            context.fence().removeSession(this);
         }
     }
 
@@ -113,7 +114,7 @@ final class MasterSession implements StreamObserver<MasterMessage> {
         OpenJob job = Objects.requireNonNull(jobs.get(start.getJobId()));
         RunningAttempt attempt = new RunningAttempt(job, start);
         attempts.put(start.getAttemptId(), attempt);
-        context.fence().addAttempt(attempt);
+        context.fence().addAttempt(attempt, this);
         context.threadPool().execute(() -> {
             AttemptReport.Builder report = attempt.runAttempt(context.attemptExecutor(), context.cache());
             context.fence().removeAttempt(attempt);

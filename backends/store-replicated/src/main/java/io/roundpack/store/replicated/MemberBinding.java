@@ -1,0 +1,147 @@
+package io.roundpack.store.replicated;
+
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
+import io.roundpack.store.AtomicFiles;
+import io.roundpack.store.ChecksummedFiles;
+import io.roundpack.store.replicated.proto.ProbeReply;
+import io.roundpack.store.replicated.proto.StoredMember;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Binds a data directory to one member of its cluster, and tells the original from a copy. A copy may replace the disk of
+ * that member, like any old disk. A quorum of nothing but copies may be a second cluster with the same id, so it records
+ * the term in which it has started, and {@link OriginVerifier} keeps it from the directories that precede this term.
+ * Thread-safe. See journal/backup-and-restore.md.
+ */
+final class MemberBinding {
+    static final String MEMBER_FILE = "member";
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(MemberBinding.class);
+    /** No master starts and votes sooner after its directory was copied. */
+    private static final long MIN_START_MILLIS = 1000;
+
+    private final Path file;
+    private final String fileIdentity;
+    private volatile StoredMember member;
+    /** Guarded by this. */
+    private boolean isStored;
+
+    /** Fails if {@code directory} belongs to another member than {@code memberId}. */
+    MemberBinding(DataDirectory directory, RaftPeerId memberId) throws IOException {
+        file = directory.getRoot().resolve(MEMBER_FILE);
+        Map<String, Object> attributes = Files.readAttributes(directory.getLockFile(), "unix:ino,ctime");
+        fileIdentity = attributes.get("ino") + " " + attributes.get("ctime");
+        Optional<StoredMember> storedMember = directory.isEmpty() ? Optional.empty() : readMember();
+        String storedId = storedMember.map(StoredMember::getMemberId).orElse("");
+        if (!storedId.isEmpty() && !storedId.equals(memberId.toString())) {
+            throw new IOException(
+                    ("The data directory %s belongs to the member %s, but --address and --cluster make this"
+                                    + " master %s. Start each master with its own directory, and keep the order of --cluster. To"
+                                    + " start a cluster from a backup, run `roundpack cluster restore`")
+                            .formatted(directory, storedId, memberId));
+        }
+        member = (storedMember.isPresent() ? storedMember.get().toBuilder() : describeUnboundDirectory(directory))
+                .setMemberId(memberId.toString())
+                .build();
+        isStored = storedMember.equals(Optional.of(member));
+        storeMember();
+    }
+
+    long getForkTerm() {
+        return member.getForkTerm();
+    }
+
+    /** Returns whether this directory and that of the sender of {@code reply} are copies of one directory. */
+    boolean sharesSource(ProbeReply reply) {
+        return !reply.getSourceId().isEmpty() && reply.getSourceId().equals(member.getSourceId());
+    }
+
+    void describeBinding(ProbeReply.Builder reply) {
+        StoredMember current = member;
+        reply.setUnconfirmed(!current.getFileIdentity().equals(fileIdentity))
+                .setForkTerm(current.getForkTerm())
+                .setSourceId(current.getSourceId());
+    }
+
+    /**
+     * Confirms the directory of a master that has caught up, and passes the fork term from member to member.
+     *
+     * @param replies the last filtered reply of each peer
+     * @param leaderTerm present if this master leads
+     */
+    synchronized void confirmDirectory(List<ProbeReply> replies, OptionalLong leaderTerm) {
+        OptionalLong forkTerm = replies.stream()
+                .filter(reply -> reply.getLog().getCaughtUp() && !reply.getUnconfirmed())
+                .mapToLong(ProbeReply::getForkTerm)
+                .max();
+        boolean hasOriginal = member.getFileIdentity().equals(fileIdentity)
+                || replies.stream().anyMatch(reply -> reply.hasLog() && !reply.getUnconfirmed());
+        if (!hasOriginal) {
+            forkTerm = leaderTerm;
+        }
+        if (forkTerm.isPresent()) {
+            StoredMember confirmedMember = member.toBuilder()
+                    .setFileIdentity(fileIdentity)
+                    .setForkTerm(Math.max(member.getForkTerm(), forkTerm.getAsLong()))
+                    .clearSourceId()
+                    .build();
+            isStored &= confirmedMember.equals(member);
+            member = confirmedMember;
+        }
+        storeMember();
+    }
+
+    /** A master with a full disk must start, so a later call repeats a failed write. */
+    private synchronized void storeMember() {
+        if (!isStored) {
+            try {
+                AtomicFiles.writeFile(file, ChecksummedFiles.encodeMessage(member));
+                isStored = true;
+            } catch (IOException e) {
+                LOGGER.debug("Cannot write {}: {}", file, e.toString());
+            }
+        }
+    }
+
+    private Optional<StoredMember> readMember() {
+        try {
+            return Files.notExists(file)
+                    ? Optional.empty()
+                    : Optional.of(ChecksummedFiles.readMessage(file, StoredMember.parser()));
+        } catch (IOException e) {
+            LOGGER.warn("Replacing {}: {}", file, e.toString());
+            return Optional.empty();
+        }
+    }
+
+    /**
+     * Release 0.7.0 and earlier wrote no file {@link #MEMBER_FILE}. The random content of the reserve file identifies the
+     * source of such a directory, unless a master has voted in it since that file was created or copied.
+     */
+    private StoredMember.Builder describeUnboundDirectory(DataDirectory directory) throws IOException {
+        StoredMember.Builder unboundMember = StoredMember.newBuilder();
+        if (directory.isEmpty()) {
+            return unboundMember;
+        }
+        Path reserveFile = directory.getReserveFile();
+        long voteMillis = LogStorage.getVotePath(directory.getRoot()).toFile().lastModified();
+        if (reserveFile.toFile().length() == 0
+                || voteMillis - ((FileTime) Files.getAttribute(reserveFile, "unix:ctime")).toMillis()
+                        > MIN_START_MILLIS) {
+            return unboundMember.setFileIdentity(fileIdentity);
+        }
+        return unboundMember.setSourceId(
+                MoreFiles.asByteSource(reserveFile).hash(Hashing.sha256()).toString());
+    }
+}
