@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.roundpack</groupId>
   <artifactId>roundpack-parent</artifactId>
-  <version>0.7.0</version>
+  <version>0.8.0</version>
   <packaging>pom</packaging>
   <description>A branch-and-bound solver for VM consolidation that runs as a chain of batch jobs.</description>
 

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.roundpack</groupId>
     <artifactId>roundpack-parent</artifactId>
-    <version>0.7.0</version>
+    <version>0.8.0</version>
   </parent>
   <artifactId>roundpack-bench</artifactId>
   <description>Benchmarks.</description>
