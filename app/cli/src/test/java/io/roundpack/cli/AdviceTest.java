@@ -102,6 +102,7 @@ class AdviceTest {
             Status                      | Planned    | Completed               | ''
             Status                      | Active     | Suspended               | b:pinned
             Template                    | False      | True                    | b:STOPPED
+            Template                    | 7          | ubuntu                  | ''
             Host State                  | Connected  | Not Responding          | b:IMMOVABLE
             anti_affinity               | db         | db                      | a:db b:db
             tags                        | web=1;pin  | plb_anti_affinity_db x  | a:pinned b:db
@@ -145,6 +146,7 @@ class AdviceTest {
             Host Memory  | 64        | 32                     | ''
             Fault Domain | a         | b                      | ''
             tags         | affinity  | ''                     | ''
+            tags         | affinity_group=App A | affinity_group=App B | ''
             Movable      | yes       | #REF!                  | ''
             Seats        | 2         | 3                      | name,Seats ; h1,4 ; h2,4
             Owner        | ann       | bob                    | name,Notes ; h1, ; h2,do not use

@@ -3,6 +3,7 @@ package io.roundpack.formats.advice;
 import static io.roundpack.model.Names.simplifyText;
 
 import io.roundpack.formats.binding.TableKind;
+import io.roundpack.formats.binding.Undeclared;
 import io.roundpack.model.schema.ResourceKind;
 import java.util.List;
 import java.util.Optional;
@@ -54,7 +55,7 @@ public final class Aliases {
             createAlias("(parent)?datacent(er|re)" + IDENTIFIER, "datacenter"),
             createAlias("(parent)?vcenter(name|server|ip|fqdn)?|visdkserver", "vcenter"),
             createAlias(
-                    "(num(ber)?(of)?|total|physical|provisioned|virtual)?(v?cpus?|cores|cpucores|processors?)(count|total|requests?|req)?"
+                    "(num(ber)?(of)?|total|physical|provisioned|virtual|logical)?(v?cpus?|cores|cpucores|processors?)(count|total|requests?|req)?"
                             + UNIT + "|maxcpu",
                     "cpu"),
             createAlias(
@@ -194,6 +195,11 @@ public final class Aliases {
                 .flatMap(key -> Stream.concat((table == TableKind.VMS ? VMS : HOSTS).stream(), SHARED.stream())
                         .filter(alias -> alias.header.matcher(key).matches()))
                 .findFirst();
+    }
+
+    /** Returns the field of a column's alias, or an empty text. */
+    static String findField(Undeclared.Column column) {
+        return findAlias(column.table(), column.header()).map(Alias::field).orElse("");
     }
 
     /** Returns whether a column with this header may hold a rule or a state. */

@@ -38,11 +38,6 @@ public final class Undeclared {
         return Optional.ofNullable(tables.get(kind));
     }
 
-    public void removeColumn(TableKind table, String header) {
-        entries.removeIf(
-                entry -> entry instanceof Column column && column.table == table && column.header.equals(header));
-    }
-
     void addColumn(TableKind table, String header, List<String> texts, boolean isFiltered) {
         entries.add(new Column(table, header, texts, isFiltered));
     }

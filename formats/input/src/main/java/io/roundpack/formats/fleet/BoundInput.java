@@ -34,7 +34,7 @@ public record BoundInput(
     }
 
     public List<Suggestion> listSuggestions(boolean isDraft) {
-        return new Suggester(options, undeclared, isDraft).listSuggestions();
+        return new Suggester(options, undeclared).listSuggestions(isDraft);
     }
 
     /** Returns this input if all of it is declared, and else refuses it with every suggestion. */

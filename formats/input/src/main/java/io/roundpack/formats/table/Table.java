@@ -44,15 +44,13 @@ public final class Table {
         originalRows = List.copyOf(rows);
     }
 
-    /** Calls each column that has values but no header "column N". A first one of integers is an index, as pandas writes it. */
+    /** Calls each column that has values but no header "column N".  */
     private static Row nameColumns(Row header, List<Row> rows) {
         Row named = header;
         for (Row row : rows) {
             for (int index = 0; index < row.fields().size(); index++) {
                 String text = row.getField(index);
-                if (!text.isEmpty()
-                        && named.getField(index).isEmpty()
-                        && (index > 0 || !NumberParser.isInteger(text))) {
+                if (!text.isEmpty() && named.getField(index).isEmpty()) {
                     named = named.withField(index, "column " + (index + 1));
                 }
             }

@@ -78,9 +78,6 @@ public record VmTable(HeaderMatch match, Table table, Binding binding, List<RowE
                 throw new HeaderMatch(match.source(), match.header(), List.of(List.of(filter.header())))
                         .createError(filter.option() + " requires the header as the file has it.");
             }
-            if (filter.getRole() != RowRoles.Role.EXCLUDED) {
-                undeclared.removeColumn(TableKind.VMS, table.getHeaderText(filter.header()));
-            }
         }
         List<Integer> resourceIndexes =
                 binding.resourceColumns().stream().map(BoundColumn::index).toList();

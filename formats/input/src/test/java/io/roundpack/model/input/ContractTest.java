@@ -4,6 +4,7 @@ import static io.roundpack.model.WorkloadFixture.addSchema;
 import static io.roundpack.model.WorkloadFixture.createOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.roundpack.formats.output.InstanceJson;
@@ -60,6 +61,7 @@ class ContractTest {
             name,cpu,Owner/a,1,ann => '' => column "Owner" of the VM table: "ann"
             name,cpu,Owner/a,1,ann => vms: {"*": ignore} => column "Owner" of the VM table
             name,cpu,/a,1,spare => '' => column "column 3" of the VM table
+            ,name,cpu/3,a,1 => '' => column "column 1" of the VM table
             name,cpu,memory/a,1,4 => '' => column "memory" of the VM table, for which no host has a capacity
             name,cpu,spread_group/a,1,db => '' => column "spread_group"
             name,cpu,vCPUs/a,1,1 => vms: {vCPUs: cpu} => column "cpu" of the VM table
@@ -95,6 +97,22 @@ class ContractTest {
 
         assertThat(workload.getVms()).hasSize(2);
         assertThat(workload.getSource().unusedColumns()).containsExactly("Owner");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "Run, halt, go, false",
+        "Status, halt, running, false",
+        "Status, halt, HostNotResponding, true",
+        "tags, halt, pinned, true"
+    })
+    void stoppedOptionDeclaresAColumnOnlyIfItsOtherValuesHoldNoRule(
+            String header, String first, String second, boolean isRefused) {
+        InputOptions options = createOptions("cpu=10", reading -> reading.setStopped(List.of(header + "=halt")));
+        String rows = "name,cpu,current_host,%s/a,1,h1,%s/b,1,h1,%s/c,1,h2,".formatted(header, first, second);
+
+        assertThat(catchThrowable(() -> readFleet(rows, options, "")) instanceof BadInputException)
+                .isEqualTo(isRefused);
     }
 
     @Test
