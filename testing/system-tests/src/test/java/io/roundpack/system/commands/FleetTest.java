@@ -121,7 +121,7 @@ class FleetTest extends CommandTestBase {
                 batch,poweredOn,2,4096,apps,west,w1
                 """);
         Path hosts = Files.writeString(harness.resolvePath("vHost.csv"), """
-                Host,Cluster,# Cores,# Memory,Vendor
+                Host,Cluster,# Cores,# Memory,Asset
                 e1,east,8,16384,v
                 e2,east,8,32768,v
                 w1,west,4,8192,v
@@ -129,13 +129,21 @@ class FleetTest extends CommandTestBase {
                 """);
 
         RoundpackProcess solve = harness.runCommand(
-                "solve", input, "--rvtools", "--hosts", hosts, "--exclude=Folder=network", "-o", output, "--workers=1");
+                "solve",
+                input,
+                "--rvtools",
+                "--hosts",
+                hosts,
+                "--hosts-ignore-column=Asset",
+                "--exclude=Folder=network",
+                "-o",
+                output,
+                "--workers=1");
 
         assertThat(solve.readStdout())
-                .containsPattern("\"east\" +memory +MiB +8192 +16384 +16256")
-                .contains("Ignored columns of --hosts: \"Vendor\"");
-        assertThat(solve.readStderr())
-                .contains("for that size only", "\"archive\" on \"e1\"", "Clusters without a VM to plan: \"north\"");
+                .containsPattern("\"east\" +memory +MiB +8192 +16384 to 32768 +16256 to 32768")
+                .contains("Ignored columns of --hosts: \"Asset\"");
+        assertThat(solve.readStderr()).contains("\"archive\" on \"e1\"", "Clusters without a VM to plan: \"north\"");
         assertThat(readRows("migrations.csv"))
                 .endsWith("web,e1,e2,1,2,4096,east")
                 .hasSize(2);
@@ -143,7 +151,7 @@ class FleetTest extends CommandTestBase {
         assertThat(readRows("unplanned.csv"))
                 .endsWith("vCLS-1,agent,e1,stop,,east", "archive,stopped,e1,relocate,e2,east");
         assertThat(output.readResult().get("vms_to_relocate").intValue()).isEqualTo(1);
-        assertThat(output.readResult().get("bound_caveat").textValue()).contains("smallest size only");
+        assertThat(output.readResult().hasNonNull("bound_caveat")).isFalse();
         assertThat(output.directory().resolve("clusters/1-east/report.html"))
                 .content()
                 .contains("the action relocate");
