@@ -21,8 +21,7 @@ import java.util.List;
 public record BoundInput(
         InputOptions options, VmTable vms, Sources sources, Undeclared undeclared, InputErrors errors) {
     public static BoundInput bindFile(Path path, InputFile file, InputOptions typedOptions) {
-        InputOptions options =
-                InputFile.prefixErrors(path, () -> Sources.completeOptions(path.toAbsolutePath(), file, typedOptions));
+        InputOptions options = InputFile.prefixErrors(path, () -> Sources.completeOptions(file, typedOptions));
         Undeclared undeclared = new Undeclared();
         InputErrors errors = new InputErrors();
         Sources sources = new Sources(file, options, undeclared);

@@ -49,6 +49,9 @@ record HostsTable(InputFile file, HeaderMatch match, Table table, Binding bindin
     private static final Pattern PREFERRED_SHEETS =
             Pattern.compile("(?i)(tab)?vhost|(esxi? ?)?hosts?|nodes|hypervisors");
 
+    /** The second key would be part of the first label's value, and so escape {@link HostLabelKeys}. */
+    private static final Pattern JOINED_LABELS = Pattern.compile("=[^;=]{0,200}[,|\\s][^;=]{0,200}=");
+
     /** Binds the table, and adds its other columns to {@code undeclared}. A table without names is bound too. */
     static HostsTable bindFile(
             InputFile file,
@@ -121,13 +124,18 @@ record HostsTable(InputFile file, HeaderMatch match, Table table, Binding bindin
                 .toList();
     }
 
-    /** Refuses the cells without a value, such as a failed formula, in the columns that take any text. */
+    /** Refuses the cells without a value, such as a failed formula, in the columns that take any text, and doubtful lists of labels. */
     void checkTexts() {
         binding.columns().stream()
                 .filter(column -> column.field().values().isEmpty())
                 .flatMap(column -> column.readCells(table).stream())
                 .filter(cell -> cell.isUnreadable() || RowFilter.isFormulaError(cell.text()))
                 .forEach(cell -> errors.addError(cell.createError("is the error of a formula.")));
+        readColumns(HostFields.LABELS).stream()
+                .flatMap(List::stream)
+                .filter(cell -> JOINED_LABELS.matcher(cell.text()).find())
+                .forEach(cell ->
+                        errors.addError(cell.createError("may be several labels. Separate them with semicolons.")));
     }
 
     /** Returns the canonical cells of each column of {@code field}. */

@@ -1,7 +1,9 @@
 package io.roundpack.formats.hosts;
 
 import static io.roundpack.model.BadInputException.quoteText;
+import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.Streams;
 import io.roundpack.formats.binding.Binding;
 import io.roundpack.formats.binding.Declarations;
@@ -32,6 +34,9 @@ import java.util.regex.Pattern;
 public final class Sources {
     private static final Pattern VM_TABLE_OPTION = Pattern.compile("--(sheet|column)\\b");
 
+    /** The value of --hosts that stands for the vHost sheet of the input, wherever that file is. */
+    private static final String OWN_WORKBOOK = "";
+
     private final InputFile vmFile;
     private final InputOptions options;
     private final InputSchema schema;
@@ -54,8 +59,11 @@ public final class Sources {
             throw new BadInputException(
                     "--hosts-ignore-column, --hosts-sheet, --hosts-column and --hosts-unit require --hosts.");
         }
+        Optional<String> exportedSheet = RvTools.findHostsSheet(vmFile, reading);
         hosts = Optional.ofNullable(reading.hostsFile()).map(path -> {
-            InputFile file = InputFile.readFile(Path.of(path), reading.encoding());
+            InputFile file = path.equals(OWN_WORKBOOK) && exportedSheet.isPresent()
+                    ? vmFile
+                    : InputFile.readFile(Path.of(path), reading.encoding());
             InputFile hostsFile = file.hasContentOf(vmFile) ? vmFile : file;
             return prefixErrors(() -> HostsTable.bindFile(
                     hostsFile,
@@ -65,19 +73,19 @@ public final class Sources {
                     options,
                     undeclared));
         });
-        exportedHosts = RvTools.findHostsSheet(vmFile, reading)
+        exportedHosts = exportedSheet
                 .filter(sheet ->
                         hosts.filter(table -> !table.isSheet(vmFile, sheet)).isPresent())
                 .map(sheet -> HostsTable.bindSheet(vmFile, sheet, schema.hosts(), options, undeclared));
     }
 
     /** Returns {@code options} with --hosts if {@code file} is an export of RVTools that has a vHost sheet. */
-    public static InputOptions completeOptions(Path path, InputFile file, InputOptions options) {
+    public static InputOptions completeOptions(InputFile file, InputOptions options) {
         ReadOptions reading = options.reading();
         return reading.hostsFile() == null
                         && RvTools.findHostsSheet(file, reading).isPresent()
                 ? options.withReading(
-                        reading.toBuilder().setHostsFile(path.toString()).build())
+                        reading.toBuilder().setHostsFile(OWN_WORKBOOK).build())
                 : options;
     }
 
@@ -132,7 +140,7 @@ public final class Sources {
             return reader.get();
         } catch (BadInputException e) {
             throw new BadInputException(
-                    options.reading().hostsFile() + ": "
+                    requireNonNullElse(Strings.emptyToNull(options.reading().hostsFile()), "sheet vHost") + ": "
                             + VM_TABLE_OPTION
                                     .matcher(String.valueOf(e.getMessage()))
                                     .replaceAll("--hosts-$1"),

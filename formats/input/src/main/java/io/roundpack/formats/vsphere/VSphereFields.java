@@ -15,6 +15,11 @@ final class VSphereFields {
     static final Field POWER_STATE = createText("vsphere_power_state");
     static final Field TEMPLATE = createText("vsphere_template");
 
+    /** The VM's size, whichever columns are planned as its resources. */
+    static final Field VCPU_COUNT = createText("configured_vcpus");
+
+    static final Field MEMORY_SIZE = createText("configured_memory_mib");
+
     /** The path of a file of the VM, which starts with its datastore in brackets. */
     static final Field PATH = createText("datastore_path");
 
@@ -27,6 +32,8 @@ final class VSphereFields {
             DEDICATED_CORES,
             POWER_STATE,
             TEMPLATE,
+            VCPU_COUNT,
+            MEMORY_SIZE,
             PATH);
 
     static final Field NAME = createText("name");

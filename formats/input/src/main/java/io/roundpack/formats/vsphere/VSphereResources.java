@@ -2,6 +2,7 @@ package io.roundpack.formats.vsphere;
 
 import static java.util.Objects.requireNonNull;
 
+import io.roundpack.formats.binding.Declarations;
 import io.roundpack.formats.binding.HostFields;
 import io.roundpack.formats.hosts.HostCapacities;
 import io.roundpack.formats.hosts.HostRows;
@@ -56,9 +57,13 @@ public final class VSphereResources {
                 .anyMatch(needs -> needs.isRunning && demands.apply(needs).signum() > 0);
     }
 
-    /** A reservation is at most the VM's memory, so it can bind only under overcommit. */
+    /** A reservation is at most the VM's memory, so it can bind only under overcommit, or if another column is planned as memory. */
     private void addReservedMemory(HostCapacities memory) {
-        if (findMaxOvercommit(memory.name()).compareTo(BigDecimal.ONE) > 0
+        boolean isMapped = !Declarations.resolveSchema(options)
+                .vms()
+                .listHeaders(memory.name())
+                .isEmpty();
+        if ((isMapped || findMaxOvercommit(memory.name()).compareTo(BigDecimal.ONE) > 0)
                 && isNeeded(needs -> needs.reservedMebibytes)) {
             CapacityPolicy.Capacity largest = memory.parseLargest();
             resources.add(new Derived(

@@ -9,6 +9,7 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.SetMultimap;
 import io.roundpack.formats.binding.Binding;
+import io.roundpack.formats.binding.BoundColumn;
 import io.roundpack.formats.binding.Field;
 import io.roundpack.formats.binding.VmFields;
 import io.roundpack.formats.table.Cell;
@@ -62,8 +63,10 @@ public final class VSphereVms {
             this.row = row;
             host = DetailSheet.getText(binding, row, VmFields.CURRENT_HOST);
             isRunning = !DetailSheet.hasValue(binding, row, VmFields.STATE, "stopped");
-            vcpuCount = parseDemand(row, binding, "cpu");
-            mebibytes = parseDemand(row, binding, "memory");
+            vcpuCount = parseSize(
+                    row, binding.findColumn(VSphereFields.VCPU_COUNT).or(() -> binding.findResourceColumn("cpu")));
+            mebibytes = parseSize(
+                    row, binding.findColumn(VSphereFields.MEMORY_SIZE).or(() -> binding.findResourceColumn("memory")));
             evcMode = DetailSheet.getText(binding, row, VSphereFields.EVC_MODE);
             String version = DetailSheet.getText(binding, row, VSphereFields.HARDWARE_VERSION)
                     .replaceFirst("(?i)^vmx-", "");
@@ -170,10 +173,10 @@ public final class VSphereVms {
     }
 
     /** Returns 0 for an invalid cell, which the reader of that resource refuses if it matters. */
-    private static BigDecimal parseDemand(Row row, Binding binding, String resource) {
+    private static BigDecimal parseSize(Row row, Optional<BoundColumn> sizeColumn) {
         try {
-            return binding.findResourceColumn(resource)
-                    .map(column -> parseWholeNumber(row.getCell(column.index(), resource)))
+            return sizeColumn
+                    .map(column -> parseWholeNumber(row.getCell(column.index(), column.header())))
                     .orElse(BigDecimal.ZERO);
         } catch (RowException e) {
             return BigDecimal.ZERO;

@@ -12,8 +12,8 @@ vms:
   Cluster: cluster
   Datacenter: datacenter
   VI SDK Server: vcenter
-  CPUs: {field: cpu, unit: cores}
-  Memory: {field: memory, unit: MiB}
+  CPUs: [{field: cpu, unit: cores}, configured_vcpus]
+  Memory: [{field: memory, unit: MiB}, configured_memory_mib]
   # The header ends in MB or MiB. Both mean MiB.
   Provisioned: {field: disk, unit: MiB}
   Powerstate: [{field: state, values: {poweredOn: running, poweredOff: stopped, suspended: stopped}}, vsphere_power_state]

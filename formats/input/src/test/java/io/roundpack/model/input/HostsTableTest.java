@@ -164,6 +164,13 @@ class HostsTableTest {
     }
 
     @Test
+    void ignoredKeyHidesNoLabelBehindAnotherSeparator() {
+        assertThatThrownBy(() -> readHosts(
+                        VMS, "name,labels / h1,\"disk=ssd,zone=a\" / h2,disk=ssd zone=b", "ignored_labels: [disk]"))
+                .hasMessageContainingAll("may be several labels", "row 2", "row 3");
+    }
+
+    @Test
     void uniformColumnMustBeEqualWithinEachCluster() throws IOException {
         String schema = "hosts: {arch: uniform}";
 

@@ -274,6 +274,28 @@ class RvToolsTest {
     }
 
     @Test
+    void runMatchesItsWorkbookAtAnotherPath() throws IOException {
+        Path file = writeExport(null, null);
+        Workload workload = WorkloadReader.readWorkload(file, OPTIONS);
+
+        assertThat(WorkloadReader.yieldsWorkload(Files.move(file, directory.resolve("moved.xlsx")), workload))
+                .isTrue();
+    }
+
+    @Test
+    void reservationBindsIfAnotherColumnIsPlannedAsMemory() throws IOException {
+        Path file =
+                writeExport("Active Memory / 1 / 2 / 3", null, "vMemory: VM;Memory Reservation Locked To Max / b;True");
+        Workload workload = WorkloadReader.readWorkload(
+                file,
+                OPTIONS.withOvercommit(Map.of())
+                        .withColumns(Map.of("memory", "Active Memory"))
+                        .withUnits(Map.of("memory", "MiB")));
+
+        assertThat(workload.getVms().get(1).demands()).containsExactly(4L, 2L, 8192L);
+    }
+
+    @Test
     void ignoredSheetRestrictsNothing() throws IOException {
         Path file = writeExport(null, null, "vUSB: VM;Connected / a;True");
 
