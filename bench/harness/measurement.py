@@ -64,11 +64,11 @@ def measure_instance(instance: Instance, options: RunOptions) -> Measurement:
     if hosts_path:
         solve_arguments += ["--hosts", hosts_path]
     launch_time = time.time()
-    if not run_command(
-        "solve", solve_arguments + options.solve_arguments, options.deadline_seconds + SOLVE_GRACE_SECONDS
-    ):
-        return measurement
+    run_command("solve", solve_arguments + options.solve_arguments, options.deadline_seconds + SOLVE_GRACE_SECONDS)
     result_path = run_directory / "result.json"
+    # A plan that is not executable fails the suite, but its bound and its files must be right all the same.
+    if not result_path.exists() or result_path.stat().st_mtime < launch_time:
+        return measurement
     measurement.result = json.loads(result_path.read_text(encoding="utf-8"))
     overrun_seconds = result_path.stat().st_mtime - launch_time - options.deadline_seconds
     if overrun_seconds > 0:
