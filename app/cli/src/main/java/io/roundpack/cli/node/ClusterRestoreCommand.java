@@ -26,7 +26,7 @@ import picocli.CommandLine.Parameters;
                 + " with empty directories.",
         footer = {
             "  roundpack cluster restore monday.backup --data /var/lib/roundpack-restored",
-            "  roundpack cluster restore monday.backup && roundpack cluster start"
+            "  roundpack cluster restore monday.backup --masters 3"
         })
 final class ClusterRestoreCommand implements Callable<Integer> {
     @Parameters(

@@ -10,9 +10,13 @@ import ch.qos.logback.core.spi.FilterReply;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.grpc.stub.StreamObserver;
+import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import io.roundpack.store.replicated.proto.RaftMessage;
 import io.roundpack.store.replicated.proto.ReplicationGrpc;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -22,7 +26,10 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.ProtoUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.slf4j.LoggerFactory;
 import org.slf4j.Marker;
@@ -33,11 +40,12 @@ import org.slf4j.helpers.MessageFormatter;
  * only hook between that decision and its record, and this module has a logging backend.
  */
 @Isolated
-class DoubleVoteTest extends ReplicaFixture {
+class DoubleVoteTest {
     private final Queue<String> messages = new ConcurrentLinkedQueue<>();
     private final CountDownLatch decisionRelease = new CountDownLatch(1);
     private final CompletableFuture<Boolean> isVoteGranted = new CompletableFuture<>();
     private volatile Thread voteThread;
+    private ReplicaCluster cluster;
 
     private final TurboFilter messageFilter = new TurboFilter() {
         @Override
@@ -53,13 +61,25 @@ class DoubleVoteTest extends ReplicaFixture {
         }
     };
 
+    @BeforeEach
+    void startCluster(@TempDir Path root) throws IOException {
+        cluster = new ReplicaCluster(root, 3, RaftSettings.DEFAULT_SNAPSHOT_INTERVAL);
+        cluster.startAll(StartMode.CREATE);
+    }
+
+    @AfterEach
+    void stopCluster() throws IOException {
+        cluster.close();
+    }
+
     @Test
     void masterThatHasVotedForItselfGrantsNoOtherVoteInThatTerm() throws Exception {
-        int rival = startCluster(3);
+        int rival = cluster.waitForRecovery();
         int voter = (rival + 1) % 3;
         int third = (rival + 2) % 3;
-        waitForAppliedEntries(voter);
-        waitForAppliedEntries(third);
+        // The third master votes only for a log that is as new as its own.
+        cluster.dropEntries(third, entry -> true);
+        cluster.getCatalog(rival).createRun("run", ByteString.EMPTY, List.of(), Duration.ofHours(1));
         LoggerContext loggers = (LoggerContext) LoggerFactory.getILoggerFactory();
         loggers.addTurboFilter(messageFilter);
         try {
@@ -86,7 +106,7 @@ class DoubleVoteTest extends ReplicaFixture {
         }
         assertThat(isVoteGranted.get()).as("the second vote").isFalse();
         cluster.healNetwork();
-        assertNoCommitIsLost();
+        assertThat(cluster.getCatalog(cluster.waitForLeader()).findRun("run")).isPresent();
     }
 
     private void waitForMessage(String pattern) {
