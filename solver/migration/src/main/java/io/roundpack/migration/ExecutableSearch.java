@@ -2,50 +2,110 @@ package io.roundpack.migration;
 
 import io.roundpack.migration.fleet.Fleet;
 import io.roundpack.migration.proto.Obstacle;
+import io.roundpack.migration.proto.PlanRecord;
+import io.roundpack.migration.search.DirectEvacuation;
 import io.roundpack.search.WorkBudget;
+import java.util.Collections;
+import java.util.Optional;
 
-/** Searches for plans that the existing hosts can execute, where the best plan has an {@link Obstacle}. */
-record ExecutableSearch(Findings findings) {
-    private static final int PASS_COUNT = 4;
-    /** The most attempts of a pass on one host count. Each but the first ends at any feasible placement. */
-    private static final int MAX_ATTEMPT_COUNT = 8;
+/**
+ * Searches for plans that the existing hosts can execute, where the best plan has an {@link Obstacle}. See
+ * journal/moves-on-host-types.md.
+ *
+ * @param minHostCount that of the {@link TradeOffTable}
+ */
+record ExecutableSearch(Findings findings, int minHostCount) {
+    /** The shares of the remaining budget for all repairs, and for one host count of the repairs and of the extensions. */
+    private static final double REPAIR_SHARE = 0.4;
 
-    /**
-     * Repairs the current placement within the storage that stopped VMs leave, on host counts from {@code minHostCount} up.
-     * More hosts have more room for VMs that wait, and need fewer moves. There must be a plan on {@code minHostCount} hosts.
-     */
-    void searchPlans(int minHostCount, WorkBudget budget) {
+    private static final double HOST_COUNT_SHARE = 0.3;
+    private static final double EXTENSION_SHARE = 0.15;
+    /** An obstacle is usually due to the last few hosts, so the bisection stays near its lower end. */
+    private static final int BISECTION_DIVISOR = 3;
+
+    private static final int MAX_PASS_COUNT = 3;
+    /** The most repairs of a pass on one host count. Each but the first ends at any feasible placement. */
+    private static final int MAX_ATTEMPT_COUNT = 24;
+
+    private static final int MAX_FAILED_EXTENSION_COUNT = 8;
+
+    void searchPlans(WorkBudget budget) {
+        findings.ensurePlan(minHostCount, budget);
         findings.offerCurrentPlacement(budget);
+        if (findLastBlockedHostCount() < minHostCount) {
+            return;
+        }
         Fleet fleet = findings.fleet.reserveStoppedStorage();
-        for (int pass = 0; pass < PASS_COUNT; pass++) {
-            WorkBudget passBudget = budget.createSlice(budget.getRemaining() / (PASS_COUNT - pass));
-            int maxHostCount = findings.getPlans().findLastBlockedHostCount(minHostCount, fleet.getHosts());
-            // The distances from the minimum double in the first pass, which ends at the first plan without an
-            // obstacle.
-            int hostCount = pass == 0 ? minHostCount : (minHostCount + maxHostCount + pass % 2) / 2;
-            for (int step = 1; maxHostCount >= minHostCount && !passBudget.isExhausted(); step *= 2) {
-                searchHostCount(fleet, hostCount, passBudget.createSlice(passBudget.getRemaining() / 2));
-                if (hostCount == maxHostCount || !isBlocked(hostCount)) {
-                    break;
-                }
-                hostCount = Math.min(maxHostCount, hostCount + step);
+        if (findFirstExecutablePlan().filter(plan -> plan.getMovesCount() > 0).isEmpty()) {
+            DirectEvacuation.evacuateHosts(fleet, budget.createSlice(budget.getRemaining() / 2))
+                    .ifPresent(placement -> findings.orderMoves(placement, budget));
+        }
+        bisectHostCounts(fleet, sliceBudget(budget, findFirstExecutablePlan().isPresent() ? REPAIR_SHARE : 1));
+        extendPlans(budget);
+    }
+
+    private int findLastBlockedHostCount() {
+        return findings.getPlans().findLastBlockedHostCount(minHostCount, findings.fleet.getHosts());
+    }
+
+    private Optional<PlanRecord> findFirstExecutablePlan() {
+        return findings.getPlans().plans().stream()
+                .filter(plan -> plan.getObstacle() == Obstacle.NO_OBSTACLE)
+                .findFirst();
+    }
+
+    /** More hosts have more room for VMs that wait, and need fewer moves. A repair may fail by chance, so it makes several passes. */
+    private void bisectHostCounts(Fleet fleet, WorkBudget budget) {
+        for (int low = minHostCount, passCount = 0; passCount < MAX_PASS_COUNT && !budget.isExhausted(); ) {
+            int high = findLastBlockedHostCount();
+            if (low > high) {
+                low = minHostCount;
+                passCount++;
+            } else {
+                int hostCount = low + (high - low) / BISECTION_DIVISOR;
+                repairPlacements(fleet, hostCount, sliceBudget(budget, HOST_COUNT_SHARE));
+                low = isBlocked(hostCount) ? hostCount + 1 : low;
             }
         }
     }
 
     /** The placements with the fewest moves may all need a missing host, while one with more moves does not. */
-    private void searchHostCount(Fleet fleet, int hostCount, WorkBudget budget) {
+    private void repairPlacements(Fleet fleet, int hostCount, WorkBudget budget) {
         for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT && isBlocked(hostCount) && !budget.isExhausted(); attempt++) {
-            new AnnealingSearch(findings)
-                    .repairPlacement(
-                            fleet,
-                            hostCount,
-                            attempt == 0 ? findings.computeBound(hostCount) : Integer.MAX_VALUE,
-                            budget.createSlice(budget.getRemaining() / 2));
+            int moveBound = attempt == 0 ? findings.computeBound(hostCount) : Integer.MAX_VALUE;
+            // The less a move costs, the more the placements differ.
+            Fleet weighted = fleet.withWeights(new Fleet.Weights(1.0 / (1 + attempt), 0, 0));
+            new AnnealingSearch(findings).repairPlacement(weighted, hostCount, moveBound, sliceBudget(budget, 0.5));
         }
     }
 
     private boolean isBlocked(int hostCount) {
         return findings.getPlans().findPlan(hostCount).orElseThrow().getObstacle() != Obstacle.NO_OBSTACLE;
+    }
+
+    /** An extension empties about as many hosts as are empty already, and half as many after each failure. */
+    private void extendPlans(WorkBudget budget) {
+        long extensionWork = (long) (EXTENSION_SHARE * budget.getRemaining());
+        int failedCount = 0;
+        while (failedCount < MAX_FAILED_EXTENSION_COUNT && !budget.isExhausted()) {
+            PlanRecord plan = findFirstExecutablePlan().orElse(null);
+            if (plan == null
+                    || Collections.max(plan.getHostsList())
+                            >= findings.fleet.getHosts().getListedCount()
+                    || findLastBlockedHostCount() < minHostCount) {
+                return;
+            }
+            int emptyCount = findings.fleet.getHosts().getListedCount() - plan.getHostCount();
+            int step = Math.min(emptyCount, (plan.getHostCount() - minHostCount) / 2);
+            int hostCount = Math.min(findLastBlockedHostCount(), plan.getHostCount() - (step >> failedCount));
+            new PlanExtension(findings.fleet, findings.random)
+                    .extendPlan(plan, hostCount, budget.createSlice(extensionWork))
+                    .ifPresent(findings::addPlan);
+            failedCount += isBlocked(hostCount) ? 1 : 0;
+        }
+    }
+
+    private static WorkBudget sliceBudget(WorkBudget budget, double share) {
+        return budget.createSlice((long) Math.ceil(share * budget.getRemaining()));
     }
 }

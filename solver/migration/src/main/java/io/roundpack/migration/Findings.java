@@ -132,10 +132,15 @@ final class Findings {
         }
     }
 
-    private void orderMoves(int[] hostByItem, WorkBudget budget) {
+    /** Adds the plan for {@code hostByItem} as it is, if that is feasible. */
+    void orderMoves(int[] hostByItem, WorkBudget budget) {
         if (fleet.isFeasible(hostByItem)) {
             plans = plans.addPlans(StoppedStorage.createPlans(fleet, hostByItem, random, budget));
         }
+    }
+
+    void addPlan(PlanRecord plan) {
+        plans = plans.addPlans(List.of(plan));
     }
 
     void addCertificate(MoveCertificate certificate, int hostCount) {

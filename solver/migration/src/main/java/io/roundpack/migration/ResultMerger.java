@@ -56,7 +56,7 @@ final class ResultMerger {
                         .toArray());
         PlanRecord selected = plans.selectPlan();
         int hostCount = Math.max(minHostCount, selected.getHostCount());
-        recordOutcome(PlanGoal.computeMoveCost(selected), bounds.computeBound(hostCount));
+        recordOutcome(selected, bounds.computeBound(hostCount));
         mergeRelaxations(hostCount);
         return plans.writePlans(next)
                 .clearDrafts()
@@ -115,14 +115,15 @@ final class ResultMerger {
     }
 
     /** A round that is repeated replaces its entry. */
-    private void recordOutcome(int cost, int bound) {
+    private void recordOutcome(PlanRecord selected, int bound) {
         List<RoundOutcome> earlierOutcomes = next.getOutcomesList().stream()
                 .limit(results.get(0).getTask().getRound() - 1L)
                 .toList();
         next.clearOutcomes()
                 .addAllOutcomes(earlierOutcomes)
                 .addOutcomesBuilder()
-                .setCost(cost)
+                .setCost(PlanGoal.computeMoveCost(selected))
+                .setHostCount(selected.getHostCount())
                 .setBound(bound);
     }
 

@@ -54,14 +54,19 @@ final class StoppedStorage {
     }
 
     /**
-     * As {@link MoveOrder#createPlan}, for a placement near the feasible {@code placement} on the same hosts. Under a limit
-     * on moves, {@code placement} itself follows, since the limit may exclude the exchanges.
+     * As {@link MoveOrder#createPlan}, for a placement near the feasible {@code placement} on the same hosts. A plan for
+     * {@code placement} itself follows if that one needs a missing host, or a limit on moves may exclude its exchanges.
      */
     static List<PlanRecord> createPlans(Fleet fleet, int[] placement, SeededRandom random, WorkBudget budget) {
         if (fleet.getRecord().getHostsWithStoppedVmsCount() == 0) {
             return List.of(MoveOrder.createPlan(fleet, placement, random, budget));
         }
         PlanRecord plan = createPlan(fleet, placement, WORK_PER_ITEM * placement.length, random, budget);
+        if (plan.getObstacle() == Obstacle.MISSING_HOST) {
+            PlanRecord unlimited = MoveOrder.createPlan(fleet, placement, random, budget);
+            // It may take the storage of stopped VMs, if only between two moves.
+            return List.of(plan, addOverfilledHosts(unlimited, Math.max(1, plan.getOverfilledHostCount())));
+        }
         return fleet.getRecord().hasMaxMoves() && !plan.getHostsList().equals(Ints.asList(placement))
                 ? List.of(plan, createPlan(fleet, placement, 0, random, budget))
                 : List.of(plan);
@@ -76,10 +81,13 @@ final class StoppedStorage {
             overfilledCount += storage.removeExcess(host, repairBudget) ? 0 : 1;
         }
         budget.charge(repairBudget.getUsed());
-        PlanRecord.Builder plan =
-                MoveOrder.createPlan(fleet.withRecord(storage.limitLoads()), storage.hostByItem, random, budget)
-                        .toBuilder()
-                        .setOverfilledHostCount(overfilledCount);
+        return addOverfilledHosts(
+                MoveOrder.createPlan(fleet.withRecord(storage.limitLoads()), storage.hostByItem, random, budget),
+                overfilledCount);
+    }
+
+    private static PlanRecord addOverfilledHosts(PlanRecord ordered, int overfilledCount) {
+        PlanRecord.Builder plan = ordered.toBuilder().setOverfilledHostCount(overfilledCount);
         if (overfilledCount > 0 && plan.getObstacle() == Obstacle.NO_OBSTACLE) {
             plan.setObstacle(Obstacle.OVERFILLED_HOST);
         }

@@ -65,7 +65,7 @@ final class TaskRunner {
             case DIVE, ROW, DRAFT, NEIGHBORHOOD -> searchColumns(task, budget);
             case TRADE_OFF -> closeGap(task.getHostCounts(0), true, budget);
             case MEMORY -> new MemorySearch(findings).reduceMemory(task.getHostCounts(0), budget);
-            case EXECUTABLE -> new ExecutableSearch(findings).searchPlans(task.getHostCounts(0), budget);
+            case EXECUTABLE -> new ExecutableSearch(findings, minHostCount).searchPlans(budget);
             case PROOF -> provePart(task, budget);
             case BRANCHING -> new ColumnSearch(findings, loadRelaxation(task.getHostCounts(0))).raiseBound(budget);
             case UNRECOGNIZED -> throw new IllegalArgumentException("The method of task (" + task + ") is unknown.");
@@ -98,7 +98,7 @@ final class TaskRunner {
         if (findings.hasPlan(minHostCount)) {
             // Its work comes on top, because a plan with an obstacle is not executed.
             WorkBudget extra = new WorkBudget((long) (EXECUTABLE_SHARE * work));
-            new ExecutableSearch(findings).searchPlans(minHostCount, extra);
+            new ExecutableSearch(findings, minHostCount).searchPlans(extra);
             budget.charge(extra.getUsed());
         }
         // Among plans with the fewest moves, that with the fewest hosts is delivered.

@@ -22,7 +22,7 @@ final class TaskSelector {
     private static final int MIN_ITEMS_PER_PART = 800;
     /** The last round that narrows down the host count for a limit on moves. */
     private static final int LAST_LIMIT_ROUND = 6;
-    /** The last round that searches for a plan without an obstacle, and the tasks that it takes for that. */
+    /** The last round that searches for a plan without an obstacle unless that has just saved hosts, and the tasks that it takes for that. */
     private static final int LAST_EXECUTABLE_ROUND = 3;
 
     private static final int EXECUTABLE_TASK_COUNT = 2;
@@ -115,7 +115,7 @@ final class TaskSelector {
         List<MigrationTask> tasks =
                 new ArrayList<>(selectPlanTasks(Math.max(SEARCH_TASK_COUNT, taskCount - rowTasks.size())));
         tasks.addAll(rowTasks);
-        if (round <= LAST_EXECUTABLE_ROUND) {
+        if (round <= LAST_EXECUTABLE_ROUND || (hasSavedHosts() && effort.computeRemainingWork(state) > 0)) {
             selectExecutableSearch().ifPresent(task -> tasks.addAll(Collections.nCopies(EXECUTABLE_TASK_COUNT, task)));
         }
         // Round 1 is planned again only if it was shortened. A small gap is final only after a round with its whole
@@ -125,6 +125,13 @@ final class TaskSelector {
 
     private List<MigrationTask> selectFirstTasks(int taskCount) {
         return effort.usesRelaxation() ? selectOpenings(Effort.OPENING_COUNT) : selectFirstAnnealings(taskCount);
+    }
+
+    /** Returns whether the last round has lowered the host count of the plan to deliver. */
+    private boolean hasSavedHosts() {
+        return state.getOutcomesCount() >= round - 1
+                && state.getOutcomes(round - 3).getHostCount()
+                        > plans.selectPlan().getHostCount();
     }
 
     private boolean hasGap() {
@@ -227,6 +234,10 @@ final class TaskSelector {
     private List<MigrationTask> selectFirstAnnealings(int taskCount) {
         int[] hostCounts = table.listHostCounts(IntStream.of(table.listSteps()));
         List<MigrationTask> tasks = createImprovements(minHostCount, Math.max(1, taskCount / 4));
+        if (fleet.getHosts().hasTypes()) {
+            // It ends at once unless the moves to the incumbent need a missing host.
+            tasks.add(createTask(Method.EXECUTABLE, minHostCount));
+        }
         int tradeOffTaskCount = Math.min(hostCounts.length, Math.max(1, taskCount / 4));
         for (int task = 0; task < tradeOffTaskCount; task++) {
             tasks.add(createTask(Method.REPAIR, selectEvery(hostCounts, task, tradeOffTaskCount)));

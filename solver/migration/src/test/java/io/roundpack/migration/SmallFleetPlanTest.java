@@ -10,10 +10,12 @@ import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.roundpack.migration.fleet.Fleet;
 import io.roundpack.migration.fleet.RunningVm;
+import io.roundpack.migration.order.MoveOrder;
 import io.roundpack.migration.proto.MigrationState;
 import io.roundpack.migration.proto.MoveRecord;
 import io.roundpack.migration.proto.Obstacle;
 import io.roundpack.migration.proto.PlanRecord;
+import io.roundpack.migration.search.DirectEvacuation;
 import io.roundpack.model.PackingRecords;
 import io.roundpack.model.Placement;
 import io.roundpack.packing.node.SeededRandom;
@@ -26,6 +28,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -80,6 +83,35 @@ class SmallFleetPlanTest {
         }
         assertThat(blockedCount).as("the plans that need a missing host").isLessThanOrEqualTo(caseCount / 100);
         assertThat(caseCount).isGreaterThan(FLEET_COUNT / 2);
+    }
+
+    @Test
+    void directEvacuationAndItsExtensionsMeetEveryRule() {
+        int evacuationCount = 0;
+        int extensionCount = 0;
+        for (int seed = 0; seed < 20 * FLEET_COUNT; seed++) {
+            SmallFleet small = new SmallFleet(new SeededRandom(seed), true);
+            Fleet fleet = new Fleet(small.record);
+            SeededRandom random = new SeededRandom(seed);
+            int[] placement = DirectEvacuation.evacuateHosts(fleet, new WorkBudget(TASK_BUDGET))
+                    .orElse(null);
+            if (placement != null) {
+                PlanRecord plan = MoveOrder.createPlan(fleet, placement, random, new WorkBudget(TASK_BUDGET));
+                checkPlan(small, fleet, plan);
+                evacuationCount++;
+                if (plan.getObstacle() == Obstacle.NO_OBSTACLE) {
+                    Optional<PlanRecord> extended = new PlanExtension(fleet, random)
+                            .extendPlan(plan, plan.getHostCount() - 1, new WorkBudget(TASK_BUDGET / 10));
+                    extended.ifPresent(extension -> checkPlan(small, fleet, extension));
+                    extensionCount += extended.filter(extension -> extension.getHostCount() < plan.getHostCount())
+                                    .isPresent()
+                            ? 1
+                            : 0;
+                }
+            }
+        }
+        assertThat(evacuationCount).isGreaterThan(FLEET_COUNT);
+        assertThat(extensionCount).isGreaterThan(10);
     }
 
     /** The instance lets a host that must be added accept every item. */
@@ -188,7 +220,7 @@ class SmallFleetPlanTest {
         return false;
     }
 
-    /** An arrival never blocks another one that the final placement allows, so any order of the possible moves serves. */
+    /** Makes each move as soon as it fits, which misses a few orders. */
     private static boolean canMoveDirectly(SmallFleet small, Fleet fleet, int[] hostByItem) {
         int[] hostByVm = fleet.getVms().stream().mapToInt(vm -> vm.host).toArray();
         for (int attempt = 0; attempt < ITEM_COUNT * ITEM_COUNT; attempt++) {

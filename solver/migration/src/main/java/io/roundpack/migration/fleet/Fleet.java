@@ -29,6 +29,7 @@ public final class Fleet {
         private static final Weights MOVES_ONLY = new Weights(1, 0, 0);
     }
 
+    private final ProblemRecord problem;
     private final Instance instance;
     private final MigrationRecord record;
     private final HostTable hosts;
@@ -43,6 +44,7 @@ public final class Fleet {
     private final long[] groupMasks;
 
     public Fleet(ProblemRecord problem) {
+        this.problem = problem;
         instance = PackingRecords.toInstance(problem);
         record = PackingRecords.parseMessage(MigrationRecord.parser(), problem.getMigration());
         hosts = new HostTable(instance, record, problem.getCurrentHostTypesList());
@@ -72,6 +74,7 @@ public final class Fleet {
     }
 
     private Fleet(Fleet fleet, MigrationRecord record, HostTable hosts, Weights weights) {
+        problem = fleet.problem;
         instance = fleet.instance;
         this.record = record;
         this.hosts = hosts;
@@ -92,6 +95,17 @@ public final class Fleet {
     /** {@code newRecord} may differ only in its {@code host_sizes}. */
     public Fleet withRecord(MigrationRecord newRecord) {
         return new Fleet(this, newRecord, hosts, weights);
+    }
+
+    /** Returns the fleet after its VMs have moved to {@code hostByItem}. The emptied hosts are still on. */
+    public Fleet applyMoves(int[] hostByItem) {
+        MigrationRecord.Builder moved = record.toBuilder();
+        moved.getVmsBuilderList().forEach(vm -> vm.setHost(hostByItem[vm.getItem()]));
+        return new Fleet(problem.toBuilder()
+                .clearCurrentHosts()
+                .addAllCurrentHosts(Ints.asList(hostByItem))
+                .setMigration(moved.build().toByteString())
+                .build());
     }
 
     /** Returns the fleet in which each host has only the storage that its stopped VMs leave. */

@@ -1,6 +1,8 @@
 package io.roundpack.migration.order;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.roundpack.migration.fleet.Fleet;
 import io.roundpack.migration.fleet.RunningVm;
 import io.roundpack.packing.node.SeededRandom;
@@ -51,6 +53,8 @@ final class MoveSequencer {
 
     private final int permanentHostCount;
     private final List<Transfer> transfers = new ArrayList<>();
+    /** A host is added each time that a VM leaves it. */
+    private final List<Integer> releasedHosts = new ArrayList<>();
 
     /** The VMs of an affinity group, or a single VM, that are not on their final host. */
     private static final class Unit {
@@ -58,6 +62,8 @@ final class MoveSequencer {
         final int target;
         int stagingHost = Fleet.NO_HOST;
         boolean done;
+        /** The size of {@link MoveSequencer#releasedHosts} when no existing host had room for it, or -1. */
+        int stuckReleaseCount = -1;
         /** The sum of its VMs' largest shares of a host. */
         double size;
 
@@ -110,9 +116,13 @@ final class MoveSequencer {
         Deque<Integer> changedHosts = new ArrayDeque<>(unitsByTarget.keySet());
         // Every host with an arrival that fits only with headroom is in here.
         Set<Integer> headroomHosts = new LinkedHashSet<>();
+        IntConsumer hostListener = host -> {
+            headroomHosts.add(host);
+            releasedHosts.add(host);
+        };
         long chargedWork = 0;
         while (true) {
-            for (Unit unit : completeUnits(changedHosts, false, headroomHosts::add)) {
+            for (Unit unit : completeUnits(changedHosts, false, hostListener)) {
                 transfers.add(new Transfer(unit.vms, unit.target, false));
             }
             if (!moveIntoHeadroom(headroomHosts, changedHosts)) {
@@ -209,9 +219,7 @@ final class MoveSequencer {
 
     /** Stages the best of {@code units} that has room on a host, or else on one that is off, or else the best of all on a new host. */
     private void stageUnit(List<Unit> units, int hostLimit, Deque<Integer> changedHosts) {
-        List<Candidate> candidates = new ArrayList<>();
-        units.forEach(unit -> candidates.add(new Candidate(unit, scoreStaging(unit))));
-        candidates.sort(Comparator.comparingDouble(candidate -> -candidate.score()));
+        List<Candidate> candidates = rankUnits(units);
         if (tryStaging(candidates, sampleStagingHosts(hostLimit), changedHosts)) {
             return;
         }
@@ -221,11 +229,48 @@ final class MoveSequencer {
                 .filter(host -> fleet.getHosts().acceptsVms(host) && !knownHosts.contains(host))
                 .boxed()
                 .toList();
-        if (!tryStaging(candidates, offHosts, changedHosts)) {
+        if (!tryStaging(candidates, offHosts, changedHosts) && !tryAllUnits(offHosts, changedHosts)) {
             int newHost = Math.max(listedCount, Collections.max(knownHosts) + 1);
             moveToStagingHost(candidates.get(0).unit(), newHost, false, changedHosts);
         }
-        stagingHosts.add(Iterables.getLast(transfers).targetHost());
+        int host = Iterables.getLast(transfers).targetHost();
+        if (!knownHosts.contains(host)) {
+            stagingHosts.add(host);
+        }
+    }
+
+    private List<Candidate> rankUnits(List<Unit> units) {
+        List<Candidate> candidates = new ArrayList<>();
+        units.forEach(unit -> candidates.add(new Candidate(unit, scoreStaging(unit))));
+        candidates.sort(Comparator.comparingDouble(candidate -> -candidate.score()));
+        return candidates;
+    }
+
+    /** The first missing host makes a plan unexecutable, so no sample and no budget decides that it is needed. */
+    private boolean tryAllUnits(List<Integer> offHosts, Deque<Integer> changedHosts) {
+        if (!fleet.getRecord().getGoal().hasExistingHostLimit()
+                || Collections.max(stagingHosts) >= fleet.getHosts().getListedCount()) {
+            return false;
+        }
+        // The hosts that end empty come first, since they have the most room.
+        List<Integer> hosts = ImmutableList.copyOf(Iterables.concat(Lists.reverse(stagingHosts), offHosts));
+        List<Unit> units = new ArrayList<>();
+        for (Unit unit : sampleUnits(pendingUnits.size())) {
+            WorkBudget.checkInterrupt();
+            List<Integer> possibleHosts = unit.stuckReleaseCount < 0
+                    ? hosts
+                    : releasedHosts.subList(unit.stuckReleaseCount, releasedHosts.size());
+            if (possibleHosts.stream()
+                    .noneMatch(host -> fleet.getHosts().acceptsVms(host) && canStage(unit, host, true))) {
+                unit.stuckReleaseCount = releasedHosts.size();
+            } else {
+                units.add(unit);
+            }
+            if (units.size() == MIN_CANDIDATE_COUNT) {
+                break;
+            }
+        }
+        return tryStaging(rankUnits(units), hosts, changedHosts);
     }
 
     private boolean tryStaging(List<Candidate> candidates, List<Integer> hosts, Deque<Integer> changedHosts) {

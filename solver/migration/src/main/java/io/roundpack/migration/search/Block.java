@@ -123,6 +123,15 @@ final class Block {
         return Math.max(1, sum / binCount);
     }
 
+    /** Returns the sum of the capacities of {@code bin}, each as a fraction of the mean bin. */
+    double computeBinSize(int bin) {
+        double size = 0;
+        for (int dimension = 0; dimension < dimensionCount; dimension++) {
+            size += (double) getCapacities(bin)[dimension] * scales[dimension];
+        }
+        return size;
+    }
+
     /** Returns a capacity that no bin exceeds, as a fraction of the mean bin. */
     float getMaxCapacity(int dimension) {
         return (float) ((double) fleet.getInstance().getCapacity(dimension) * scales[dimension]);
@@ -259,7 +268,7 @@ final class Block {
         return false;
     }
 
-    /** Returns whether the unassigned {@code entry} fits {@code bin} without a conflict. */
+    /** Returns whether {@code entry} fits {@code bin}, which it is not on, without a conflict. */
     boolean canReceive(int entry, int bin) {
         for (int dimension = 0; dimension < dimensionCount; dimension++) {
             if (exactExcesses[bin * dimensionCount + dimension] + exactDemands[entry * dimensionCount + dimension]

@@ -1,0 +1,70 @@
+package io.roundpack.migration;
+
+import com.google.common.primitives.Ints;
+import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.fleet.HostTable;
+import io.roundpack.migration.proto.MoveRecord;
+import io.roundpack.migration.proto.Obstacle;
+import io.roundpack.migration.proto.PlanRecord;
+import io.roundpack.migration.search.HostSelection;
+import io.roundpack.migration.search.PlacementRepair;
+import io.roundpack.packing.node.SeededRandom;
+import io.roundpack.search.WorkBudget;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Appends moves to an executable plan that empty further hosts. VMs can wait on the hosts that the plan has emptied, so a
+ * series of extensions reaches host counts whose moves cannot be ordered at once. A VM may move in each of them.
+ */
+record PlanExtension(Fleet fleet, SeededRandom random) {
+    /** The rest of a budget is for the order. */
+    private static final double SEARCH_SHARE = 0.85;
+
+    private static final long SETUP_WORK_PER_ITEM = 3000;
+
+    /** Returns an extension of {@code plan} to at most {@code hostCount} hosts. Neither has an obstacle. */
+    Optional<PlanRecord> extendPlan(PlanRecord plan, int hostCount, WorkBudget budget) {
+        Fleet moved = fleet.applyMoves(Ints.toArray(plan.getHostsList()));
+        budget.charge(SETUP_WORK_PER_ITEM * fleet.getItemCount());
+        int[] hosts = new HostSelection(
+                        moved, hostCount, new int[fleet.getHosts().getTypeCount()], random.nextDouble())
+                .listHosts();
+        return PlacementRepair.repairPlacement(
+                        moved.reserveStoppedStorage(), hosts, 0, random, budget.createSlice((long)
+                                (SEARCH_SHARE * budget.getRemaining())))
+                .filter(placement -> fleet.isFeasible(placement) && keepsSplitGroups(plan, placement))
+                .map(placement -> StoppedStorage.createPlans(moved, placement, random, budget)
+                        .get(0))
+                .filter(extension -> extension.getObstacle() == Obstacle.NO_OBSTACLE)
+                .map(extension -> concatenatePlans(plan, extension));
+    }
+
+    /** A member of an affinity group may stay while the others move only if it is on the group's final host. */
+    private boolean keepsSplitGroups(PlanRecord plan, int[] hostByItem) {
+        Map<Integer, Integer> hostByUnit = new HashMap<>();
+        return fleet.getVms().stream()
+                .allMatch(vm -> hostByUnit.computeIfAbsent(vm.unit, unit -> vm.host) == vm.host
+                        || hostByItem[vm.item] == plan.getHosts(vm.item));
+    }
+
+    private PlanRecord concatenatePlans(PlanRecord first, PlanRecord second) {
+        int stepCount = first.getMovesList().stream()
+                .mapToInt(MoveRecord::getStep)
+                .max()
+                .orElse(0);
+        PlanRecord.Builder plan = second.toBuilder().clearMoves().addAllMoves(first.getMovesList());
+        second.getMovesList().forEach(move -> plan.addMoves(move.toBuilder().setStep(stepCount + move.getStep())));
+        HostTable table = fleet.getHosts();
+        Set<Integer> finalHosts = Set.copyOf(Ints.asList(table.listActiveHosts(Ints.toArray(plan.getHostsList()))));
+        return plan.setHeadroomMoveCount(first.getHeadroomMoveCount() + second.getHeadroomMoveCount())
+                .setTemporaryHostCount((int) plan.getMovesList().stream()
+                        .map(MoveRecord::getTargetHost)
+                        .filter(host -> !table.isPoweredOn(host) && !finalHosts.contains(host))
+                        .distinct()
+                        .count())
+                .build();
+    }
+}
