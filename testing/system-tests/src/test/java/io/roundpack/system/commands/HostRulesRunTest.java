@@ -1,0 +1,118 @@
+package io.roundpack.system.commands;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roundpack.system.harness.RoundpackProcess;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Examples of real host sizes and of the rules on hosts, from the input to both checkers. Slashes separate rows. */
+class HostRulesRunTest extends CommandTestBase {
+    private RoundpackProcess startSolve(String vms, String hosts, String... options) throws IOException {
+        Files.writeString(harness.resolvePath("vms.csv"), vms.replace('/', '\n'));
+        Files.writeString(harness.resolvePath("hosts.csv"), hosts.replace('/', '\n'));
+        return harness.startCommand(
+                "solve", "vms.csv", "--hosts=hosts.csv", "--workers=1", "--output", output, List.of(options));
+    }
+
+    private void assertOptimalResult(int expectedHostCount) throws IOException {
+        assertThat(output.readResult().get("hosts").intValue()).isEqualTo(expectedHostCount);
+        assertThat(output.readResult().get("status").asText()).isEqualTo("optimal");
+        assertThat(readStatus(output).get("hosts").intValue()).isEqualTo(expectedHostCount);
+        assertThat(readStatus(output).has("bound_caveat")).isFalse();
+        harness.runCommand("verify", output, "--full");
+        harness.startStandaloneChecker(output).expectExit(0);
+    }
+
+    private String readFile(String name) throws IOException {
+        return Files.readString(output.directory().resolve(name));
+    }
+
+    @Test
+    void validPlacementOnALargeHostIsKept() throws IOException {
+        String summary = startSolve(
+                        "name,cpu,current_host/web,20,large/db,35,large/app,7,large",
+                        "name,state,cpu/large,on,64/small,off,32",
+                        "--max-hosts=1",
+                        "--max-moves=0")
+                .expectExit(0)
+                .readStdout();
+
+        assertOptimalResult(1);
+        assertThat(summary).contains("32 to 64", "proven minimal for this host count.");
+        assertThat(readFile("report.html")).contains("proven optimal", "Host types", "--load:96.8%");
+    }
+
+    @Test
+    void hostsThatAreTooFewAtTheirRealSizesAreProvenInsufficient() throws IOException {
+        startSolve(
+                        "name,cpu,current_host/web,30,large/db,30,large/app,20,small/mail,20,third",
+                        "name,cpu/large,64/small,32/third,32",
+                        "--max-hosts=2")
+                .expectExit(3);
+
+        harness.runCommand("verify", output, "--full");
+    }
+
+    @Test
+    void wideVmDoesNotMoveToASmallerHostUnderOvercommit() throws IOException {
+        startSolve(
+                        "name,cpu,current_host/build,12,large/dns,1,small/mail,1,small",
+                        "name,cpu/large,32/small,8",
+                        "--overcommit=cpu=4")
+                .expectExit(0);
+
+        assertOptimalResult(1);
+        assertThat(readFile("hosts.csv")).contains("large,keep", "small,power_off");
+    }
+
+    @Test
+    void vmLeavesAHostThatItsRulesBarAndStoppedVmsKeepTheirs() throws IOException {
+        startSolve(
+                        "name,cpu,current_host,state,required_labels,allowed_hosts/db,4,h1,running,licence=oracle,"
+                                + "/web,4,h3,running,,h3/standby,4,h1,stopped,,h3",
+                        "name,cpu,labels/h1,32,/h2,32,licence=oracle/h3,32,")
+                .expectExit(0);
+
+        assertOptimalResult(2);
+        assertThat(readFile("migrations.csv")).contains("db,h1,h2");
+        assertThat(readFile("unplanned.csv")).contains("standby,stopped,h1,relocate,h3");
+    }
+
+    @Test
+    void emptyHostsThatRulesKeepOnAreCountedApartFromTheSpares() throws IOException {
+        String summary = startSolve(
+                        "name,cpu,current_host/web,4,h1/db,4,h1",
+                        "name,cpu,keep_on/h1,32,/h2,32,/h3,32,/h4,32,/standby,0,true",
+                        "--min-hosts=3",
+                        "--spare-hosts=1")
+                .expectExit(0)
+                .readStdout();
+
+        assertOptimalResult(3);
+        assertThat(readFile("hosts.csv")).contains("h1,keep", "standby,keep", "h2,keep", "h3,spare", "h4,power_off");
+        assertThat(summary).contains("Empty hosts that a rule keeps on");
+    }
+
+    @Test
+    void minimumAppliesWithoutAnyHost() throws IOException {
+        Files.writeString(harness.resolvePath("vms.csv"), "name,cpu\nweb,4\ndb,4\n");
+
+        harness.runCommand("solve", "vms.csv", "--host=cpu=32", "--min-hosts=3", "--workers=1", "--output", output);
+
+        assertOptimalResult(3);
+    }
+
+    @Test
+    void contradictionRefusesOnlyItsCluster() throws IOException {
+        String vms = "name,cluster,cpu,current_host,allowed_hosts/db,a,40,a1,a2";
+        String hosts = "name,cluster,cpu/a1,a,64/a2,a,32/b1,b,32";
+
+        assertThat(startSolve(vms, hosts).expectExit(2).readStderr()).contains("\"db\"", "\"a2\"");
+        assertThat(startSolve(vms + "/web,b,4,b1,", hosts).expectExit(8).readStderr())
+                .contains("\"db\"", "\"a2\"");
+        assertThat(readFile("hosts.csv")).contains("a1,unchanged", "b1,keep");
+    }
+}
