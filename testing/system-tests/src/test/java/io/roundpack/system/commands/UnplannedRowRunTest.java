@@ -1,5 +1,6 @@
 package io.roundpack.system.commands;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -156,6 +157,7 @@ class UnplannedRowRunTest extends CommandTestBase {
                                 "solve",
                                 "vms.csv",
                                 "--host=" + resource + "=10",
+"--resource-kind=" + resource + "=storage",
                                 "--hosts=hosts.csv",
                                 "--workers=1",
                                 "--output",
@@ -344,17 +346,20 @@ class UnplannedRowRunTest extends CommandTestBase {
                 .expectExit(10);
     }
 
-    @Test
-    void storageThatALaterRowTakesIsMissing() throws IOException {
-        Files.writeString(harness.resolvePath("vms.csv"), """
-                name,cpu,disk,current_host,state,anti_affinity_group
-                db,10,500,h1,running,data
-                standby,2,400,h2,stopped,data
-                archive,2,400,h2,stopped,
-                """);
+    /** The group of standby denies it h1, which has storage for one of the two. */
+    @ParameterizedTest
+    @ValueSource(strings = {"standby,2,400,h2,stopped,data/archive,2,400,h2,stopped,", "archive,2,400,h2,stopped,/standby,2,400,h2,stopped,data"})
+    void storageThatAnotherRowTakesIsMissing(String rows) throws IOException {
+        Files.writeString(harness.resolvePath("hosts.csv"), "name\nh1\nh2\n");
+        Files.writeString(
+                harness.resolvePath("vms.csv"),
+                "name,cpu,disk,current_host,state,anti_affinity_group\ndb,10,500,h1,running,data\n" + rows.replace('/', '\n'));
 
-        harness.startCommand("solve", "vms.csv", "--host=cpu=32,disk=1000", "--workers=1", "--output", output)
+        harness.startCommand("solve", "vms.csv", "--host=cpu=32,disk=1000", "--hosts=hosts.csv", "--workers=1", "--output", output)
                 .expectExit(9);
+
+        harness.runCommand("verify", output);
+        harness.startStandaloneChecker(output).expectExit(0);
     }
 
     private void solveOnFiveHosts(String rows, int expectedStatus) throws IOException {
