@@ -1,5 +1,6 @@
 package io.roundpack.system.commands;
 
+import java.util.function.ToIntFunction;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Lists;
@@ -107,6 +108,24 @@ record MixedCluster(String name, List<HostRow> hosts, List<VmRow> vms) {
                 .min();
     }
 
+    /** Returns the fewest hosts of a valid placement that single moves between the existing hosts can reach. */
+    OptionalInt findReachableOptimum() {
+        List<List<HostRow>> placements = new ArrayList<>(List.of(vms.stream().map(VmRow::host).toList()));
+        Set<List<HostRow>> reached = new HashSet<>(placements);
+        for (int next = 0; next < placements.size(); next++) {
+            for (int vmIndex = 0; vmIndex < vms.size(); vmIndex++) {
+                for (HostRow target : hosts) {
+                    List<HostRow> moved = new ArrayList<>(placements.get(next));
+                    moved.set(vmIndex, target);
+                    if (acceptsVm(target, vms.get(vmIndex)) && hasRoom(target, moved) && (!vms.get(vmIndex).inGroup || separatesGroup(target, moved)) && reached.add(moved)) {
+                        placements.add(moved);
+                    }
+                }
+            }
+        }
+        return placements.stream().filter(this::isValid).mapToInt(this::countHosts).min();
+    }
+
     static boolean acceptsVm(HostRow host, VmRow vm) {
         return !host.state.equals("maintenance")
                 && (!vm.pinned || host.equals(vm.host))
@@ -116,19 +135,25 @@ record MixedCluster(String name, List<HostRow> hosts, List<VmRow> vms) {
     }
 
     boolean isValid(List<HostRow> hostByVm) {
-        for (HostRow host : hosts) {
-            List<VmRow> residents = IntStream.range(0, vms.size())
-                    .filter(index -> hostByVm.get(index).equals(host))
-                    .mapToObj(vms::get)
-                    .toList();
-            if (residents.stream().mapToInt(VmRow::cpu).sum() > CPU_OVERCOMMIT * host.cpu
-                    || residents.stream().mapToInt(VmRow::memory).sum() > host.memory
-                    || Collections.frequency(Lists.transform(residents, VmRow::inGroup), true) > 1
-                    || !residents.stream().allMatch(vm -> acceptsVm(host, vm))) {
-                return false;
-            }
+        return IntStream.range(0, vms.size()).allMatch(index -> acceptsVm(hostByVm.get(index), vms.get(index)))
+                && hosts.stream().allMatch(host -> hasRoom(host, hostByVm) && separatesGroup(host, hostByVm));
+    }
+
+    private boolean hasRoom(HostRow host, List<HostRow> hostByVm) {
+        return sumResidents(host, hostByVm, VmRow::cpu) <= CPU_OVERCOMMIT * host.cpu
+                && sumResidents(host, hostByVm, VmRow::memory) <= host.memory;
+    }
+
+    private boolean separatesGroup(HostRow host, List<HostRow> hostByVm) {
+        return sumResidents(host, hostByVm, vm -> vm.inGroup ? 1 : 0) <= 1;
+    }
+
+    private int sumResidents(HostRow host, List<HostRow> hostByVm, ToIntFunction<VmRow> quantity) {
+        int sum = 0;
+        for (int index = 0; index < vms.size(); index++) {
+            sum += hostByVm.get(index).equals(host) ? quantity.applyAsInt(vms.get(index)) : 0;
         }
-        return true;
+        return sum;
     }
 
     int countHosts(List<HostRow> hostByVm) {

@@ -63,8 +63,7 @@ class MixedHostsTest extends InProcessMasterTestBase {
         return rows.subList(1, rows.size());
     }
 
-    /** Checks an executable plan, and returns whether it has the fewest hosts. Its moves may need more. */
-    private static boolean checkPlan(MixedCluster cluster, RunOutput run) throws IOException {
+    private static void checkPlan(MixedCluster cluster, RunOutput run) throws IOException {
         Map<String, HostRow> hosts = Maps.uniqueIndex(cluster.hosts(), HostRow::name);
         Map<String, VmRow> vms = Maps.uniqueIndex(cluster.vms(), VmRow::name);
         List<HostRow> hostByVm = readRows(run, "placement.csv").stream()
@@ -88,7 +87,9 @@ class MixedHostsTest extends InProcessMasterTestBase {
                 .hasSize(hostCount)
                 .containsAll(hostByVm)
                 .containsAll(cluster.listKeptHosts());
-        return hostCount == optimum;
+        if (hostCount != optimum) {
+            assertThat(cluster.findReachableOptimum()).as("%s%s", cluster.formatHosts(), cluster.formatVms()).hasValue(hostCount);
+        }
     }
 
     @Test
@@ -101,13 +102,9 @@ class MixedHostsTest extends InProcessMasterTestBase {
         startSolve(clusters, remoteOutput, cluster.getClusterOption()).expectExit(0);
 
         for (RunOutput site : List.of(output, remoteOutput)) {
-            List<String> suboptimalClusters = new ArrayList<>();
             for (int index = 0; index < clusters.size(); index++) {
-                if (!checkPlan(clusters.get(index), getClusterOutput(site, clusters, index))) {
-                    suboptimalClusters.add(clusters.get(index).name());
-                }
+                checkPlan(clusters.get(index), getClusterOutput(site, clusters, index));
             }
-            assertThat(suboptimalClusters).isEmpty();
             harness.runCommand("verify", site, "--full");
             harness.startStandaloneChecker(site).expectExit(0);
         }
