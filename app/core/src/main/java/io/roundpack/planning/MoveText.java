@@ -1,6 +1,7 @@
 package io.roundpack.planning;
 
 import io.roundpack.formats.output.PlanCsv;
+import io.roundpack.migration.MoveLimits;
 import io.roundpack.migration.MovePolicy;
 import io.roundpack.migration.MoveSummary;
 import io.roundpack.model.MemoryResource;
@@ -35,14 +36,25 @@ public final class MoveText {
                         Integer.toString(row.moveCount()),
                         Integer.toString(row.lowerBound()),
                         Integer.toString(row.temporaryHostCount()),
-                        row.delivered()
-                                ? "this plan"
-                                : describeOption(row, moves.limits().policy())));
+                        row.delivered() ? "this plan" : describeRow(row, plan.getHostCount(), moves.limits())));
             }
             lines.add("");
             lines.addAll(PlanSummary.alignColumns(rows));
         }
         return lines;
+    }
+
+    /**
+     * Says how to get the plan of {@code row} instead of the one on {@code deliveredHostCount} hosts. Without an option
+     * on moves, a plan on fewer hosts is passed over only if it lacks a host or storage.
+     */
+    public static String describeRow(MoveSummary.TradeOff row, int deliveredHostCount, MoveLimits limits) {
+        boolean limitsMoves = limits.maxMoves().isPresent()
+                || limits.policy().fewestMoves()
+                || limits.policy().powerOffPrice().isPresent();
+        return row.hostCount() < deliveredHostCount && !limitsMoves
+                ? "lacks a host or storage"
+                : describeOption(row, limits.policy());
     }
 
     /** A price of moves would prefer a row with fewer moves, which is within the same limit. */

@@ -51,9 +51,7 @@ public final class PlanSummary {
         lines.add("Hosts to power off: " + describeHosts(plan.listHostsToPowerOff()) + "; " + PlanCsv.HOSTS_FILE_NAME
                 + " lists every host");
         lines.add(PlanRisks.describeFailures(List.of(plan)));
-        lines.addAll(moves.map(summary -> MoveText.describeMoves(plan, summary))
-                .orElseGet(() -> List.of("Migrations: " + plan.listMigrations().size() + ", in "
-                        + PlanCsv.MIGRATIONS_FILE_NAME + ". Version 0.1.0 wrote them, so they are not ordered.")));
+        moves.ifPresent(summary -> lines.addAll(MoveText.describeMoves(plan, summary)));
         return lines;
     }
 

@@ -27,10 +27,13 @@ record PlacementChanges(
         int movedVmCount,
         int stepCount,
         MoveSummary moves,
+        List<TradeOffRow> tradeOffs,
         String movedMemory,
         List<MoveRow> migrations,
         String failures,
         String failureHosts) {
+    record TradeOffRow(MoveSummary.TradeOff plan, String option) {}
+
     record MoveRow(Plan.Migration move, String memory) {}
 
     record HostList(int count, String names) {
@@ -60,6 +63,12 @@ record PlacementChanges(
                 plan.countMovedVms(),
                 plan.countSteps(),
                 moves.get(),
+                moves.get().tradeOffs().stream()
+                        .map(row -> new TradeOffRow(
+                                row,
+                                MoveText.describeRow(
+                                        row, plan.getHostCount(), moves.get().limits())))
+                        .toList(),
                 MoveText.describeMemory(List.of(plan)).orElse(""),
                 listMoveRows(plan),
                 PlanRisks.describeFailures(List.of(plan)),

@@ -215,11 +215,6 @@ public final class Plan {
         return new Plan(this, orderedMigrations, plan -> actions);
     }
 
-    /** Returns this plan with the targets of releases up to 0.5.0, to audit their results. Those targets may overfill a host. */
-    public Plan withLegacyTargets() {
-        return new Plan(this, orderedMigrations, RelocationPlanner::listLegacyActions);
-    }
-
     /** Returns whether {@link #listMigrations} is an execution order, as in every result after version 0.1.0. */
     public boolean isOrdered() {
         return orderedMigrations != null;

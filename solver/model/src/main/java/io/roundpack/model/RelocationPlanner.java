@@ -16,7 +16,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -41,8 +40,6 @@ final class RelocationPlanner {
     private boolean movesFirst;
 
     private enum Strategy {
-        /** That of releases up to 0.5.0: only a VM that must leave before the first move needs storage at that time. */
-        LATE_ROUND_ROBIN,
         ROUND_ROBIN,
         /** Includes the VMs that block no move without a target. */
         SEARCH_FOR_ALL_VMS,
@@ -62,20 +59,7 @@ final class RelocationPlanner {
     }
 
     static List<UnplannedAction> listActions(Plan plan) {
-        List<UnplannedAction> firstActions = new RelocationPlanner(plan).listActions(Strategy.ROUND_ROBIN);
-        if (!plan.getWorkload().getSource().searchesRelocations()) {
-            // A stored result keeps its actions, unless they may be executed and overfill a host.
-            List<UnplannedAction> actions = listLegacyActions(plan);
-            if (actions.stream().anyMatch(UnplannedAction::lacksTarget)
-                    || !plan.listMissingHosts().isEmpty()
-                    || IntStream.range(0, actions.size())
-                            .allMatch(index -> Objects.equals(
-                                    actions.get(index).targetHost(),
-                                    firstActions.get(index).targetHost()))) {
-                return actions;
-            }
-        }
-        List<UnplannedAction> bestActions = firstActions;
+        List<UnplannedAction> bestActions = new RelocationPlanner(plan).listActions(Strategy.ROUND_ROBIN);
         for (Strategy strategy : List.of(Strategy.SEARCH_FOR_ALL_VMS, Strategy.SEARCH, Strategy.SEARCH_FOR_SMALL_VMS)) {
             if (countMissingTargets(bestActions) > 0) {
                 List<UnplannedAction> actions = new RelocationPlanner(plan).listActions(strategy);
@@ -85,10 +69,6 @@ final class RelocationPlanner {
             }
         }
         return bestActions;
-    }
-
-    static List<UnplannedAction> listLegacyActions(Plan plan) {
-        return new RelocationPlanner(plan).listActions(Strategy.LATE_ROUND_ROBIN);
     }
 
     /** Returns {@link Long#MAX_VALUE} if one of them blocks the plan. */
@@ -131,9 +111,9 @@ final class RelocationPlanner {
             }
         }
         spareHosts.forEach(host -> storage.addSpare(host, storedVms.get(host)));
-        movesFirst = strategy != Strategy.LATE_ROUND_ROBIN && actions.stream().anyMatch(UnplannedAction::precedesMoves);
+        movesFirst = actions.stream().anyMatch(UnplannedAction::precedesMoves);
         Map<UnplannedVm, String> targets = switch (strategy) {
-            case LATE_ROUND_ROBIN, ROUND_ROBIN -> Map.of();
+            case ROUND_ROBIN -> Map.of();
             case SEARCH_FOR_ALL_VMS -> searchAllTargets(actions);
             case SEARCH, SEARCH_FOR_SMALL_VMS -> searchTargets(actions);
         };
@@ -266,7 +246,7 @@ final class RelocationPlanner {
             }
         }
         if (host != null) {
-            storage.reserveStorage(action.vm(), host, movesFirst || action.precedesMoves());
+            storage.reserveStorage(action.vm(), host, movesFirst);
             groups.addVm(action.vm(), host);
         }
         return host;
@@ -279,17 +259,12 @@ final class RelocationPlanner {
 
     /** Tries {@code targets} round-robin, so that the VMs do not all have to start on one host. */
     private @Nullable String findTarget(List<UnplannedAction> actions, Deque<String> targets) {
-        List<UnplannedVm> earlyVms = actions.stream()
-                .filter(action -> movesFirst || action.precedesMoves())
-                .map(UnplannedAction::vm)
-                .toList();
         return findNextHost(
                 targets,
                 host -> actions.stream()
                                 .allMatch(action ->
                                         !host.equals(action.vm().host()) && groups.allowsHost(action.vm(), host))
-                        && storage.hasStorage(Lists.transform(actions, UnplannedAction::vm), host, false)
-                        && storage.hasStorage(earlyVms, host, true));
+                        && storage.hasStorage(Lists.transform(actions, UnplannedAction::vm), host, movesFirst));
     }
 
     /** Rotates {@code hosts} past the first one that passes {@code test}, and returns it. */

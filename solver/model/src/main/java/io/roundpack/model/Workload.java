@@ -276,11 +276,9 @@ public final class Workload {
         return containsHost(hostsByItem.get(item), host);
     }
 
-    /** Returns whether the required labels and the allowed hosts of {@code vm} admit a host. An added one has no labels. */
+    /** Returns whether the required labels and the allowed hosts of {@code vm} admit a host. */
     public boolean acceptsUnplannedVm(int host, UnplannedVm vm) {
-        return host < 0 || host >= hosts.size()
-                ? vm.requiredLabels().isEmpty() && vm.allowedHosts().isEmpty()
-                : hosts.get(host).meetsRules(vm.requiredLabels(), vm.allowedHosts());
+        return host < 0 || host >= hosts.size() || hosts.get(host).meetsRules(vm.requiredLabels(), vm.allowedHosts());
     }
 
     private boolean containsHost(BitSet hostSet, int host) {
@@ -315,7 +313,10 @@ public final class Workload {
     public boolean canAddHosts() {
         return inventory.isEmpty()
                 && hasIdenticalHosts()
-                && vms.stream().allMatch(vm -> vm.allowedHosts().isEmpty());
+                && vms.stream().allMatch(vm -> vm.allowedHosts().isEmpty())
+                && unplannedVms.stream()
+                        .allMatch(vm -> vm.requiredLabels().isEmpty()
+                                && vm.allowedHosts().isEmpty());
     }
 
     /**

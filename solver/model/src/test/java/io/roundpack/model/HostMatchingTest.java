@@ -21,7 +21,8 @@ class HostMatchingTest {
         int deficientCount = 0;
         for (int trial = 0; trial < 2000; trial++) {
             List<BitSet> candidates = IntStream.range(0, 6)
-                    .mapToObj(member -> BitSet.valueOf(new long[] {random.nextInt(128) & random.nextInt(128)}))
+                    .mapToObj(member -> BitSet.valueOf(
+                            new long[] {random.ints(2, 0, 128).reduce(-1, (first, second) -> first & second)}))
                     .toList();
             boolean exists =
                     IntStream.range(1, 64).anyMatch(mask -> isDeficient(BitSet.valueOf(new long[] {mask}), candidates));

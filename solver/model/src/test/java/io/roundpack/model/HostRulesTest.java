@@ -178,6 +178,19 @@ class HostRulesTest {
     }
 
     @Test
+    void addedSpareIsMissingIfItMayBeTheTargetOfAStoppedVmWithRules() {
+        Workload base =
+                createWorkload("disk", 1, InputOptions.NONE.withSpareHosts(1), List.of(), createVm("vm", 1, "a"));
+        UnplannedVm stoppedVm = new UnplannedVm("s", 3, UnplannedVm.Kind.STOPPED, "a", List.of(BigDecimal.ONE))
+                .withHostRules(Set.of(), Set.of("a"));
+
+        Workload workload =
+                new Workload(base.getSource(), base.getResources(), base.getVms(), List.of(), List.of(stoppedVm));
+
+        assertThat(new Plan(workload, List.of("a")).listMissingHosts()).containsExactly("new-1");
+    }
+
+    @Test
     void hostsThatAllDifferAreEachAType() {
         int hostCount = 3000;
         List<Host> hosts = IntStream.range(0, hostCount)

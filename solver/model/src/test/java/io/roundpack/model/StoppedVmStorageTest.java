@@ -35,22 +35,7 @@ class StoppedVmStorageTest {
                     host == 0 ? List.of("g") : List.of(),
                     name));
         }
-        InputSource source = new InputSource(
-                "",
-                InputOptions.NONE,
-                List.of(),
-                List.of(),
-                0,
-                0,
-                List.of(),
-                null,
-                1,
-                List.of(),
-                List.of(),
-                List.of(),
-                /* relocatesToSpares= */ false,
-                /* searchesRelocations= */ true,
-                List.of());
+        InputSource source = new InputSource("", InputOptions.NONE, List.of());
         Resource disk =
                 new Resource("disk", "", BigInteger.ONE, BigDecimal.valueOf(100), BigDecimal.ONE, BigDecimal.ZERO);
         return new Plan(new Workload(source, List.of(disk), vms, hosts, stoppedVms), TARGETS);

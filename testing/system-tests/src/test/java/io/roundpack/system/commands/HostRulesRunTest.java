@@ -82,6 +82,18 @@ class HostRulesRunTest extends CommandTestBase {
     }
 
     @Test
+    void stoppedVmWithALabelMayLeaveForAnAddedSpare() throws IOException {
+        startSolve(
+                        "name,disk,current_host,state,required_labels/db,90,h1,running,fast/old,50,h2,stopped,fast",
+                        "name,state,disk,labels/h1,on,100,fast/h2,maintenance,100,fast",
+                        "--spare-hosts=1")
+                .expectExit(7);
+
+        assertThat(readFile("unplanned.csv")).contains("old,stopped,h2,relocate,new-1");
+        harness.runCommand("verify", output);
+    }
+
+    @Test
     void emptyHostsThatRulesKeepOnAreCountedApartFromTheSpares() throws IOException {
         String summary = startSolve(
                         "name,cpu,current_host/web,4,h1/db,4,h1",

@@ -1,16 +1,15 @@
 package io.roundpack.system.commands;
 
-import java.util.function.ToIntFunction;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 
 /** A small random cluster with hosts of several sizes, and its rules as docs/planning.md states them. */
@@ -72,7 +71,14 @@ record MixedCluster(String name, List<HostRow> hosts, List<VmRow> vms) {
     String formatHosts() {
         return hosts.stream()
                 .map(host -> "%s,%s,%s,%d,%d,%s,%s\n"
-                        .formatted(host.name, name, host.state, host.cpu, host.memory, host.hasLabel ? LABEL : "", host.keepOn))
+                        .formatted(
+                                host.name,
+                                name,
+                                host.state,
+                                host.cpu,
+                                host.memory,
+                                host.hasLabel ? LABEL : "",
+                                host.keepOn))
                 .collect(joining());
     }
 
@@ -100,7 +106,9 @@ record MixedCluster(String name, List<HostRow> hosts, List<VmRow> vms) {
     /** Returns the fewest hosts of a valid placement, by enumeration. */
     OptionalInt findOptimum() {
         return Lists.cartesianProduct(vms.stream()
-                        .map(vm -> hosts.stream().filter(host -> acceptsVm(host, vm)).toList())
+                        .map(vm -> hosts.stream()
+                                .filter(host -> acceptsVm(host, vm))
+                                .toList())
                         .toList())
                 .stream()
                 .filter(this::isValid)
@@ -110,20 +118,27 @@ record MixedCluster(String name, List<HostRow> hosts, List<VmRow> vms) {
 
     /** Returns the fewest hosts of a valid placement that single moves between the existing hosts can reach. */
     OptionalInt findReachableOptimum() {
-        List<List<HostRow>> placements = new ArrayList<>(List.of(vms.stream().map(VmRow::host).toList()));
+        List<List<HostRow>> placements =
+                new ArrayList<>(List.of(vms.stream().map(VmRow::host).toList()));
         Set<List<HostRow>> reached = new HashSet<>(placements);
         for (int next = 0; next < placements.size(); next++) {
             for (int vmIndex = 0; vmIndex < vms.size(); vmIndex++) {
                 for (HostRow target : hosts) {
                     List<HostRow> moved = new ArrayList<>(placements.get(next));
                     moved.set(vmIndex, target);
-                    if (acceptsVm(target, vms.get(vmIndex)) && hasRoom(target, moved) && (!vms.get(vmIndex).inGroup || separatesGroup(target, moved)) && reached.add(moved)) {
+                    if (acceptsVm(target, vms.get(vmIndex))
+                            && hasRoom(target, moved)
+                            && (!vms.get(vmIndex).inGroup || separatesGroup(target, moved))
+                            && reached.add(moved)) {
                         placements.add(moved);
                     }
                 }
             }
         }
-        return placements.stream().filter(this::isValid).mapToInt(this::countHosts).min();
+        return placements.stream()
+                .filter(this::isValid)
+                .mapToInt(this::countHosts)
+                .min();
     }
 
     static boolean acceptsVm(HostRow host, VmRow vm) {

@@ -1,6 +1,5 @@
 package io.roundpack.system.commands;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,6 +15,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whole runs with excluded rows, stopped rows and rounded demands, and what both checkers make of their files. */
 class UnplannedRowRunTest extends CommandTestBase {
@@ -157,7 +157,7 @@ class UnplannedRowRunTest extends CommandTestBase {
                                 "solve",
                                 "vms.csv",
                                 "--host=" + resource + "=10",
-"--resource-kind=" + resource + "=storage",
+                                "--resource-kind=" + resource + "=storage",
                                 "--hosts=hosts.csv",
                                 "--workers=1",
                                 "--output",
@@ -348,14 +348,26 @@ class UnplannedRowRunTest extends CommandTestBase {
 
     /** The group of standby denies it h1, which has storage for one of the two. */
     @ParameterizedTest
-    @ValueSource(strings = {"standby,2,400,h2,stopped,data/archive,2,400,h2,stopped,", "archive,2,400,h2,stopped,/standby,2,400,h2,stopped,data"})
+    @ValueSource(
+            strings = {
+                "standby,2,400,h2,stopped,data/archive,2,400,h2,stopped,",
+                "archive,2,400,h2,stopped,/standby,2,400,h2,stopped,data"
+            })
     void storageThatAnotherRowTakesIsMissing(String rows) throws IOException {
         Files.writeString(harness.resolvePath("hosts.csv"), "name\nh1\nh2\n");
         Files.writeString(
                 harness.resolvePath("vms.csv"),
-                "name,cpu,disk,current_host,state,anti_affinity_group\ndb,10,500,h1,running,data\n" + rows.replace('/', '\n'));
+                "name,cpu,disk,current_host,state,anti_affinity_group\ndb,10,500,h1,running,data\n"
+                        + rows.replace('/', '\n'));
 
-        harness.startCommand("solve", "vms.csv", "--host=cpu=32,disk=1000", "--hosts=hosts.csv", "--workers=1", "--output", output)
+        harness.startCommand(
+                        "solve",
+                        "vms.csv",
+                        "--host=cpu=32,disk=1000",
+                        "--hosts=hosts.csv",
+                        "--workers=1",
+                        "--output",
+                        output)
                 .expectExit(9);
 
         harness.runCommand("verify", output);
