@@ -38,7 +38,8 @@ final class FleetDelivery {
     private final FleetDirectory directory;
     private final List<Path> runPaths;
     private final boolean hadTotals;
-    private final Map<Path, OutputDirectory> runDirectories = new ConcurrentHashMap<>();
+
+    private final Map<Path, ResultFiles> resultFiles = new ConcurrentHashMap<>();
 
     FleetDelivery(FleetDirectory directory) {
         this.directory = directory;
@@ -48,7 +49,7 @@ final class FleetDelivery {
 
     /** Call it before {@code runDirectory} gets its result. The caller closes it after {@link #collectResults}. */
     void addDirectory(OutputDirectory runDirectory) {
-        runDirectories.put(runDirectory.getPath(), runDirectory);
+        resultFiles.put(runDirectory.getPath(), new ResultFiles(runDirectory));
     }
 
     /** Runs {@code task} for all clusters, and publishes their results and the totals unless a failure must not replace them. */
@@ -85,7 +86,12 @@ final class FleetDelivery {
         List<DeliveredResult> results =
                 applyLimits(deliveries.stream().map(Delivery::delivered).toList(), builders);
         FleetResult fleet = createResult(results);
-        directory.publishResults(runPaths.stream().map(runDirectories::get).toList(), results, fleet);
+        directory.publishResults(
+                runPaths.stream()
+                        .map(path -> requireNonNull(resultFiles.get(path)))
+                        .toList(),
+                results,
+                fleet);
         return restoreFailures(fleet, deliveries, cause -> cause);
     }
 
@@ -99,13 +105,13 @@ final class FleetDelivery {
                 }
                 if (!hadTotals || delivery.refutesBound() || !ResultFiles.hasHadResult(runPaths.get(cluster))) {
                     try (CpuPermit unused = CpuPermit.acquire(getRunDirectory(cluster))) {
-                        new ResultFiles(getRunDirectory(cluster)).publishResult(delivery);
+                        getResultFiles(cluster).publishResult(delivery);
                     }
                 }
                 return delivery;
             });
         } catch (BadInputException e) {
-            if (runDirectories.isEmpty()) {
+            if (resultFiles.isEmpty()) {
                 throw e;
             }
             // That exception states that nothing was written, but the other clusters have copied their rounds.
@@ -195,6 +201,10 @@ final class FleetDelivery {
     }
 
     private OutputDirectory getRunDirectory(int cluster) {
-        return requireNonNull(runDirectories.get(runPaths.get(cluster)));
+        return getResultFiles(cluster).getDirectory();
+    }
+
+    private ResultFiles getResultFiles(int cluster) {
+        return requireNonNull(resultFiles.get(runPaths.get(cluster)));
     }
 }

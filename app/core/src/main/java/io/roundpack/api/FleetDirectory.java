@@ -128,19 +128,19 @@ final class FleetDirectory implements Closeable {
     }
 
     /** Publishes {@code results} and their totals, {@code fleet}, in one transaction. */
-    void publishResults(List<OutputDirectory> runDirectories, List<DeliveredResult> results, FleetResult fleet)
+    void publishResults(List<ResultFiles> clusters, List<DeliveredResult> results, FleetResult fleet)
             throws IOException {
         lock.runWrite(() -> {
             try (FileTransaction transaction = new FileTransaction(path)) {
                 stageTotals(transaction, fleet, ClusterTasks.runForEachCluster(this, cluster -> {
-                    try (CpuPermit unused = CpuPermit.acquire(runDirectories.get(cluster))) {
-                        return new ResultFiles(runDirectories.get(cluster))
-                                .stageResult(transaction, results.get(cluster));
+                    try (CpuPermit unused =
+                            CpuPermit.acquire(clusters.get(cluster).getDirectory())) {
+                        return clusters.get(cluster).stageResult(transaction, results.get(cluster));
                     }
                 }));
                 lock.checkHeld();
-                for (OutputDirectory runDirectory : runDirectories) {
-                    runDirectory.checkLock();
+                for (ResultFiles cluster : clusters) {
+                    cluster.getDirectory().checkLock();
                 }
                 transaction.commitFiles();
             }

@@ -2,7 +2,6 @@ package io.roundpack.output;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
@@ -101,7 +100,7 @@ final class LegacyResultImporter {
         ResultRecord.Builder record = stated
                 .orElse(ResultRecord.newBuilder()
                         .setRound(rounds.size() - 1)
-                        .setHostCount(Iterables.getLast(rounds).incumbentObjective())
+                        .setHostCount(rounds.get(rounds.size() - 1).incumbentObjective())
                         .setStop(RunStop.newBuilder().setReason(StopReason.DETACHED))
                         .build())
                 .toBuilder();
@@ -113,7 +112,7 @@ final class LegacyResultImporter {
             record.setSearchMissing(isSearchMissing(record));
         } else {
             int lowerBound = ArithmeticBound.limitBound(
-                    workload, Iterables.getLast(ownRounds).lowerBound());
+                    workload, ownRounds.get(ownRounds.size() - 1).lowerBound());
             // A later leader may have stored certificates for the moves, which nobody has checked.
             record.setBound(DeliveredResult.encodeBound(
                             CheckedBound.createUnchecked(lowerBound).withMoveProofOwed(workload.hasCurrentHosts())))
@@ -121,7 +120,7 @@ final class LegacyResultImporter {
                             && (fields.containsKey("outcome")
                                     ? Outcome.NOT_SEARCHED.formatName().equals(fields.get("outcome"))
                                     : !RunOutcomes.isSearchWaived(
-                                            directory.getRunFile(), Iterables.getLast(ownRounds))));
+                                            directory.getRunFile(), ownRounds.get(ownRounds.size() - 1))));
             if (record.getStop().getReason() == StopReason.CANCELLED
                     && directory.getRunFile().hasCluster()
                     && !fields.containsKey("outcome")) {
@@ -195,8 +194,8 @@ final class LegacyResultImporter {
         if (stored.hasBound()) {
             return decoder.createResult(selectStoredTargets(directory, plan), record.build());
         }
-        record.setBound(DeliveredResult.encodeBound(
-                CheckedBound.createUnchecked(Iterables.getLast(decoder.rounds()).lowerBound())));
+        record.setBound(DeliveredResult.encodeBound(CheckedBound.createUnchecked(
+                decoder.rounds().get(decoder.rounds().size() - 1).lowerBound())));
         // A release before 0.3.0 read no certificate, although a later leader may have stored some.
         return new ResultDecoder(decoder.definition(), decoder.workload(), decoder.rounds(), ByteString.EMPTY)
                 .createResult(selectStoredTargets(directory, plan), record.build());

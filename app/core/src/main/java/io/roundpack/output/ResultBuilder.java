@@ -1,7 +1,6 @@
 package io.roundpack.output;
 
 import com.google.common.base.CharMatcher;
-import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.roundpack.check.CheckedBound;
 import io.roundpack.check.PlanCheck;
@@ -109,7 +108,7 @@ public final class ResultBuilder {
      * @throws IOException also if the verifier rejects the plan
      */
     public CheckedPlan preparePlan(Duration fallbackTime) throws IOException {
-        RoundReport round = Iterables.getLast(rounds);
+        RoundReport round = rounds.get(rounds.size() - 1);
         if (current.isPresent() && current.get().getRound() == round.round()) {
             return checkPlan(
                     round.round(),
@@ -147,7 +146,7 @@ public final class ResultBuilder {
      * round nor one of a successful search.
      */
     public Delivery buildResult(CheckedPlan plan, Stop stop, CheckedBound bound, Duration wallTime) throws IOException {
-        RoundReport round = Iterables.getLast(rounds);
+        RoundReport round = rounds.get(rounds.size() - 1);
         boolean isSearchWaived = RunOutcomes.isSearchWaived(directory.getRunFile(), round);
         DeliveredResult built = buildRecord(
                 ResultRecord.newBuilder()
@@ -226,7 +225,7 @@ public final class ResultBuilder {
         CheckedBound bound = decoder.applyCertificates(delivered, checkedBound)
                 .map(moves -> checkedBound.confirmMoves(delivered.plan(), moves))
                 .orElse(checkedBound)
-                .confirmPlacement(workload, Iterables.getLast(ownRounds).lowerBound(), fewestHostCount);
+                .confirmPlacement(workload, ownRounds.get(ownRounds.size() - 1).lowerBound(), fewestHostCount);
         // The search for few moves may have saved the hosts above the bound.
         boolean isSearchWaived = record.getSearchWaived() || fewestHostCount == bound.hostCount();
         record.setIndex(current.map(ResultRecord::getIndex).orElse(0) + 1)

@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Renders a result as the files of its directory. A file that already has its content is not written. */
 public final class ResultFiles {
@@ -42,6 +43,11 @@ public final class ResultFiles {
     private final OutputDirectory directory;
     private final ReportFormatter reportFormatter;
 
+    /** What {@link #publishResult} has last published, which needs no second rendering while the directory is locked. */
+    private @Nullable Publication publication;
+
+    private record Publication(ResultRecord record, FleetFiles.ClusterFiles files) {}
+
     interface ReportFormatter {
         byte[] formatReport(RunReport report) throws IOException;
     }
@@ -55,15 +61,20 @@ public final class ResultFiles {
         this.reportFormatter = reportFormatter;
     }
 
+    public OutputDirectory getDirectory() {
+        return directory;
+    }
+
     /** Publishes the result of {@code delivery} unless that is the earlier one, and returns the one to report. */
     @CanIgnoreReturnValue
     public RunResult publishResult(Delivery delivery) throws IOException {
         if (!delivery.keepsEarlierResult()) {
             directory.runWrite(() -> {
                 try (FileTransaction transaction = new FileTransaction(directory.getPath())) {
-                    var unused = stageResult(transaction, delivery.delivered());
+                    FleetFiles.ClusterFiles files = stageResult(transaction, delivery.delivered());
                     directory.checkLock();
                     transaction.commitFiles();
+                    publication = new Publication(delivery.delivered().record(), files);
                 }
             });
         }
@@ -74,6 +85,9 @@ public final class ResultFiles {
     public FleetFiles.ClusterFiles stageResult(FileTransaction transaction, DeliveredResult delivered)
             throws IOException {
         directory.checkLock();
+        if (publication != null && publication.record().equals(delivered.record())) {
+            return publication.files();
+        }
         Path path = directory.getPath();
         RunResult result = delivered.result();
         Plan plan = result.plan();

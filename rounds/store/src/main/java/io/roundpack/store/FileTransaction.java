@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.Closeable;
 import java.io.IOException;
@@ -22,8 +23,10 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +45,10 @@ public final class FileTransaction implements Closeable {
     /** Starts the name of a staged file, and replaces each slash of its relative path. */
     private static final char SEPARATOR = '+';
 
-    private static final int MAX_THREAD_COUNT = 64;
+    private static final int MAX_THREAD_COUNT = 128;
+
+    /** Shared, because an input with thousands of clusters has as many transactions. */
+    private static final ExecutorService SYNC_EXECUTOR = createSyncExecutor();
 
     private final Path root;
     private final StepListener stepListener;
@@ -238,27 +244,38 @@ public final class FileTransaction implements Closeable {
 
     /** In parallel, so that the file system can serve all of them with one commit of its journal. */
     private static void syncPaths(Collection<Path> paths) throws IOException {
-        ExecutorService executor = Executors.newFixedThreadPool(MAX_THREAD_COUNT);
-        try {
-            Map<Path, Future<?>> futures = new LinkedHashMap<>();
-            for (Path path : paths) {
-                futures.put(path, executor.submit(() -> {
-                    AtomicFiles.syncPath(path);
-                    return null;
-                }));
-            }
-            for (Map.Entry<Path, Future<?>> future : futures.entrySet()) {
-                try {
-                    var unused = Uninterruptibles.getUninterruptibly(future.getValue());
-                } catch (ExecutionException e) {
-                    throw new IOException(
-                            "Cannot write " + future.getKey() + ": "
-                                    + requireNonNull(e.getCause()).getMessage(),
-                            e);
-                }
-            }
-        } finally {
-            executor.shutdown();
+
+        Map<Path, Future<?>> futures = new LinkedHashMap<>();
+        for (Path path : paths) {
+            futures.put(path, SYNC_EXECUTOR.submit(() -> {
+                AtomicFiles.syncPath(path);
+                return null;
+            }));
         }
+        for (Map.Entry<Path, Future<?>> future : futures.entrySet()) {
+            try {
+                var unused = Uninterruptibles.getUninterruptibly(future.getValue());
+            } catch (ExecutionException e) {
+                throw new IOException(
+                        "Cannot write " + future.getKey() + ": "
+                                + requireNonNull(e.getCause()).getMessage(),
+                        e);
+            }
+        }
+    }
+
+    private static ExecutorService createSyncExecutor() {
+        ThreadPoolExecutor executor = new ThreadPoolExecutor(
+                MAX_THREAD_COUNT,
+                MAX_THREAD_COUNT,
+                1,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                new ThreadFactoryBuilder()
+                        .setNameFormat("file-sync-%d")
+                        .setDaemon(true)
+                        .build());
+        executor.allowCoreThreadTimeOut(true);
+        return executor;
     }
 }

@@ -1,6 +1,5 @@
 package io.roundpack.store;
 
-import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -38,7 +37,7 @@ public final class RunMirror {
     public void copyCommits(List<Commit> commits, Collection<Blob> blobs) throws IOException {
         target.putBlobs(epoch, blobs);
         target.commitRounds(epoch, commits);
-        previousBlobIds = Set.copyOf(Iterables.getLast(commits).blobIds());
+        previousBlobIds = Set.copyOf(commits.get(commits.size() - 1).blobIds());
     }
 
     /** Copies round 0, {@code commit}, as {@link #copyCommits} does, also if the target holds only another round 0. */

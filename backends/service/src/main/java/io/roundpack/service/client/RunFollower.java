@@ -1,6 +1,5 @@
 package io.roundpack.service.client;
 
-import com.google.common.collect.Iterables;
 import io.grpc.Deadline;
 import io.roundpack.engine.CommittedRun;
 import io.roundpack.service.proto.RunStatus;
@@ -185,7 +184,9 @@ public final class RunFollower {
     }
 
     private Commit readPreviousCommit(Commit commit) throws IOException {
-        return pendingCommits.isEmpty() ? target.readCommit(commit.round() - 1) : Iterables.getLast(pendingCommits);
+        return pendingCommits.isEmpty()
+                ? target.readCommit(commit.round() - 1)
+                : pendingCommits.get(pendingCommits.size() - 1);
     }
 
     /** Returns the blobs of {@code commit} that are neither written nor pending, from {@code inlineBlobs} or else the cluster. */
