@@ -51,5 +51,6 @@ generations, local datastores and reservations is planned and proven in 8.6 s on
 | A copy of the inventory with new states | Has no row for an added host, and repeats counts that the plan outdates |
 | **The declared headers, with canonical states** | Chosen. The reader drops the declarations whose column is absent, and those that would change a canonical state or hide a capacity |
 
-`verify` compares the file byte for byte, so a run of 0.7.0 or earlier keeps its form, including a header that is written twice. One case
-is approximate: a host that such a run added gets the first non-empty cell of each repeated column, where 0.7.0 copied only locations.
+`verify` compares the file byte for byte, so a run of 0.7.0 or earlier keeps its form, including a header that is written twice. Such a run
+does not record which columns it copied to an added host. Copying all of them failed `verify` on a stored run with two CPU vendors, so that
+host may have any cell of another host of its cluster, or none.

@@ -58,7 +58,10 @@ public final class InputCheck {
     /** Checks that next-hosts.csv follows from the audited {@code plans}. Releases before 0.3.0 did not write it. */
     public static void checkNextHosts(Path directory, List<Plan> plans) throws IOException {
         if (hasNextHosts(directory)) {
-            AuditedOutput.checkContent(directory, NextHostsCsv.FILE_NAME, NextHostsCsv.formatHosts(plans));
+            Path file = directory.resolve(NextHostsCsv.FILE_NAME);
+            byte[] content = Files.isRegularFile(file) ? Files.readAllBytes(file) : new byte[0];
+            AuditedOutput.checkContent(
+                    directory, NextHostsCsv.FILE_NAME, NextHostsCsv.formatExpectedContent(plans, content));
         }
     }
 

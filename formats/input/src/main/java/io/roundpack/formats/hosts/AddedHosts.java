@@ -4,7 +4,6 @@ import static com.google.common.collect.ImmutableMultiset.toImmutableMultiset;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Multiset;
-import com.google.common.collect.Streams;
 import io.roundpack.formats.binding.HostFields;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.HostAction;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** Checks that the hosts exist which the plan behind a {@link NextHostsCsv} file has added. */
 final class AddedHosts {
@@ -36,9 +36,8 @@ final class AddedHosts {
      */
     static void checkHosts(HostRows hosts, List<Optional<String>> clusters, int spareCount, Set<String> currentHosts) {
         List<String> actions = hosts.readTexts(HostFields.PLAN_ACTION);
-        List<Entry> entries = Streams.mapWithIndex(
-                        hosts.listNames().stream(),
-                        (name, index) -> new Entry(name, clusters.get((int) index), actions.get((int) index)))
+        List<Entry> entries = IntStream.range(0, actions.size())
+                .mapToObj(index -> new Entry(hosts.listNames().get(index), clusters.get(index), actions.get(index)))
                 .toList();
         List<Entry> addedEntries = entries.stream().filter(Entry::isProvisional).toList();
         boolean isExecuted = addedEntries.stream().anyMatch(entry -> currentHosts.contains(entry.name));

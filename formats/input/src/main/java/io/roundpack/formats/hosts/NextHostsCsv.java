@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import com.google.common.primitives.Bytes;
 import io.roundpack.formats.binding.Declarations;
 import io.roundpack.formats.binding.HostFields;
@@ -23,6 +24,8 @@ import io.roundpack.model.Resource;
 import io.roundpack.model.SkippedCluster;
 import io.roundpack.model.Workload;
 import io.roundpack.model.schema.TableSchema;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -31,6 +34,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
 import org.jspecify.annotations.Nullable;
 
 /** The hosts as a plan leaves them, in a table that {@link NextHostsFormat} reads under the options of the plan's own input. */
@@ -55,8 +61,38 @@ public final class NextHostsCsv {
 
     /** {@code plans} are those of all clusters of one input. */
     public static byte[] formatHosts(List<Plan> plans) {
+        return formatHosts(plans, Map.of());
+    }
+
+    /**
+     * Returns what {@code storedContent} must be. Up to 0.7.0, an added host got the cells of its cluster's other hosts in the columns
+     * that seemed to be locations. The run does not record which those were, so it may have any of their cells, or none.
+     */
+    public static byte[] formatExpectedContent(List<Plan> plans, byte[] storedContent) {
+        Map<String, Map<String, String>> storedRows = new HashMap<>();
+        if (plans.get(0).getWorkload().getSource().hostRecords().stream()
+                .anyMatch(record -> !record.platformCells().isEmpty())) {
+            try (CSVParser parser = CSVParser.parse(new String(storedContent, UTF_8), CSVFormat.DEFAULT)) {
+                List<CSVRecord> rows = parser.getRecords();
+                for (CSVRecord row : rows) {
+                    Streams.forEachPair(
+                            rows.get(0).stream().map(PlanCsv::unescapeField),
+                            row.stream().map(PlanCsv::unescapeField),
+                            storedRows.computeIfAbsent(PlanCsv.unescapeField(row.get(0)), name -> new HashMap<>())
+                                    ::put);
+                }
+            } catch (IOException | UncheckedIOException e) {
+                // A malformed file differs from every expected content.
+                storedRows.clear();
+            }
+        }
+        return formatHosts(plans, storedRows);
+    }
+
+    /** {@code storedRows} has the cells of an existing file, by host and header. */
+    private static byte[] formatHosts(List<Plan> plans, Map<String, Map<String, String>> storedRows) {
         List<Entry> entries = new ArrayList<>();
-        plans.forEach(plan -> addEntries(plan, entries));
+        plans.forEach(plan -> addEntries(plan, storedRows, entries));
         Workload workload = plans.get(0).getWorkload();
         Map<String, HostRecord> records = indexRecords(workload);
         for (SkippedCluster cluster : workload.getSource().skippedClusters()) {
@@ -91,7 +127,7 @@ public final class NextHostsCsv {
         return Maps.uniqueIndex(workload.getSource().hostRecords(), HostRecord::name);
     }
 
-    private static void addEntries(Plan plan, List<Entry> entries) {
+    private static void addEntries(Plan plan, Map<String, Map<String, String>> storedRows, List<Entry> entries) {
         Workload workload = plan.getWorkload();
         Map<String, Host.State> states =
                 workload.getHosts().stream().collect(Collectors.toMap(Host::name, Host::state));
@@ -113,7 +149,7 @@ public final class NextHostsCsv {
             }
             entries.add(new Entry(
                     record == null
-                            ? createAddedRecord(name, state, ownRecords, workload)
+                            ? createAddedRecord(name, state, ownRecords, storedRows.get(name), workload)
                             : record.withState(state, record.vmCount()),
                     action.kind(),
                     workload.getSource().cluster()));
@@ -127,7 +163,11 @@ public final class NextHostsCsv {
 
     /** An added host has the planned size, and the cells that all hosts of its cluster share. */
     private static HostRecord createAddedRecord(
-            String name, Host.State state, List<HostRecord> ownRecords, Workload workload) {
+            String name,
+            Host.State state,
+            List<HostRecord> ownRecords,
+            @Nullable Map<String, String> storedCells,
+            Workload workload) {
         List<BigDecimal> capacities = new ArrayList<>();
         for (Resource resource : workload.getHostResources(name)) {
             int dimension = capacities.size();
@@ -142,10 +182,17 @@ public final class NextHostsCsv {
                             : capacity);
         }
         Map<String, String> platformCells = new HashMap<>();
-        ownRecords.stream()
-                .filter(record -> record.state().acceptsVms())
-                .forEach(record -> Maps.filterValues(record.platformCells(), text -> !text.isEmpty())
-                        .forEach(platformCells::putIfAbsent));
+        for (HostRecord record : ownRecords) {
+            record.platformCells().forEach((header, text) -> {
+                if (storedCells == null
+                        ? ownRecords.stream()
+                                .allMatch(other ->
+                                        text.equals(other.platformCells().get(header)))
+                        : text.equals(storedCells.get(header))) {
+                    platformCells.put(header, text);
+                }
+            });
+        }
         return deriveRecord(
                         new Host(name, state, capacities),
                         ownRecords.isEmpty() ? List.of() : ownRecords.get(0).location(),

@@ -1,13 +1,18 @@
 package io.roundpack.model.input;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.roundpack.formats.hosts.NextHostsCsv;
+import io.roundpack.formats.output.InstanceJson;
 import io.roundpack.model.InputOptions;
+import io.roundpack.model.Plan;
 import io.roundpack.model.ReadOptions;
 import io.roundpack.model.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.UnaryOperator;
@@ -114,6 +119,29 @@ class NextHostsCsvTest {
         assertThatThrownBy(() -> fixture.readWorkload(
                         "name,cpu / a,4", "name,state,unchecked_cells,plan_action / h1,on,arch=arm64,keep", "cpu=8"))
                 .hasMessageContaining("arch=arm64");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', true", "Rack 2, true", "Rack 3, false"})
+    void hostThatAnEarlierReleaseAddedHasNoCellOrThatOfAnotherHost(String cell, boolean expectedMatch)
+            throws IOException {
+        Workload workload = fixture.readWorkload(
+                "name,cpu / a,6 / b,6 / c,6",
+                "name,Location / h1,Rack 1 / h2,Rack 2",
+                "cpu=8",
+                HostsFixture.setSchema("hosts: {Location: ignore}"));
+        Workload stored = InstanceJson.parseWorkload(new String(InstanceJson.formatWorkload(workload), UTF_8)
+                .replace("declared_cells", "platform_cells")
+                .getBytes(UTF_8));
+        byte[] content = "name,state,Location,plan_action\nh1,on,Rack 1,keep\nh2,on,Rack 2,keep\nnew-1,on,%s,add\n"
+                .formatted(cell)
+                .getBytes(UTF_8);
+
+        assertThat(Arrays.equals(
+                        NextHostsCsv.formatExpectedContent(
+                                List.of(new Plan(stored, List.of("h1", "h2", "new-1"))), content),
+                        content))
+                .isEqualTo(expectedMatch);
     }
 
     @Test
