@@ -77,7 +77,7 @@ final class MemberBinding {
     /**
      * Confirms the directory of a master that has caught up, and passes the fork term from member to member.
      *
-     * @param replies the last filtered reply of each peer
+     * @param replies the last filtered reply of each peer; the default instance for one that has not answered
      * @param leaderTerm present if this master leads
      */
     synchronized void confirmDirectory(List<ProbeReply> replies, OptionalLong leaderTerm) {
@@ -87,7 +87,8 @@ final class MemberBinding {
                 .max();
         boolean hasOriginal = member.getFileIdentity().equals(fileIdentity)
                 || replies.stream().anyMatch(reply -> reply.hasLog() && !reply.getUnconfirmed());
-        if (!hasOriginal) {
+        // One failed probe of the only other member must not look like a fork.
+        if (!hasOriginal && (replies.isEmpty() || replies.stream().anyMatch(ProbeReply::hasLog))) {
             forkTerm = leaderTerm;
         }
         if (forkTerm.isPresent()) {

@@ -93,7 +93,9 @@ final class OriginVerifier {
             identity.getBinding()
                     .confirmDirectory(
                             peers.stream()
-                                    .flatMap(peer -> peer.findRecentReply().stream())
+                                    .map(peer -> peer.getLastProbe()
+                                            .map(Peer.Probe::reply)
+                                            .orElse(ProbeReply.getDefaultInstance()))
                                     .toList(),
                             node.findLeaderTerm());
         }
