@@ -15,23 +15,12 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The prover for identical hosts, whose certificate has one count tree. */
-public final class CountProver implements PriceProver {
+public final class CountProver extends PriceProver {
     /** The shares of the slack above an integer for a higher threshold and for discounts. The rest pays for repairs. */
     private static final double THRESHOLD_SHARE = 0.4;
 
     private static final double DISCOUNT_SHARE = 0.4;
 
-    /**
-     * On large instances, the first pass aims below the LP by the factor for every so many hosts. The next one aims closer by
-     * that factor or, after a failure, further.
-     */
-    private static final int HOSTS_PER_SHORTFALL = 600;
-
-    private static final int SHORTFALL_FACTOR = 4;
-
-    private final PackingNode root;
-    private final SeededRandom random;
-    private int bound;
     private @Nullable CountRepair provenRepair;
     private long provenWork;
     private BoundCertificate unfinishedCertificate = BoundCertificate.getDefaultInstance();
@@ -39,9 +28,7 @@ public final class CountProver implements PriceProver {
 
     /** Creates a prover of bounds above {@code lowerBound}. */
     public CountProver(PackingNode root, int lowerBound, SeededRandom random) {
-        this.random = random;
-        this.root = root;
-        bound = Math.max(1, lowerBound);
+        super(root, lowerBound, random);
     }
 
     @Override
@@ -50,38 +37,18 @@ public final class CountProver implements PriceProver {
     }
 
     @Override
-    public int getBound() {
-        return bound;
+    int estimateBound(ColumnGeneration lp) {
+        return PriceVector.roundPrices(root, lp.copyPrices()).computeBound(RootProver.PRICING_THRESHOLD);
     }
 
     @Override
-    public boolean attemptProof(ColumnGeneration lp, int maxBound, WorkBudget budget) {
-        PriceVector prices = PriceVector.roundPrices(root, lp.copyPrices());
-        int target = Math.min(maxBound, prices.computeBound(RootProver.PRICING_THRESHOLD));
-        if (target <= bound) {
-            return true;
-        }
-        int shortfall = Math.min(target - bound - 1, target / HOSTS_PER_SHORTFALL * SHORTFALL_FACTOR);
-        int fallback = Math.max(bound + 1, target - SHORTFALL_FACTOR * shortfall - 1);
-        boolean hasFallback = fallback < target - shortfall;
-        long firstWork = hasFallback ? budget.getRemaining() * 3 / 4 : budget.getRemaining();
-        if (!searchTree(lp, prices.copy(), target - shortfall, budget.createSlice(firstWork))) {
-            if (hasFallback) {
-                searchTree(lp, prices, fallback, budget);
-            }
-            return false;
-        }
-        while (shortfall > 0 && bound < target) {
-            shortfall = Math.min(shortfall / SHORTFALL_FACTOR, target - bound - 1);
-            if (!searchTree(lp, prices.copy(), target - shortfall, budget)) {
-                return false;
-            }
-        }
-        return true;
+    int selectFallback(int target, int shortfall) {
+        return Math.max(bound + 1, target - SHORTFALL_FACTOR * shortfall - 1);
     }
 
-    /** Repairs {@code prices} for a proof of {@code target}, and returns whether the search finished. */
-    private boolean searchTree(ColumnGeneration lp, PriceVector prices, int target, WorkBudget budget) {
+    @Override
+    boolean searchTrees(ColumnGeneration lp, int target, WorkBudget budget) {
+        PriceVector prices = PriceVector.roundPrices(root, lp.copyPrices());
         WorkBudget pass = budget.createSlice(Long.MAX_VALUE);
         double slack = (double) (prices.computeTotal() - (target - 1L) * HOST_DUAL_VALUE);
         long threshold = HOST_DUAL_VALUE + (long) (THRESHOLD_SHARE * slack / (target - 1));

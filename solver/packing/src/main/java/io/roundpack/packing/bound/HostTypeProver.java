@@ -12,50 +12,57 @@ import java.util.List;
 import java.util.Optional;
 
 /** The prover for host types, whose certificate has a count tree for each envelope. See docs/host-types.md. */
-final class HostTypeProver implements PriceProver {
+final class HostTypeProver extends PriceProver {
     /** Integer prices cannot resolve an LP value that is closer above an integer. */
     private static final double MIN_EXCESS = 1e-4;
 
-    private final PackingNode root;
-    private final SeededRandom random;
-    private int bound;
+    /** One in this many provers starts with envelopes that keep the restrictions apart. */
+    private static final int SEPARATING_PERIOD = 6;
+
+    private boolean mergesRestrictions;
     private Optional<Proposal> proposal = Optional.empty();
 
     HostTypeProver(PackingNode root, int lowerBound, SeededRandom random) {
-        this.root = root;
-        this.random = random;
-        bound = Math.max(1, lowerBound);
-    }
-
-    /** Without size classes, a count tree with a higher threshold serves instead of a pricing tree. */
-    @Override
-    public boolean hasCatalogue() {
-        return true;
+        super(root, lowerBound, random);
+        mergesRestrictions = random.nextInt(SEPARATING_PERIOD) > 0;
     }
 
     @Override
-    public int getBound() {
-        return bound;
+    int estimateBound(ColumnGeneration lp) {
+        return (int) Math.ceil(lp.getObjective() - MIN_EXCESS);
+    }
+
+    /** No pricing prover follows, so the fallbacks of all provers together must also try the weakest bounds. */
+    @Override
+    int selectFallback(int target, int shortfall) {
+        int distance = target - shortfall - (bound + 1);
+        return target - shortfall - (int) Math.min(distance, Math.round(StrictMath.pow(distance, random.nextDouble())));
     }
 
     @Override
-    public boolean attemptProof(ColumnGeneration lp, int maxBound, WorkBudget budget) {
-        int target = (int) Math.min(maxBound, Math.ceil(lp.getObjective() - MIN_EXCESS));
-        if (target <= bound) {
-            return true;
-        }
+    boolean searchTrees(ColumnGeneration lp, int target, WorkBudget budget) {
         WorkBudget pass = budget.createSlice(Long.MAX_VALUE);
-        CountCutRepair repair = new CountCutRepair(root, lp, target, random);
+        CountCutRepair repair = new CountCutRepair(root, lp, target, mergesRestrictions, random);
         List<HostCut> cuts = repair.proveCut(bound + 1, pass);
         if (!cuts.isEmpty()) {
             new HostCountSearch(root, cuts, pass)
-                    .findHighestBound(bound, maxBound)
+                    .findHighestBound(bound, target)
                     .ifPresent(certificate -> {
                         bound = certificate.getBound();
                         proposal = Optional.of(new Proposal(certificate, (double) pass.getUsed(), false));
                     });
         }
+        if (repair.isFinished() && bound < target) {
+            // The repairs may have gone to patterns that only an envelope can hold.
+            mergesRestrictions = !mergesRestrictions;
+        }
         return repair.isFinished();
+    }
+
+    /** No pricing prover exists for host types, so the count provers go on. */
+    @Override
+    public boolean hasCatalogue() {
+        return true;
     }
 
     @Override

@@ -23,33 +23,32 @@ public final class CountCutRepair {
     /** For so few hosts, a higher threshold costs less than lower prices for all patterns above it. */
     private static final int MAX_RAISED_HOST_COUNT = 3;
 
-    /** A tree may take this many times its share of the remaining work, since most need less than theirs. */
-    private static final double WORK_SHARE_FACTOR = 1.5;
-
-    /** The share of a tree's work that its repair gets, if a weaker threshold would still raise the bound. */
-    private static final double REPAIR_SHARE = 0.6;
-
-    /** The margin of an unfinished tree doubles about this often within the rest. */
-    private static final int DOUBLING_COUNT = 4;
+    /** The margin of such a threshold doubles after this share of the remaining work. */
+    private static final double DOUBLING_SHARE = 0.1;
 
     private static final int COLUMN_WORK = 200;
 
     private final PackingNode root;
     private final ColumnGeneration lp;
     private final WarmStart solution;
-    private final int target;
+
     private final SeededRandom random;
     private final CutDraft draft;
     private boolean isFinished = true;
 
-    /** Aims at the bound {@code target}, which the objective of {@code lp} must exceed less 1. Violated patterns are added to {@code lp}. */
-    public CountCutRepair(PackingNode root, ColumnGeneration lp, int target, SeededRandom random) {
+    /**
+     * Aims at the bound {@code target}. The objective of {@code lp} must exceed {@code target - 1}, and violated patterns are added to it.
+     *
+     * @param mergesRestrictions see {@link CutDraft}
+     */
+    public CountCutRepair(
+            PackingNode root, ColumnGeneration lp, int target, boolean mergesRestrictions, SeededRandom random) {
         this.root = root;
         this.lp = lp;
-        this.target = target;
+
         this.random = random;
         solution = lp.createSnapshot(2);
-        draft = new CutDraft(root, solution, target, random.nextInt(2) == 0);
+        draft = new CutDraft(root, solution, target, mergesRestrictions);
     }
 
     /** Returns false if a tree did not fit its budget. */
@@ -67,31 +66,18 @@ public final class CountCutRepair {
                 draft.envelopes.stream()
                         .mapToDouble(envelope -> envelope.usedCount)
                         .reduce(0, Double::sum));
-        double remainingWeight = 2;
         for (CutDraft.Envelope envelope : draft.envelopes) {
-            double hostShare = envelope.usedCount / totalCount;
-            double weight = hostShare + 1.0 / draft.envelopes.size();
-            long work =
-                    (long) ((double) budget.getRemaining() * Math.min(1, WORK_SHARE_FACTOR * weight / remainingWeight));
-            remainingWeight = Math.max(weight / 2, remainingWeight - weight);
-            isFinished &= !budget.isOverrun();
-            if (budget.isOverrun()
-                    || !proveClaim(
-                            envelope,
-                            (long) (DISCOUNT_SHARE * hostShare * draft.slack),
-                            minBound < target,
-                            work,
-                            budget)
-                    || !draft.mayProveBound(minBound, budget)) {
+            long discount = (long) (DISCOUNT_SHARE * envelope.usedCount / totalCount * draft.slack);
+            isFinished = !budget.isExhausted() && proveClaim(envelope, discount, budget);
+            if (!isFinished || !draft.mayProveBound(minBound, budget)) {
                 return List.of();
             }
         }
         return draft.createCuts();
     }
 
-    /** Returns false if the tree did not close, which with {@code mayWeaken} it always does. */
-    private boolean proveClaim(
-            CutDraft.Envelope envelope, long discount, boolean mayWeaken, long work, WorkBudget budget) {
+    /** Returns whether the tree closed. */
+    private boolean proveClaim(CutDraft.Envelope envelope, long discount, WorkBudget budget) {
         PriceVector prices = draft.createPrices(envelope);
         boolean raisesThreshold = envelope.maxCount <= MAX_RAISED_HOST_COUNT;
         for (WarmStart.Column column : solution.getColumns()) {
@@ -106,22 +92,12 @@ public final class CountCutRepair {
         }
         CountRepair repair = new CountRepair(prices, envelope.lpValue, random, budget);
         Consumer<Pattern> violated = PriceCuts.forwardPatterns(root, envelope.hostTypes, lp::addColumn);
-        long margin = envelope.threshold - envelope.lpValue;
         if (raisesThreshold) {
-            envelope.threshold =
-                    repair.computeUpperBound(envelope.lpValue, margin, 1 + work / DOUBLING_COUNT, budget, violated);
-        } else if (!repair.repairPrices(
-                envelope.threshold,
-                discount,
-                mayWeaken ? budget.createSlice((long) (REPAIR_SHARE * (double) work)) : budget,
-                violated)) {
-            isFinished = false;
-            if (!mayWeaken) {
-                return false;
-            }
-            long workPerMargin = 1 + (long) ((1 - REPAIR_SHARE) * (double) work / DOUBLING_COUNT);
-            envelope.threshold =
-                    repair.computeUpperBound(envelope.lpValue, 3 * margin, workPerMargin, budget, violated);
+            long workPerMargin = 1 + (long) (DOUBLING_SHARE * (double) budget.getRemaining());
+            envelope.threshold = repair.computeUpperBound(
+                    envelope.lpValue, envelope.threshold - envelope.lpValue, workPerMargin, budget, violated);
+        } else if (!repair.repairPrices(envelope.threshold, discount, budget, violated)) {
+            return false;
         }
         draft.addClaim(envelope, prices, repair.describeTree());
         return true;

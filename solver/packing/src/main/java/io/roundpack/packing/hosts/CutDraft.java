@@ -30,7 +30,7 @@ final class CutDraft {
     /** A larger margin would not make a tree smaller. */
     private static final double MAX_RELATIVE_MARGIN = 0.25;
 
-    /** The host types of one claim. The first has the highest threshold. */
+    /** The host types of one claim. The first has the greatest capacities. */
     static final class Envelope {
         final List<Integer> hostTypes = new ArrayList<>();
 
@@ -55,7 +55,7 @@ final class CutDraft {
     private final List<ThresholdClaim> claims = new ArrayList<>();
 
     /**
-     * Creates a draft for the bound {@code target}, which the objective of {@code solution} must exceed less 1.
+     * Creates a draft for the bound {@code target}, for which the objective of {@code solution} must exceed {@code target - 1}.
      *
      * @param mergesRestrictions whether host types that accept different items may share a claim. That saves trees, but
      *     the envelope may then have better patterns than any of them

@@ -4,6 +4,7 @@ import static io.roundpack.model.HostSupply.UNLIMITED_TYPE;
 
 import com.google.common.primitives.Ints;
 import io.roundpack.model.HostSupply;
+import io.roundpack.packing.node.AvailableHosts;
 import io.roundpack.packing.node.HostCut;
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.records.packing.BoundCertificate;
@@ -49,6 +50,22 @@ public final class HostCountSearch {
         cuts = Stream.concat(node.getHosts().getFreeCuts().stream(), priceCuts.stream())
                 .toList();
         this.budget = budget;
+    }
+
+    /** Returns about the fractional number of hosts that the free cuts of {@code node} need. */
+    public static double estimateVolume(PackingNode node) {
+        AvailableHosts hosts = node.getHosts();
+        int[] maxCounts = hosts.copyMaxCounts();
+        maxCounts[UNLIMITED_TYPE] = Math.min(maxCounts[UNLIMITED_TYPE], node.countItems());
+        return hosts.getFreeCuts().isEmpty()
+                ? hosts.sumMinCounts()
+                : Arrays.stream(new HostCountLp(
+                                        hosts.getFreeCuts(),
+                                        hosts.copyMinCounts(),
+                                        maxCounts,
+                                        new WorkBudget(Long.MAX_VALUE))
+                                .counts)
+                        .reduce(0, Double::sum);
     }
 
     /** Returns the certificate of the highest bound found above {@code lowerBound}, at most {@code maxBound}. */

@@ -28,7 +28,7 @@ public final class NodeCuts {
         return isRefuted;
     }
 
-    /** Returns a certificate whose trees are closed. The objective of {@code lp} must exceed {@code bound} less 1. */
+    /** Returns a certificate whose trees are closed. The objective of {@code lp} must exceed {@code bound - 1}. */
     public Optional<BoundCertificate> proveBound(ColumnGeneration lp, int bound) {
         isRefuted = false;
         CutDraft draft = new CutDraft(node, lp.createSnapshot(1), bound, false);

@@ -28,6 +28,9 @@ final class HostSelection {
     /** The sets of admitting host types with the most items get rows of their own. */
     private static final int MAX_ITEM_SET_COUNT = 32;
 
+    /** Each change of a count reads the shares of all host types in all rows, so many types leave room for fewer sets. */
+    private static final int MAX_SHARE_COUNT = 30_000;
+
     /** The cost of a row is its utilization to the power of 2 to this number. */
     private static final int SQUARING_COUNT = 5;
 
@@ -97,7 +100,9 @@ final class HostSelection {
         allHostTypes.set(0, node.getHosts().getTypeCount());
         Stream<BitSet> largestSets = typesByHostTypes.entrySet().stream()
                 .sorted(Comparator.comparingInt(entry -> -entry.getValue().size()))
-                .limit(MAX_ITEM_SET_COUNT)
+                .limit(Math.min(
+                        MAX_ITEM_SET_COUNT,
+                        MAX_SHARE_COUNT / node.getHosts().getTypeCount() / node.getDimensionCount()))
                 .map(Map.Entry::getKey);
         List<double[]> rows = new ArrayList<>();
         Stream.concat(Stream.of(allHostTypes), largestSets).distinct().forEachOrdered(hostTypes -> {
@@ -171,7 +176,7 @@ final class HostSelection {
             int change = Integer.signum(targetCount - hostCount);
             changeCount(findBestChange(change, budget), change);
         }
-        while (hostCount < hosts.sumMaxCounts() && !budget.isExhausted()) {
+        while (hostCount < hosts.sumMaxCounts() && !budget.isOverrun()) {
             double cost = computeCost(0, 0);
             int added = findBestChange(1, budget);
             changeCount(added, 1);
@@ -193,7 +198,7 @@ final class HostSelection {
             int count = counts[hostType] + change;
             if (count >= hosts.getMinCount(hostType) && count <= hosts.getMaxCount(hostType)) {
                 double cost = computeCost(hostType, change);
-                budget.charge((long) ROW_WORK * coverages.length);
+                budget.chargeFixedWork((long) ROW_WORK * coverages.length);
                 if (cost < lowestCost) {
                     lowestCost = cost;
                     bestType = hostType;

@@ -49,7 +49,7 @@ public final class LocalSearch {
                 !best.isOptimal() && !budget.isExhausted();
                 work *= PASS_GROWTH) {
             best.offer(removeHosts(node, best.getHosts(), lowerBound, random, budget.createSlice((long) work)));
-            if (!best.isOptimal() && !budget.isExhausted() && !node.hasHostTypes()) {
+            if (!best.isOptimal() && !budget.isExhausted()) {
                 // The last fill also takes what would be too little for another pass.
                 boolean isLast = budget.getRemaining() < (FILL_WORK_RATIO + PASS_GROWTH / 2) * work;
                 best.offer(fillHosts(
@@ -104,7 +104,7 @@ public final class LocalSearch {
         List<Pattern> repacked = filled.subList(keptCount, filled.size());
         int[] counts = new int[node.getTypeCount()];
         repacked.forEach(host -> Arrays.stream(host.toArray()).forEach(type -> counts[type]++));
-        PackingNode rest = node.withCounts(counts);
+        PackingNode rest = node.withCounts(counts).withHosts(node.getHosts().removeHosts(filled.subList(0, keptCount)));
         int minHostCount = Math.max(
                 lowerBound - keptCount, VolumeBound.createCertificate(rest).getBound());
         List<Pattern> hosts = new ArrayList<>(filled.subList(0, keptCount));

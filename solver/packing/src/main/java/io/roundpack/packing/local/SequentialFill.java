@@ -11,6 +11,8 @@ import io.roundpack.search.WorkBudget;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Fills one host after another, each around the largest unassigned item, by heuristic pricing. A host can exchange items with
@@ -24,6 +26,9 @@ final class SequentialFill {
     /** Prefers large and unbalanced items, which are the hardest to assign last. */
     private static final double CONVEXITY = 0.015;
 
+    /** Prefers the items that only some hosts admit, before others have filled those. */
+    private static final double RESTRICTED_PRICE_FACTOR = 1.05;
+
     private static final int PRICE_WORK = 10;
 
     private SequentialFill() {}
@@ -32,27 +37,73 @@ final class SequentialFill {
     static List<Pattern> packItems(PackingNode node, int targetHostCount, SeededRandom random, WorkBudget budget) {
         int[] counts = node.copyCounts();
         List<Pattern> hosts = new ArrayList<>();
-        int[] anchors = FirstFitDecreasing.sortTypesByDecreasingSize(node);
+        int[] anchors = FirstFitDecreasing.sortTypesByDifficulty(node);
+        int[] hostTypes = HostSelection.sortByDecreasingSize(node);
+        int[] plannedCounts = node.hasHostTypes()
+                ? new HostSelection(node, List.of()).selectCounts(targetHostCount, budget)
+                : new int[] {targetHostCount};
+        int[] freeCounts = node.getHosts().copyMaxCounts();
         int index = findUnassigned(anchors, 0, counts);
         while (index < anchors.length && !budget.isExhausted()) {
             PackingNode rest = node.withCounts(counts);
             double[] volumes = rest.computeVolumes();
             double hostCount =
                     Math.max(targetHostCount - hosts.size(), (1 + MIN_SLACK) * Doubles.max(volumes) + MIN_SLACK);
-            HeuristicPricer pricer = new HeuristicPricer(rest, computePrices(rest, volumes, hostCount), random);
+            HeuristicPricer pricer = new HeuristicPricer(
+                    rest,
+                    computePrices(
+                            rest,
+                            volumes,
+                            node.hasHostTypes()
+                                    ? sumCapacities(rest, plannedCounts, volumes)
+                                    : fillCapacities(volumes, hostCount)),
+                    random);
             budget.charge((long) PRICE_WORK * counts.length * volumes.length);
             long workPerHost = (long) (budget.getRemaining() / (hostCount + 1));
             for (int count = 0;
                     count < BATCH_SHARE * hostCount && index < anchors.length && !budget.isExhausted();
                     count++) {
-                Pattern host = pricer.takePattern(anchors[index], UNLIMITED_TYPE, workPerHost, budget);
+                int anchor = anchors[index];
+                int hostType = Stream.of(plannedCounts, freeCounts)
+                        .flatMap(hostCounts -> Arrays.stream(hostTypes)
+                                .filter(type -> hostCounts[type] > 0 && node.admitsType(type, anchor))
+                                .limit(1)
+                                .boxed())
+                        .findFirst()
+                        .orElse(UNLIMITED_TYPE);
+                plannedCounts[hostType] = Math.max(0, plannedCounts[hostType] - 1);
+                freeCounts[hostType]--;
+                Pattern host = pricer.takePattern(anchor, hostType, workPerHost, budget);
                 hosts.add(host);
                 Arrays.stream(host.toArray()).forEach(type -> counts[type]--);
                 index = findUnassigned(anchors, index, counts);
             }
         }
-        hosts.addAll(FirstFitDecreasing.packItems(node.withCounts(counts)));
+        hosts.addAll(FirstFitDecreasing.packItems(
+                node.withCounts(counts).withHosts(node.getHosts().removeHosts(hosts))));
         return hosts;
+    }
+
+    private static double[] fillCapacities(double[] volumes, double hostCount) {
+        return Arrays.stream(volumes).map(volume -> hostCount).toArray();
+    }
+
+    /** Returns the relative capacities of {@code hostCounts}, raised alike until they exceed {@code volumes}. */
+    private static double[] sumCapacities(PackingNode node, int[] hostCounts, double[] volumes) {
+        double[] capacities = new double[volumes.length];
+        double deficit = 0;
+        for (int dimension = 0; dimension < volumes.length; dimension++) {
+            for (int hostType = 0; hostType < hostCounts.length; hostType++) {
+                capacities[dimension] += (double) hostCounts[hostType]
+                        * node.getHostCapacity(hostType, dimension)
+                        / node.getCapacity(dimension);
+            }
+            deficit = Math.max(deficit, (1 + MIN_SLACK) * volumes[dimension] + MIN_SLACK - capacities[dimension]);
+        }
+        for (int dimension = 0; dimension < volumes.length; dimension++) {
+            capacities[dimension] += deficit;
+        }
+        return capacities;
     }
 
     /** Returns the first index from {@code fromIndex} on whose type has a positive count, or the length of {@code types}. */
@@ -65,12 +116,13 @@ final class SequentialFill {
     }
 
     /**
-     * Weighs each dimension by the inverse of its slack on {@code hostCount} hosts. The hosts then waste each dimension in proportion to
+     * Weighs each dimension by the inverse of its slack in {@code capacities}. The hosts then waste each dimension in proportion to
      * its slack, and one that has been wasted too much gains weight.
      */
-    private static double[] computePrices(PackingNode node, double[] volumes, double hostCount) {
-        double[] weights =
-                Arrays.stream(volumes).map(volume -> 1 / (hostCount - volume)).toArray();
+    private static double[] computePrices(PackingNode node, double[] volumes, double[] capacities) {
+        double[] weights = IntStream.range(0, volumes.length)
+                .mapToDouble(dimension -> 1 / (capacities[dimension] - volumes[dimension]))
+                .toArray();
         double totalWeight = Arrays.stream(weights).reduce(0, Double::sum);
         double[] prices = new double[node.getTypeCount()];
         for (int type = 0; type < prices.length; type++) {
@@ -78,6 +130,7 @@ final class SequentialFill {
                 double demand = node.getRelativeDemand(type, dimension);
                 prices[type] += (weights[dimension] / totalWeight + CONVEXITY * demand) * demand;
             }
+            prices[type] *= node.isRestricted(type) ? RESTRICTED_PRICE_FACTOR : 1;
         }
         return prices;
     }

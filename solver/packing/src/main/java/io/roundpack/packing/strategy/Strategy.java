@@ -38,6 +38,9 @@ public final class Strategy {
     /** A root proof of at most this budget has its later rounds to itself. */
     private static final double MAX_EXCLUSIVE_BUDGET = 3;
 
+    /** The thresholds of host types lag behind the prices, so the estimate of their LP settles later. */
+    private static final long HOST_TYPE_ITERATION_FACTOR = 2;
+
     private final PackingNode root;
     private final SolverParameters parameters;
     private final List<TaskKind> kinds;
@@ -118,6 +121,7 @@ public final class Strategy {
     }
 
     private boolean hasUsableLp(SearchHintsOrBuilder hints) {
-        return hints.getRootLp().getIterationCount() >= parameters.getUsableIterationCount();
+        return hints.getRootLp().getIterationCount()
+                >= parameters.getUsableIterationCount() * (root.hasHostTypes() ? HOST_TYPE_ITERATION_FACTOR : 1);
     }
 }

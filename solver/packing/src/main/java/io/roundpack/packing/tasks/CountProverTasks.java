@@ -25,6 +25,9 @@ final class CountProverTasks implements TaskKind {
     private static final double FIRST_LP_SHARE = 0.2;
 
     private static final double PROOF_WORK_RATIO = 2;
+
+    /** A proof for host types has several trees. */
+    private static final double HOST_TYPE_PROOF_WORK_RATIO = 4;
     /** The guessed work of an unfinished tree, relative to the task's. */
     private static final double UNFINISHED_WORK_RATIO = 4;
 
@@ -69,8 +72,12 @@ final class CountProverTasks implements TaskKind {
     public void runTask(TaskInput input, TaskContext task, WorkBudget budget) {
         ProofGoal goal = input.getCountProver();
         double work = (double) budget.getRemaining();
-        PriceProver prover =
-                new RootLpSolver(task).proveBound(goal.getMinBound(), FIRST_LP_SHARE * work, PROOF_WORK_RATIO, budget);
+        PriceProver prover = new RootLpSolver(task)
+                .proveBound(
+                        goal.getMinBound(),
+                        FIRST_LP_SHARE * work,
+                        task.root.hasHostTypes() ? HOST_TYPE_PROOF_WORK_RATIO : PROOF_WORK_RATIO,
+                        budget);
         if (goal.getMaxRoundCount() > 0 && !task.summary.hasProposal()) {
             prover.getUnfinishedCertificate()
                     .ifPresent(certificate -> task.summary

@@ -74,6 +74,9 @@ public final class Escalation {
     /** With more types, a task creates too few children. */
     private static final int MAX_RECOMBINATION_TYPE_COUNT = 2500;
 
+    /** With more host types, the LP takes many rounds to settle. */
+    private static final int MAX_LP_HOST_TYPE_COUNT = 200;
+
     private Escalation() {}
 
     public static List<String> getKindNames() {
@@ -166,7 +169,9 @@ public final class Escalation {
     }
 
     private static boolean suitsLocalSearch(PlanningContext context) {
-        return hasLargePatterns(context) || LocalSearchTasks.isVolumeTight(context.root(), context.hints());
+        return hasLargePatterns(context)
+                || context.root().getHosts().getTypeCount() > MAX_LP_HOST_TYPE_COUNT
+                || LocalSearchTasks.isVolumeTight(context.root(), context.hints());
     }
 
     private static boolean needsIndependentDives(PlanningContext context) {

@@ -6,6 +6,7 @@ import io.roundpack.packing.hints.NoInput;
 import io.roundpack.packing.hints.Phase;
 import io.roundpack.packing.hints.SearchHints;
 import io.roundpack.packing.hints.TaskInput;
+import io.roundpack.packing.hosts.HostCountSearch;
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.strategy.PlanningContext;
 import io.roundpack.packing.strategy.RoundDraft;
@@ -46,6 +47,10 @@ final class LocalSearchTasks implements TaskKind {
 
     static boolean isVolumeTight(PackingNode root, SearchHints hints) {
         return hints.getPhase() == Phase.SEARCH
-                && hints.getRootLp().getObjective() < MAX_TIGHT_VOLUME_RATIO * Doubles.max(root.computeVolumes());
+                && hints.getRootLp().getObjective()
+                        < MAX_TIGHT_VOLUME_RATIO
+                                * (root.hasHostTypes()
+                                        ? HostCountSearch.estimateVolume(root)
+                                        : Doubles.max(root.computeVolumes()));
     }
 }
