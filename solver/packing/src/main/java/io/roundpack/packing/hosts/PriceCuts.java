@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 public final class PriceCuts {
     private PriceCuts() {}
 
-    /** @param prices by item type of {@code node}, with a positive total */
+    /** Returns the cut of {@code prices}, which are by item type of {@code node} and have a positive total. */
     public static HostCut createCut(PackingNode node, long[] prices, List<ThresholdClaim> claims) {
         BigInteger total = BigInteger.valueOf(new PriceVector(node, prices).computeTotal());
         BitSet admitting = findAdmittingHostTypes(node, prices);

@@ -7,8 +7,11 @@ import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * First fit by decreasing sum of relative demands. On a huge instance it considers only the newest hosts. With host types, the
@@ -93,16 +96,19 @@ public final class FirstFitDecreasing {
             return types;
         }
         AvailableHosts available = node.getHosts();
-        int allCount = available.sumMaxCounts() - available.getMaxCount(UNLIMITED_TYPE);
+        Map<BitSet, Integer> scarcityByHostTypes = new HashMap<>();
         int[] scarcities = new int[types.length];
+        // Added hosts do not count. An item that every host admits has the scarcity 0.
         Arrays.setAll(
                 scarcities,
                 type -> node.isRestricted(type)
-                        ? Integer.numberOfLeadingZeros(node.getAdmittingHostTypes(type).stream()
-                                .skip(1)
-                                .map(available::getMaxCount)
-                                .sum())
-                        : Integer.numberOfLeadingZeros(allCount) - 1);
+                        ? scarcityByHostTypes.computeIfAbsent(
+                                node.getAdmittingHostTypes(type),
+                                hostTypes -> Integer.numberOfLeadingZeros(hostTypes.stream()
+                                        .skip(1)
+                                        .map(available::getMaxCount)
+                                        .sum()))
+                        : 0);
         return Arrays.stream(types)
                 .boxed()
                 .sorted(Comparator.comparingInt(type -> -scarcities[type]))
