@@ -233,7 +233,7 @@ final class MoveSequencer {
             int newHost = Math.max(listedCount, Collections.max(knownHosts) + 1);
             moveToStagingHost(candidates.get(0).unit(), newHost, false, changedHosts);
         }
-        int host = Iterables.getLast(transfers).targetHost();
+        int host = transfers.get(transfers.size() - 1).targetHost();
         if (!knownHosts.contains(host)) {
             stagingHosts.add(host);
         }
