@@ -30,18 +30,30 @@ record ExecutableSearch(Findings findings, int minHostCount) {
     private static final int MAX_FAILED_EXTENSION_COUNT = 8;
 
     void searchPlans(WorkBudget budget) {
-        findings.ensurePlan(minHostCount, budget);
+        Fleet fleet = findings.fleet.reserveStoppedStorage();
+        // The order of the incumbent's moves may take the whole budget, so it comes second.
+        boolean isFirst = !findings.hasPlan(minHostCount);
+        if (isFirst) {
+            evacuateHosts(fleet, budget);
+            findings.ensurePlan(minHostCount, budget);
+        }
         findings.offerCurrentPlacement(budget);
         if (findLastBlockedHostCount() < minHostCount) {
             return;
         }
-        Fleet fleet = findings.fleet.reserveStoppedStorage();
-        if (findFirstExecutablePlan().filter(plan -> plan.getMovesCount() > 0).isEmpty()) {
-            DirectEvacuation.evacuateHosts(fleet, budget.createSlice(budget.getRemaining() / 2))
-                    .ifPresent(placement -> findings.orderMoves(placement, budget));
+        if (!isFirst
+                && findFirstExecutablePlan()
+                        .filter(plan -> plan.getMovesCount() > 0)
+                        .isEmpty()) {
+            evacuateHosts(fleet, budget);
         }
         bisectHostCounts(fleet, sliceBudget(budget, findFirstExecutablePlan().isPresent() ? REPAIR_SHARE : 1));
         extendPlans(budget);
+    }
+
+    private void evacuateHosts(Fleet fleet, WorkBudget budget) {
+        DirectEvacuation.evacuateHosts(fleet, sliceBudget(budget, 0.5))
+                .ifPresent(placement -> findings.orderMoves(placement, budget));
     }
 
     private int findLastBlockedHostCount() {

@@ -235,7 +235,7 @@ final class TaskSelector {
         int[] hostCounts = table.listHostCounts(IntStream.of(table.listSteps()));
         List<MigrationTask> tasks = createImprovements(minHostCount, Math.max(1, taskCount / 4));
         if (fleet.getHosts().hasTypes()) {
-            // It ends at once unless the moves to the incumbent need a missing host.
+            // The other tasks of this round may find only plans that need a missing host.
             tasks.add(createTask(Method.EXECUTABLE, minHostCount));
         }
         int tradeOffTaskCount = Math.min(hostCounts.length, Math.max(1, taskCount / 4));

@@ -133,9 +133,15 @@ class SmallFleetPlanTest {
         Solution incumbent = new Solution(
                 placement.computeObjective(fleet.getInstance()),
                 PackingRecords.toRecord(placement).toByteString());
-        ByteString content =
-                isFallback ? problem.computeFallback(incumbent, ByteString.EMPTY, 0, () -> false) : ByteString.EMPTY;
-        for (int round = 1; !isFallback; round++) {
+        ByteString content = isFallback
+                ? problem.computeFallback(incumbent, ByteString.EMPTY, 0, () -> false)
+                : runRounds(problem, incumbent);
+        return new PlanSet(PackingRecords.parseMessage(MigrationState.parser(), content), fleet.getRecord());
+    }
+
+    private static ByteString runRounds(MigrationProblem problem, Solution incumbent) {
+        ByteString content = ByteString.EMPTY;
+        for (int round = 1; ; round++) {
             SearchState state = new SearchState(incumbent, 0, content);
             List<ByteString> results = new ArrayList<>();
             for (HeuristicTask task :
@@ -144,11 +150,10 @@ class SmallFleetPlanTest {
                         state, task.input(), 100L * round + results.size(), new WorkBudget(TASK_BUDGET)));
             }
             if (results.isEmpty()) {
-                break;
+                return content;
             }
             content = problem.mergeResults(state, results).content();
         }
-        return new PlanSet(PackingRecords.parseMessage(MigrationState.parser(), content), fleet.getRecord());
     }
 
     private static void checkPlan(SmallFleet small, Fleet fleet, PlanRecord plan) {
