@@ -1,5 +1,6 @@
 package io.roundpack.output;
 
+import io.roundpack.verifier.output.UnplannedAudit;
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import com.google.common.collect.Maps;
@@ -107,6 +108,7 @@ final class LegacyResultImporter {
         if (record.getRound() >= rounds.size() || (record.getPlans().isEmpty() && !recoverPlans(record, fields))) {
             return Optional.empty();
         }
+        keepBlockedTargets(record, String.valueOf(fields.get("outcome")));
         List<RoundReport> ownRounds = rounds.subList(0, record.getRound() + 1);
         if (record.hasBound()) {
             record.setSearchMissing(isSearchMissing(record));
@@ -129,6 +131,26 @@ final class LegacyResultImporter {
         }
         return Optional.of(record.setSearchWaived(!record.getSearchMissing() && RunOutcomes.isSearchMissing(ownRounds))
                 .build());
+    }
+
+    /**
+     * Gives {@code record} the rows of unplanned.csv if its plan lacks hosts or storage, so that a later search for targets
+     * changes neither. The targets of any other result are derived again, because some releases chose ones that overfill a host.
+     */
+    private void keepBlockedTargets(ResultRecord.Builder record, String outcome) throws IOException {
+        Path file = directory.getPath().resolve(PlanCsv.UNPLANNED_FILE_NAME);
+        if (Files.notExists(file)
+                || !List.of(Outcome.HOSTS_MISSING.formatName(), Outcome.STORAGE_MISSING.formatName()).contains(outcome)) {
+            return;
+        }
+        DeliveredPlan delivered = DeliveredPlan.fromContent(workload, problem, record.getPlans(), OptionalInt.of(record.getHostCount()));
+        try {
+            var unused = UnplannedAudit.auditFile(delivered.plan(), Files.readAllBytes(file), outcome);
+        } catch (VerificationException e) {
+            // The file is damaged, so it is written again.
+            return;
+        }
+        record.addAllUnplannedActions(DeliveredResult.encodeUnplannedActions(selectStoredTargets(directory.getPath(), delivered).plan()));
     }
 
     /** Takes the plans of {@code record} from the tables, and returns whether placement.csv is the one that it describes. */

@@ -89,10 +89,13 @@ class MixedHostsTest extends InProcessMasterTestBase {
                 .containsAll(hostByVm)
                 .containsAll(cluster.listKeptHosts());
         assertThat(result.get("stop_reason").asText()).isEqualTo(hostCount == optimum ? "optimal" : "existing_hosts");
+        if (hostCount > optimum) {
+            assertThat(cluster.findReachableOptimum()).as("%s%s", cluster.formatHosts(), cluster.formatVms()).hasValue(hostCount);
+        }
     }
 
     @Test
-    void plansAreValidAndBoundsAreExactLocallyAndOnACluster() throws IOException {
+    void plansAreValidAndOptimalLocallyAndOnACluster() throws IOException {
         List<MixedCluster> clusters =
                 generateClusters(1, 30, mixed -> mixed.findOptimum().isPresent());
         RunOutput remoteOutput = new RunOutput(harness.resolvePath("remote"));
@@ -107,26 +110,6 @@ class MixedHostsTest extends InProcessMasterTestBase {
             }
             harness.runCommand("verify", site, "--full");
             harness.startStandaloneChecker(site).expectExit(0);
-        }
-    }
-
-    @Test
-    @ExpectedFailure("more hosts than the moves can reach")
-    void plansHaveTheFewestHostsThatMovesCanReach() throws IOException {
-        List<MixedCluster> clusters =
-                generateClusters(1, 30, mixed -> mixed.findOptimum().isPresent());
-
-        startSolve(clusters, output, "--workers=2").expectExit(0);
-
-        for (int index = 0; index < clusters.size(); index++) {
-            JsonNode result = getClusterOutput(output, clusters, index).readResult();
-            if (result.get("gap").intValue() > 0) {
-                assertThat(clusters.get(index).findReachableOptimum())
-                        .as(
-                                "%s has more hosts than the moves can reach",
-                                clusters.get(index).name())
-                        .hasValue(result.get("hosts").intValue());
-            }
         }
     }
 
