@@ -1,6 +1,5 @@
 package io.roundpack.output;
 
-import io.roundpack.verifier.output.UnplannedAudit;
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import com.google.common.collect.Maps;
@@ -29,6 +28,7 @@ import io.roundpack.store.ChecksummedFiles;
 import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.output.ArithmeticBound;
 import io.roundpack.verifier.output.MigrationReplay;
+import io.roundpack.verifier.output.UnplannedAudit;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -140,17 +140,20 @@ final class LegacyResultImporter {
     private void keepBlockedTargets(ResultRecord.Builder record, String outcome) throws IOException {
         Path file = directory.getPath().resolve(PlanCsv.UNPLANNED_FILE_NAME);
         if (Files.notExists(file)
-                || !List.of(Outcome.HOSTS_MISSING.formatName(), Outcome.STORAGE_MISSING.formatName()).contains(outcome)) {
+                || !List.of(Outcome.HOSTS_MISSING.formatName(), Outcome.STORAGE_MISSING.formatName())
+                        .contains(outcome)) {
             return;
         }
-        DeliveredPlan delivered = DeliveredPlan.fromContent(workload, problem, record.getPlans(), OptionalInt.of(record.getHostCount()));
+        DeliveredPlan delivered =
+                DeliveredPlan.fromContent(workload, problem, record.getPlans(), OptionalInt.of(record.getHostCount()));
         try {
             var unused = UnplannedAudit.auditFile(delivered.plan(), Files.readAllBytes(file), outcome);
         } catch (VerificationException e) {
             // The file is damaged, so it is written again.
             return;
         }
-        record.addAllUnplannedActions(DeliveredResult.encodeUnplannedActions(selectStoredTargets(directory.getPath(), delivered).plan()));
+        record.addAllUnplannedActions(DeliveredResult.encodeUnplannedActions(
+                selectStoredTargets(directory.getPath(), delivered).plan()));
     }
 
     /** Takes the plans of {@code record} from the tables, and returns whether placement.csv is the one that it describes. */

@@ -9,7 +9,6 @@ import com.google.common.collect.Maps;
 import io.roundpack.formats.output.PlanCsv;
 import io.roundpack.system.commands.MixedCluster.HostRow;
 import io.roundpack.system.commands.MixedCluster.VmRow;
-import io.roundpack.system.harness.ExpectedFailure;
 import io.roundpack.system.harness.RoundpackProcess;
 import io.roundpack.system.harness.RunOutput;
 import java.io.IOException;
@@ -90,7 +89,9 @@ class MixedHostsTest extends InProcessMasterTestBase {
                 .containsAll(cluster.listKeptHosts());
         assertThat(result.get("stop_reason").asText()).isEqualTo(hostCount == optimum ? "optimal" : "existing_hosts");
         if (hostCount > optimum) {
-            assertThat(cluster.findReachableOptimum()).as("%s%s", cluster.formatHosts(), cluster.formatVms()).hasValue(hostCount);
+            assertThat(cluster.findReachableOptimum())
+                    .as("%s%s", cluster.formatHosts(), cluster.formatVms())
+                    .hasValue(hostCount);
         }
     }
 
