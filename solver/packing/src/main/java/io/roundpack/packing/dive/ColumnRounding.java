@@ -1,35 +1,26 @@
 package io.roundpack.packing.dive;
 
-import static io.roundpack.model.HostSupply.UNLIMITED_TYPE;
-
 import io.roundpack.packing.lp.WarmStart;
-import io.roundpack.packing.node.AvailableHosts;
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.node.SeededRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 
 /** Selects disjoint patterns from an LP solution, greedily by their values with random noise. */
 final class ColumnRounding {
     private static final double VALUE_NOISE = 0.1;
-    private static final double DEFICIT_WEIGHT = 0.1;
-
     /** Each pass takes the columns whose unselected items have at least this share of the column's total price. */
     private static final double[] MIN_PRICE_SHARES = {1, 0.8, 0.6, 0.4};
 
     private final int[] unselectedCounts;
     private final double[] prices;
-    private final WarmStart solution;
-    private final AvailableHosts hosts;
 
     /** By host type. */
-    private final int[] selectedCounts;
-
-    /** How many more patterns may be selected on host types that have reached their minimum. */
-    private int optionalHostCount = Integer.MAX_VALUE;
+    private final int[] freeHostCounts;
 
     private final List<Pattern> selected = new ArrayList<>();
     /** By descending weighted value. A column occurs as often as its rounded-up value. */
@@ -39,9 +30,7 @@ final class ColumnRounding {
     ColumnRounding(PackingNode node, WarmStart solution, boolean prefersLargeItems, SeededRandom random) {
         unselectedCounts = node.copyCounts();
         prices = solution.copyPrices();
-        this.solution = solution;
-        hosts = node.getHosts();
-        selectedCounts = new int[hosts.getTypeCount()];
+        freeHostCounts = node.getHosts().copyMaxCounts();
         for (WarmStart.Column column : solution.getColumns()) {
             double weight = prefersLargeItems && column.value() > 0 ? computeWeight(node, column.pattern()) : 1;
             for (double value = column.value(); value > 0; value--) {
@@ -73,46 +62,17 @@ final class ColumnRounding {
 
     /**
      * Returns {@code hostCount} patterns, or as many as there are hosts: whole columns, the unselected parts of other columns,
-     * and then empty hosts. {@code hostCount} must be at least the sum of the host types' minimums.
+     * and then empty hosts.
      */
     List<Pattern> selectPartialColumns(int hostCount) {
-        optionalHostCount = hostCount - hosts.sumMinCounts();
         for (double minPriceShare : MIN_PRICE_SHARES) {
             runPass(minPriceShare, hostCount);
         }
-        double[] lpCounts = solution.computeHostCounts();
-        double[] dualValues = solution.computeMaxDualValues();
-        while (selected.size() < Math.min(hostCount, hosts.sumMaxCounts())) {
-            selectPattern(Pattern.of().withHostType(selectEmptyHost(lpCounts, dualValues)));
+        for (int hostType = 0; hostType < freeHostCounts.length; hostType++) {
+            int emptyCount = Math.min(freeHostCounts[hostType], hostCount - selected.size());
+            selected.addAll(Collections.nCopies(emptyCount, Pattern.of().withHostType(hostType)));
         }
         return selected;
-    }
-
-    /** Prefers the host types that hold the most, and then those that lack the most hosts of their count in the LP. */
-    private int selectEmptyHost(double[] lpCounts, double[] dualValues) {
-        int bestType = UNLIMITED_TYPE;
-        double bestScore = Double.NEGATIVE_INFINITY;
-        for (int hostType = 0; hostType < selectedCounts.length; hostType++) {
-            double deficit = lpCounts[hostType] - selectedCounts[hostType];
-            double score = dualValues[hostType] + DEFICIT_WEIGHT * deficit / (1 + Math.abs(deficit));
-            if (hasHostLeft(hostType) && score > bestScore) {
-                bestScore = score;
-                bestType = hostType;
-            }
-        }
-        return bestType;
-    }
-
-    private boolean hasHostLeft(int hostType) {
-        return selectedCounts[hostType]
-                < (optionalHostCount > 0 ? hosts.getMaxCount(hostType) : hosts.getMinCount(hostType));
-    }
-
-    private void selectPattern(Pattern pattern) {
-        selected.add(pattern);
-        if (++selectedCounts[pattern.getHostType()] > hosts.getMinCount(pattern.getHostType())) {
-            optionalHostCount--;
-        }
     }
 
     private void runPass(double minPriceShare, int patternCount) {
@@ -126,7 +86,7 @@ final class ColumnRounding {
     }
 
     private boolean trySelect(Pattern pattern, double minPriceShare) {
-        if (!hasHostLeft(pattern.getHostType())) {
+        if (freeHostCounts[pattern.getHostType()] == 0) {
             return false;
         }
         int[] types = new int[pattern.size()];
@@ -143,8 +103,8 @@ final class ColumnRounding {
             }
         }
         if (size == types.length || (unselectedPrice > 0 && unselectedPrice >= minPriceShare * totalPrice)) {
-            selectPattern(pattern.withEntries(types, size));
-            return true;
+            freeHostCounts[pattern.getHostType()]--;
+            return selected.add(pattern.withEntries(types, size));
         }
         Arrays.stream(types, 0, size).forEach(type -> unselectedCounts[type]++);
         return false;

@@ -1,6 +1,7 @@
 package io.roundpack.packing.dive;
 
 import io.roundpack.packing.local.FirstFitDecreasing;
+import io.roundpack.packing.local.HostSelection;
 import io.roundpack.packing.local.LocalSearch;
 import io.roundpack.packing.lp.ColumnGeneration;
 import io.roundpack.packing.lp.WarmStart;
@@ -84,8 +85,14 @@ final class DiveNode {
         if (freeHostCount < residual.getHosts().sumMinCounts()) {
             return;
         }
-        List<Pattern> rounded =
-                new ColumnRounding(residual, solution, true, random).selectPartialColumns(freeHostCount);
+        // Which columns are disjoint says little about the mix of hosts that the items need, so the LP fixes that
+        // first.
+        PackingNode limited = residual;
+        if (residual.hasHostTypes()) {
+            int[] hostCounts = HostSelection.roundCounts(residual, solution.computeHostCounts(), freeHostCount, budget);
+            limited = residual.withHosts(residual.getHosts().withCounts(hostCounts, hostCounts));
+        }
+        List<Pattern> rounded = new ColumnRounding(limited, solution, true, random).selectPartialColumns(freeHostCount);
         LocalSearch.repairPlacement(residual, solution.copyPrices(), solution.copyThresholds(), rounded, random, budget)
                 .ifPresent(patterns -> incumbent.offer(appendHosts(patterns)));
     }

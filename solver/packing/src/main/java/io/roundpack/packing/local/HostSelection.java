@@ -24,7 +24,7 @@ import java.util.stream.Stream;
  * Chooses how many hosts of each type a placement gets, without an LP. Each row is the demand of a set of items in one dimension,
  * which the hosts that admit them must cover. The selection keeps the highest utilization of any row low.
  */
-final class HostSelection {
+public final class HostSelection {
     /** The sets of admitting host types with the most items get rows of their own. */
     private static final int MAX_ITEM_SET_COUNT = 32;
 
@@ -36,6 +36,9 @@ final class HostSelection {
 
     /** Keeps the cost of a row without hosts finite. */
     private static final double MIN_COVERAGE = 0.01;
+
+    /** The error of a count from an inexact LP. */
+    private static final double COUNT_TOLERANCE = 0.2;
 
     private static final int ROW_WORK = 6;
 
@@ -67,6 +70,31 @@ final class HostSelection {
                     Ints.constrainToRange(
                             usedCounts[hostType], hosts.getMinCount(hostType), hosts.getMaxCount(hostType)));
         }
+    }
+
+    /**
+     * Rounds the fractional {@code lpCounts} of an LP of {@code node} to {@code hostCount} hosts, or as many as there are. It
+     * keeps their integer parts and their unused types as far as that count allows, and balances the resources with the rest.
+     */
+    public static int[] roundCounts(PackingNode node, double[] lpCounts, int hostCount, WorkBudget budget) {
+        AvailableHosts hosts = node.getHosts();
+        int[] minCounts = new int[lpCounts.length];
+        int[] maxCounts = new int[lpCounts.length];
+        for (int hostType = 0; hostType < lpCounts.length; hostType++) {
+            minCounts[hostType] = Ints.constrainToRange(
+                    (int) (lpCounts[hostType] + COUNT_TOLERANCE),
+                    hosts.getMinCount(hostType),
+                    hosts.getMaxCount(hostType));
+            maxCounts[hostType] =
+                    lpCounts[hostType] > COUNT_TOLERANCE ? hosts.getMaxCount(hostType) : minCounts[hostType];
+        }
+        AvailableHosts rounded = hosts.withCounts(minCounts, maxCounts);
+        if (rounded.sumMinCounts() > hostCount) {
+            rounded = hosts.withCounts(hosts.copyMinCounts(), minCounts);
+        } else if (rounded.sumMaxCounts() < hostCount) {
+            rounded = hosts.withCounts(maxCounts, hosts.copyMaxCounts());
+        }
+        return new HostSelection(node.withHosts(rounded), List.of()).selectCounts(hostCount, budget);
     }
 
     /** Returns the existing host types. Their capacities weigh in by the volume of their dimension. */

@@ -59,20 +59,6 @@ public final class WarmStart {
         return counts;
     }
 
-    /** Returns the highest dual value of a column on each host type, or 0. */
-    public double[] computeMaxDualValues() {
-        double[] maxValues = new double[thresholds.length];
-        for (Column column : columns) {
-            Pattern pattern = column.pattern();
-            double dualValue = 0;
-            for (int index = 0; index < pattern.size(); index++) {
-                dualValue += prices[pattern.getType(index)];
-            }
-            maxValues[pattern.getHostType()] = Math.max(maxValues[pattern.getHostType()], dualValue);
-        }
-        return maxValues;
-    }
-
     public List<Column> getColumns() {
         return columns;
     }

@@ -1,0 +1,54 @@
+package io.roundpack.packing.local;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Doubles;
+import com.google.common.primitives.ImmutableIntArray;
+import com.google.common.primitives.ImmutableLongArray;
+import io.roundpack.model.HostSupply;
+import io.roundpack.model.HostType;
+import io.roundpack.model.Instance;
+import io.roundpack.packing.node.PackingNode;
+import io.roundpack.packing.node.RootTypes;
+import io.roundpack.search.WorkBudget;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class HostSelectionTest {
+    /** Types 1 and 2 are each large in one resource, and type 3 in both. The items need both resources alike. */
+    private final PackingNode node = new RootTypes(new Instance(
+                    new long[] {20, 20},
+                    Collections.nCopies(90, new long[] {1, 1}).toArray(long[][]::new),
+                    new int[90][0],
+                    new HostSupply(
+                            List.of(
+                                    new HostType(ImmutableLongArray.of(20, 10), 0, 5),
+                                    new HostType(ImmutableLongArray.of(10, 20), 1, 5),
+                                    new HostType(ImmutableLongArray.of(20, 20), 0, 2)),
+                            List.of(),
+                            ImmutableIntArray.of(),
+                            0)))
+            .getNode();
+
+    @Test
+    void remainingHostsBalanceTheResourcesAmongTheTypesOfTheLp() {
+        assertThat(roundCounts(6, 3.1, 1.5, 0)).containsExactly(0, 3, 3, 0);
+    }
+
+    @Test
+    void countsFallBelowThoseOfTheLpButNotBelowTheMinimum() {
+        assertThat(roundCounts(2, 3, 1, 2)).containsExactly(0, 0, 1, 1);
+    }
+
+    @Test
+    void unusedTypesFollowOnceTheOthersAreUsedUp() {
+        assertThat(roundCounts(11, 3, 3, 0)).containsExactly(0, 5, 5, 1);
+        assertThat(roundCounts(13, 3, 3, 0)).containsExactly(0, 5, 5, 2);
+    }
+
+    private int[] roundCounts(int hostCount, double... existingCounts) {
+        return HostSelection.roundCounts(
+                node, Doubles.concat(new double[1], existingCounts), hostCount, new WorkBudget(Long.MAX_VALUE));
+    }
+}
