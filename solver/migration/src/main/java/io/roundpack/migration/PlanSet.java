@@ -80,10 +80,7 @@ record PlanSet(List<PlanRecord> plans, List<PlanRecord> alternatives, PlanGoal g
                 .mapToInt(PlanRecord::getHostCount)
                 .min()
                 .orElse(Integer.MAX_VALUE);
-        int availableCount = (int) IntStream.range(0, hosts.getListedCount())
-                .filter(hosts::acceptsVms)
-                .count();
-        int usefulCount = Math.max(minHostCount, Math.min(availableCount, hosts.getMaxUsefulCount()));
+        int usefulCount = Math.max(minHostCount, Math.min(hosts.countExistingHosts(), hosts.getMaxUsefulCount()));
         return Ints.min(firstExecutableCount - 1, goal.getExistingHostLimit(), usefulCount);
     }
 

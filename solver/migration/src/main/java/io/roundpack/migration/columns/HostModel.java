@@ -24,7 +24,7 @@ public final class HostModel {
 
     /** Indexed by {@code item * dimensionCount + dimension}. */
     final long[] demands;
-    /** The same as fractions of a host. */
+    /** The same as fractions of the mean host. Against the largest one, the price of a host would rise too fast for those of its items. */
     final double[] shares;
 
     /**
@@ -46,14 +46,15 @@ public final class HostModel {
 
         demands = new long[fleet.getItemCount() * dimensionCount];
         shares = new double[demands.length];
+    HostTable hosts = fleet.getHosts();
+    double[] meanCapacities = hosts.computeMeanCapacities(hosts.streamAvailableHosts().limit(Math.max(1, hosts.countExistingHosts())).toArray());
         for (int index = 0; index < demands.length; index++) {
             demands[index] = node.getDemand(index / dimensionCount, index % dimensionCount);
-            shares[index] = node.getRelativeDemand(index / dimensionCount, index % dimensionCount);
+            shares[index] = (double) demands[index] / meanCapacities[index % dimensionCount];
         }
         List<Multiset<Integer>> itemsByHost = Stream.<Multiset<Integer>>generate(LinkedHashMultiset::create)
                 .limit(fleet.getHosts().getListedCount())
                 .toList();
-        HostTable hosts = fleet.getHosts();
         fleet.getVms().stream()
                 .filter(vm -> hosts.canHold(vm.host, vm.item))
                 .forEach(vm -> itemsByHost.get(vm.host).add(vm.item));

@@ -79,6 +79,21 @@ public final class HostTable {
         return capacities[Math.min(host, capacities.length - 1)];
     }
 
+    /** Returns the mean capacity of {@code hosts} in each dimension, or 1 if that is more. */
+    public double[] computeMeanCapacities(int[] hosts) {
+        double[] means = new double[instance.getDimensionCount()];
+        for (int host : hosts) {
+            Arrays.setAll(means, dimension -> means[dimension] + (double) getCapacities(host)[dimension]);
+        }
+        Arrays.setAll(means, dimension -> Math.max(1, means[dimension] / hosts.length));
+        return means;
+    }
+
+    /** Returns the number of listed hosts that accept VMs. */
+    public int countExistingHosts() {
+        return (int) IntStream.range(0, states.size()).filter(this::acceptsVms).count();
+    }
+
     public boolean isPoweredOn(int host) {
         return host < states.size() && states.get(host) == HostState.ON;
     }

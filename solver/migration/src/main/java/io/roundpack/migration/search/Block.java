@@ -79,7 +79,8 @@ final class Block {
         scales = new double[dimensionCount];
         exactExcesses = new double[binCount * dimensionCount];
         Arrays.setAll(exactExcesses, index -> -(double) getCapacities(index / dimensionCount)[index % dimensionCount]);
-        Arrays.setAll(scales, dimension -> 1 / computeMeanCapacity(dimension));
+        double[] meanCapacities = fleet.getHosts().computeMeanCapacities(hosts);
+Arrays.setAll(scales, dimension -> 1 / meanCapacities[dimension]);
         exactDemands = new double[entryCount * dimensionCount];
         demands = new float[exactDemands.length];
         for (int index = 0; index < demands.length; index++) {
@@ -113,14 +114,6 @@ final class Block {
 
     private long[] getCapacities(int bin) {
         return fleet.getHosts().getCapacities(hosts[bin]);
-    }
-
-    private double computeMeanCapacity(int dimension) {
-        double sum = 0;
-        for (int bin = 0; bin < binCount; bin++) {
-            sum += (double) getCapacities(bin)[dimension];
-        }
-        return Math.max(1, sum / binCount);
     }
 
     /** Returns the sum of the capacities of {@code bin}, each as a fraction of the mean bin. */
