@@ -46,8 +46,10 @@ public final class HostModel {
 
         demands = new long[fleet.getItemCount() * dimensionCount];
         shares = new double[demands.length];
-    HostTable hosts = fleet.getHosts();
-    double[] meanCapacities = hosts.computeMeanCapacities(hosts.streamAvailableHosts().limit(Math.max(1, hosts.countExistingHosts())).toArray());
+        HostTable hosts = fleet.getHosts();
+        double[] meanCapacities = hosts.computeMeanCapacities(hosts.streamAvailableHosts()
+                .limit(Math.max(1, hosts.countExistingHosts()))
+                .toArray());
         for (int index = 0; index < demands.length; index++) {
             demands[index] = node.getDemand(index / dimensionCount, index % dimensionCount);
             shares[index] = (double) demands[index] / meanCapacities[index % dimensionCount];

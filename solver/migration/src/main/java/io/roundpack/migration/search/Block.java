@@ -80,7 +80,7 @@ final class Block {
         exactExcesses = new double[binCount * dimensionCount];
         Arrays.setAll(exactExcesses, index -> -(double) getCapacities(index / dimensionCount)[index % dimensionCount]);
         double[] meanCapacities = fleet.getHosts().computeMeanCapacities(hosts);
-Arrays.setAll(scales, dimension -> 1 / meanCapacities[dimension]);
+        Arrays.setAll(scales, dimension -> 1 / meanCapacities[dimension]);
         exactDemands = new double[entryCount * dimensionCount];
         demands = new float[exactDemands.length];
         for (int index = 0; index < demands.length; index++) {
