@@ -2,6 +2,9 @@ package io.roundpack.formats.advice;
 
 import static io.roundpack.model.Names.simplifyText;
 
+import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
 import io.roundpack.formats.binding.TableKind;
 import io.roundpack.formats.binding.Undeclared;
 import io.roundpack.model.schema.ResourceKind;
@@ -136,7 +139,7 @@ public final class Aliases {
             createAlias("isstandalone", "standalone", Values.FLAG),
             createAlias("alwayson|(never|donot|no)poweroff", "keep_on", Values.FLAG),
             createAlias("parent", "cluster"),
-            createAlias("(running|poweredon)vms|vmsrunning", "running_vm_count"),
+            createAlias(".*(running|poweredon)(vms|allocs)|vmsrunning", "running_vm_count"),
             createAlias("vmstotal|totalvms", "total_vm_count"),
             createAlias(
                     "(num(ber)?(of)?|guest|hosted|running)?(vms?|vps|instances|virtualmachines|containers|podcount)(count)?",
@@ -153,6 +156,11 @@ public final class Aliases {
             "(?i)(?<!(cpu|numa|core|session).?)affinity|\\b(do.?not|don.?t|must.not|never|can.?not|can.t|not|non|no).?(allow.|be.|live.)?(mov|migrat|evict|disrupt|vmotion)"
                     + "|\\bpinned\\b|\\bplb_|daemon.?set|\\b(stays?|remains?|must|only|always|bound|tied|locked|licen[sc]ed?|dongle)\\b[^.;]{0,30}\\b(on|host|node)\\b"
                     + "|\\b(same|separate|different) (host|node)|\\b(apart|separated?) from|together with|keep.?apart|nicht verschieben");
+
+    /** Each match of {@link #VM_RESTRICTION} contains one of these, which are far cheaper to find in a large table. */
+    private static final List<String> VM_KEYWORDS = Splitter.on(' ')
+            .splitToList(
+                    "affinity mov migrat evict disrupt vmotion pinned plb_ daemon on host node apart separat together verschieben");
 
     private static final Pattern HOST_RESTRICTION = Pattern.compile(
             "(?i)maintenance|\\b(do.?not|don.?t|never|no) (use|place|schedule|new|further|more|vms|power)|decommission|drain|cordon|NoSchedule|NoExecute|witness|control.?plane|\\bmaster\\b|do.not.disrupt"
@@ -211,9 +219,12 @@ public final class Aliases {
     }
 
     static boolean mentionsRestriction(TableKind table, String text) {
-        return (table == TableKind.VMS ? VM_RESTRICTION : HOST_RESTRICTION)
-                .matcher(text)
-                .find();
+        if (table == TableKind.HOSTS) {
+            return HOST_RESTRICTION.matcher(text).find();
+        }
+        String lowerCase = Ascii.toLowerCase(text);
+        return Iterables.any(VM_KEYWORDS, lowerCase::contains)
+                && VM_RESTRICTION.matcher(text).find();
     }
 
     /** Returns the canonical resource of which {@code header} is an alias. */

@@ -33,6 +33,9 @@ record ColumnDoubts(SuggestedFields fields) {
     /** With fewer VMs that repeat the value of their host, a column often has one value on each host by coincidence. */
     private static final int MIN_REPEATED_COUNT = 5;
 
+    /** The first distinct values show whether a column holds hosts or states. */
+    private static final int MAX_TESTED_COUNT = 100;
+
     private static final Pattern IDENTIFIER =
             Pattern.compile(".*(id|no|number|seq|item|index|year|vlan|price|cost|version|rack|ip|ipv4|mask|date)");
     private static final Pattern FAILURE_DOMAIN = Pattern.compile("rack|enclosure|chassis|(failure|fault)domain");
@@ -42,8 +45,11 @@ record ColumnDoubts(SuggestedFields fields) {
             Pattern.compile(".*(guest|tools|agent|service|backup|replica|monitor|link|job|task|desired|action|last).*");
 
     Optional<String> findDoubt(Undeclared.Column column) {
-        if (column.texts().stream().anyMatch(text -> Aliases.mentionsRestriction(column.table(), text))) {
-            return Optional.of(RULE);
+        Optional<String> restriction = column.texts().stream()
+                .filter(text -> Aliases.mentionsRestriction(column.table(), text))
+                .findFirst();
+        if (restriction.isPresent()) {
+            return Optional.of("because of " + quoteText(restriction.get()) + ", " + RULE);
         }
         if (column.table() == TableKind.HOSTS
                 && column.texts().size() > 1
@@ -112,13 +118,13 @@ record ColumnDoubts(SuggestedFields fields) {
     }
 
     private Optional<String> findVmDoubt(Undeclared.Column column) {
-        if (2 * column.texts().stream().filter(fields::namesHosts).count()
-                        >= column.texts().size()
+        List<String> texts = column.texts().stream().limit(MAX_TESTED_COUNT).toList();
+        if (2 * texts.stream().filter(fields::namesHosts).count() >= texts.size()
                 && !fields.listTexts(TableKind.VMS, "current_host")
                         .equals(fields.listCellTexts(TableKind.VMS, column.header()))) {
             return Optional.of("it names hosts. Map it to current_host, pinned_host or allowed_hosts.");
         }
-        if (column.texts().stream().anyMatch(ValueAliases::isPowerState)
+        if (texts.stream().anyMatch(ValueAliases::isPowerState)
                 && !GUEST.matcher(simplifyText(column.header())).matches()) {
             return Optional.of("it may hold the states of the VMs. Map it and its values to state.");
         }

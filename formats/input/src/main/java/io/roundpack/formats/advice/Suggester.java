@@ -104,7 +104,10 @@ public final class Suggester {
                 .forEach((key, texts) -> values.suggestValues(key.getKey(), key.getValue(), texts));
         resources.suggestUnplannedColumns(values);
         resources.suggestKinds();
-        return suggestions.suggestions();
+        return suggestions.suggestions().stream()
+                .sorted(Comparator.comparing(suggestion ->
+                        !suggestion.declarations().hosts().columns().isEmpty()))
+                .toList();
     }
 
     private void suggestColumn(Undeclared.Column column, @Nullable String resource) {

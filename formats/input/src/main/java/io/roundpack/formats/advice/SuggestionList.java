@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 /** The suggestions so far. */
 record SuggestionList(SuggestedFields fields, List<Suggestion> suggestions) {
     private static final int SAMPLE_COUNT = 3;
+    private static final int MAX_SEARCHED_COUNT = 300;
 
     void addMapping(Undeclared.Column column, String field) {
         fields.addField(column.table(), field, column.header());
@@ -56,6 +57,7 @@ record SuggestionList(SuggestedFields fields, List<Suggestion> suggestions) {
     static String formatSamples(List<String> texts) {
         Set<String> samples = new LinkedHashSet<>();
         texts.stream()
+                .limit(MAX_SEARCHED_COUNT)
                 .filter(SuggestionList::mentionsRestriction)
                 .limit(SAMPLE_COUNT)
                 .forEach(samples::add);
