@@ -142,7 +142,7 @@ public final class Aliases {
             createAlias(".*(running|poweredon)(vms|allocs)|vmsrunning", "running_vm_count"),
             createAlias("vmstotal|totalvms", "total_vm_count"),
             createAlias(
-                    "(num(ber)?(of)?|guest|hosted|running)?(vms?|vps|instances|virtualmachines|containers|podcount)(count)?",
+                    "(num(ber)?(of)?|guest|hosted|running)?(vms?|vps|instances|virtualmachines|containers|podcount)(count)?|(?!.*(max|limit|for|to)).+vms",
                     "vm_count"),
             createAlias("vcpusused|(used|allocated)vcpus", "used_vcpus"),
             createAlias("(max)?pods(alloc(atable)?)?", "pods"),

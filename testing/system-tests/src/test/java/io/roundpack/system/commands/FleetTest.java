@@ -88,7 +88,7 @@ class FleetTest extends CommandTestBase {
 
         assertThat(solve.readStdout()).containsPattern("\"prod\" +4 +2 +2 +0").containsPattern("Total +6 +3 +3 +0");
         assertThat(solve.readStderr()).doesNotContain("warning:");
-        assertThat(readRows("placement.csv")).contains("name,host,cluster", "licence,esx-1,prod", "db-2,esx-3,prod");
+        assertThat(readRows("placement.csv")).contains("name,host,cluster", "dongle,esx-1,prod", "db-2,esx-3,prod");
         assertThat(readRows("hosts.csv")).contains("esx-3,power_on,prod", "esx-2,maintenance,prod");
         assertThat(output.readResult().get("migrations").intValue()).isEqualTo(3);
         assertThat(harness.runCommand("verify", output, "--full", "--input", input)
@@ -97,7 +97,7 @@ class FleetTest extends CommandTestBase {
         harness.startStandaloneChecker(output).expectExit(0);
 
         String production = "clusters/1-prod/placement.csv";
-        assertEditIsRejected(production, "licence,esx-1", "licence,esx-3", "is pinned", "pinned VM");
+        assertEditIsRejected(production, "dongle,esx-1", "dongle,esx-3", "is pinned", "pinned VM");
         assertEditIsRejected(production, "db-2,esx-3", "db-2,esx-2", "is in maintenance", "is in maintenance");
         assertEditIsRejected(
                 "placement.csv",
@@ -162,16 +162,10 @@ class FleetTest extends CommandTestBase {
                 "clusters/1-east/unplanned.csv", "relocate,e2", "stay,", "expected relocate", "must be relocate");
         assertEditIsRejected(
                 "clusters/1-east/instance.json",
-                "\"demands\":.1,128",
-                "\"demands\":[1,129",
-                "more than is reserved",
-                "more than agent_demand");
-        assertEditIsRejected(
-                "clusters/1-east/instance.json",
-                "8,32768",
-                "8,16000",
-                "less memory than the planned size",
-                "smaller than the planned size");
+                "(\"name\":\"e2\",\"state\":\"on\")}",
+                "$1,\"capacities\":[3,16384]}",
+                "do not derive",
+                "is overloaded");
         assertEditIsRejected(
                 "hosts.csv", "n1,unchanged", "n1,power_off", "hosts.csv is missing or differs", "hosts.csv differs");
     }
