@@ -88,8 +88,11 @@ def list_open_hosts(instance):
     return list_host_states(instance).keys() - list_closed_hosts(instance)
 
 
-def get_min_host_count(instance):
-    return instance["source"]["options"].get("min_hosts", 0)
+def get_policy_count(instance: dict, option: str) -> int:
+    """Returns min_hosts or spare_hosts. The schema's policy for the cluster replaces the option."""
+    source = instance["source"]
+    policy = source["options"].get("schema", {}).get("clusters", {}).get(source.get("cluster"), {})
+    return int(policy.get(option, source["options"].get(option, 0)))
 
 
 def list_real_resources(instance):
@@ -165,7 +168,7 @@ def count_hosts(instance, used_hosts):
     open_hosts = list_open_hosts(instance)
     counts_all = instance.get("host_types") and not used_hosts <= open_hosts
     kept_hosts = open_hosts if counts_all else list_kept_hosts(instance)
-    return max(get_min_host_count(instance), len(used_hosts | kept_hosts))
+    return max(get_policy_count(instance, "min_hosts"), len(used_hosts | kept_hosts))
 
 
 def check_placement(instance, rows):
@@ -293,7 +296,7 @@ def check_host_actions(instance, result, host_rows, used_hosts, target_hosts):
     # Version 0.1.0 had no row for a spare that does not exist.
     if "hosts_to_add" in result:
         spare_count = sum(action in STAYING_ON for action in actions.values()) - result["hosts"]
-        expected_spare_count = instance["source"]["options"]["spare_hosts"]
+        expected_spare_count = get_policy_count(instance, "spare_hosts")
         check_condition(spare_count == expected_spare_count, f"hosts.csv has {spare_count} spare hosts")
         check_fields(result, {"hosts_to_add": Counter(actions.values())["add"]})
     has_allowed_hosts = any(vm.get("allowed_hosts") for vm in instance["vms"])
@@ -637,7 +640,7 @@ def check_host_counts(types, cuts, steps, max_count):
 
 def check_host_type_bound(instance, certificate, rows):
     types, bound, cuts = HostTypes(instance), certificate["bound"], []
-    if bound <= max(get_min_host_count(instance), len(types.required_hosts)):
+    if bound <= max(get_policy_count(instance, "min_hosts"), len(types.required_hosts)):
         return f"At least {bound} hosts are needed: the rules keep that many on."
     host_by_name, items_by_host = dict(rows), defaultdict(set)
     for vm, item in zip(instance["vms"], instance["vm_items"]):
