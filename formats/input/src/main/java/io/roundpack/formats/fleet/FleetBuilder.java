@@ -8,6 +8,7 @@ import io.roundpack.formats.hosts.HostRecords;
 import io.roundpack.formats.vms.CapacityPolicy;
 import io.roundpack.formats.vms.ResourceColumn;
 import io.roundpack.formats.vms.RowRoles;
+import io.roundpack.formats.vms.StartDemands;
 import io.roundpack.formats.vsphere.SourceRules;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Host;
@@ -37,6 +38,7 @@ public record FleetBuilder(
         Clusters clusters,
         RowRoles roles,
         List<UnplannedVm> unplannedVms,
+        StartDemands startDemands,
         SourceRules sourceRules) {
 
     /**
@@ -95,7 +97,11 @@ public record FleetBuilder(
                         .toList();
                 workloads.put(
                         cluster,
-                        new ClusterBuilder(clusterColumns, restrictedVms, listedHosts, hostVms)
+                        new ClusterBuilder(
+                                        clusterColumns,
+                                        restrictedVms,
+                                        listedHosts,
+                                        startDemands.restrictHosts(hostVms, listedHosts))
                                 .buildWorkload(
                                         source.withCluster(cluster.orElse(null), 1, List.of(), List.of()), roles));
             } catch (BadInputException e) {

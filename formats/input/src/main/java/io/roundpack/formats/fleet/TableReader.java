@@ -179,7 +179,14 @@ public final class TableReader {
                                 .anyMatch(policy -> policy.spareHosts() != null),
                 unplannedVms.stream().anyMatch(vm -> vm.kind() == UnplannedVm.Kind.STOPPED),
                 List.of());
-        List<Workload> workloads = new FleetBuilder(options, columns, clusters, roles, unplannedVms, hosts.rules())
+        List<Workload> workloads = new FleetBuilder(
+                        options,
+                        columns,
+                        clusters,
+                        roles,
+                        unplannedVms,
+                        unplannedRows.readStartDemands(columns),
+                        hosts.rules())
                 .buildWorkloads(
                         source,
                         vmsByCluster,

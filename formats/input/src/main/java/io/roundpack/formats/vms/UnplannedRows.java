@@ -291,6 +291,33 @@ public final class UnplannedRows {
         return entries;
     }
 
+    /** Returns what the stopped VMs need once they are started. Exports often lack those cells, so they need not be valid. */
+    public StartDemands readStartDemands(List<ResourceColumn> columns) {
+        Table rows = allRows.selectRows(
+                row -> vms.containsKey(row) && requireNonNull(vms.get(row)).kind() == Kind.STOPPED);
+        Map<Integer, List<BigDecimal>> demandsByRow = new HashMap<>();
+        for (ResourceColumn column : columns) {
+            String name = column.resource().name();
+            boolean isStorage = Declarations.isStorage(name, options);
+            List<Cell> cells = binding.getResourceColumn(name).readCells(rows);
+            List<BigDecimal> demands = new InputErrors()
+                    .parseCells(
+                            cells,
+                            cell -> isStorage
+                                    ? BigDecimal.ZERO
+                                    : column.parser().parseDemand(cell),
+                            BigDecimal.ZERO);
+            Streams.forEachPair(
+                    cells.stream(),
+                    demands.stream(),
+                    (cell, demand) -> demandsByRow
+                            .computeIfAbsent(cell.row(), row -> new ArrayList<>())
+                            .add(demand));
+        }
+        return new StartDemands(
+                columns.stream().map(column -> column.resource().hostCapacity()).toList(), demandsByRow);
+    }
+
     /** Returns the VMs in file order. An agent's demands must be valid, and so must a stopped VM's storage if it is given. */
     public List<UnplannedVm> readVms(List<ResourceColumn> columns) {
         if (vms.isEmpty()) {

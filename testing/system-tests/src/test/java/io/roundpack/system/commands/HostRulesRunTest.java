@@ -69,6 +69,37 @@ class HostRulesRunTest extends CommandTestBase {
     }
 
     @Test
+    void stoppedVmIsRelocatedOnlyToAHostOnWhichItCanStart() throws IOException {
+        startSolve(
+                        "name,cpu,gpu,current_host,state,pinned/dns,1,0,small,running,true/db,1,0,medium,running,true"
+                                + "/build,12,0,large,stopped,/render,2,1,large,stopped,/test,2,,large,stopped,",
+                        "name,state,cpu,gpu/small,on,8,0/medium,on,16,0/large,maintenance,32,1",
+                        "--overcommit=cpu=4")
+                .expectExit(0);
+
+        assertOptimalResult(2);
+        assertThat(readFile("unplanned.csv").lines())
+                .contains(
+                        "build,stopped,large,relocate,medium",
+                        "render,stopped,large,relocate,",
+                        "test,stopped,large,relocate,small");
+    }
+
+    @Test
+    void bothCheckersApplyThePolicyOfACluster() throws IOException {
+        Files.writeString(harness.resolvePath("schema.yaml"), "clusters: {prod: {min_hosts: 2, spare_hosts: 1}}\n");
+
+        startSolve(
+                        "name,cluster,cpu,current_host/web,prod,4,h1",
+                        "name,cpu/h1,32/h2,32/h3,16/h4,16",
+                        "--schema=schema.yaml")
+                .expectExit(0);
+
+        assertOptimalResult(2);
+        assertThat(readFile("hosts.csv")).contains("h2,keep", "h3,spare", "h4,power_off");
+    }
+
+    @Test
     void vmLeavesAHostThatItsRulesBarAndStoppedVmsKeepTheirs() throws IOException {
         startSolve(
                         "name,cpu,current_host,state,required_labels,allowed_hosts/db,4,h1,running,licence=oracle,"
