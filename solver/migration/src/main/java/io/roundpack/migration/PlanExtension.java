@@ -10,14 +10,13 @@ import io.roundpack.migration.search.HostSelection;
 import io.roundpack.migration.search.PlacementRepair;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
 /**
  * Appends moves to an executable plan that empty further hosts. VMs can wait on the hosts that the plan has emptied, so a
- * series of extensions reaches host counts whose moves cannot be ordered at once. A VM may move in each of them.
+ * series of extensions reaches host counts whose moves cannot be ordered at once. A VM moves in at most one of them, so it
+ * has at most two moves.
  */
 record PlanExtension(Fleet fleet, SeededRandom random) {
     /** The rest of a budget is for the order. */
@@ -27,7 +26,7 @@ record PlanExtension(Fleet fleet, SeededRandom random) {
 
     /** Returns an extension of {@code plan} to at most {@code hostCount} hosts. Neither has an obstacle. */
     Optional<PlanRecord> extendPlan(PlanRecord plan, int hostCount, WorkBudget budget) {
-        Fleet moved = fleet.applyMoves(Ints.toArray(plan.getHostsList()));
+        Fleet moved = fleet.applyPlan(plan);
         budget.charge(SETUP_WORK_PER_ITEM * fleet.getItemCount());
         int[] hosts = new HostSelection(
                         moved, hostCount, new int[fleet.getHosts().getTypeCount()], random.nextDouble())
@@ -35,19 +34,11 @@ record PlanExtension(Fleet fleet, SeededRandom random) {
         return PlacementRepair.repairPlacement(
                         moved.reserveStoppedStorage(), hosts, 0, random, budget.createSlice((long)
                                 (SEARCH_SHARE * budget.getRemaining())))
-                .filter(placement -> fleet.isFeasible(placement) && keepsSplitGroups(plan, placement))
+                .filter(fleet::isFeasible)
                 .map(placement -> StoppedStorage.createPlans(moved, placement, random, budget)
                         .get(0))
                 .filter(extension -> extension.getObstacle() == Obstacle.NO_OBSTACLE)
                 .map(extension -> concatenatePlans(plan, extension));
-    }
-
-    /** A member of an affinity group may stay while the others move only if it is on the group's final host. */
-    private boolean keepsSplitGroups(PlanRecord plan, int[] hostByItem) {
-        Map<Integer, Integer> hostByUnit = new HashMap<>();
-        return fleet.getVms().stream()
-                .allMatch(vm -> hostByUnit.computeIfAbsent(vm.unit, unit -> vm.host) == vm.host
-                        || hostByItem[vm.item] == plan.getHosts(vm.item));
     }
 
     private PlanRecord concatenatePlans(PlanRecord first, PlanRecord second) {

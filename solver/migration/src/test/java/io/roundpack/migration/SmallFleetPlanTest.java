@@ -181,6 +181,12 @@ class SmallFleetPlanTest {
                     .isTrue();
         }
         assertThat(fleet.getVms()).allMatch(vm -> hostByVm[vm.index] == hostByItem[vm.item]);
+        assertThat(fleet.getVms())
+                .as("the VMs, of which none may move a third time in %s", plan)
+                .allMatch(vm -> plan.getMovesList().stream()
+                                .filter(move -> move.getVm() == vm.index)
+                                .count()
+                        <= 2);
         assertThat(plan.getObstacle()).isEqualTo(hasTypes && addsHost ? Obstacle.MISSING_HOST : Obstacle.NO_OBSTACLE);
     }
 

@@ -2,6 +2,7 @@ package io.roundpack.migration.fleet;
 
 import com.google.common.primitives.Ints;
 import io.roundpack.migration.proto.MigrationRecord;
+import io.roundpack.migration.proto.PlanRecord;
 import io.roundpack.model.Instance;
 import io.roundpack.model.PackingRecords;
 import io.roundpack.model.Placement;
@@ -97,9 +98,13 @@ public final class Fleet {
         return new Fleet(this, newRecord, hosts, weights);
     }
 
-    /** Returns the fleet after its VMs have moved to {@code hostByItem}. The emptied hosts are still on. */
-    public Fleet applyMoves(int[] hostByItem) {
-        MigrationRecord.Builder moved = record.toBuilder();
+    /** Returns the fleet after {@code plan}, in which each item that has moved is pinned. The emptied hosts are still on. */
+    public Fleet applyPlan(PlanRecord plan) {
+        int[] hostByItem = Ints.toArray(plan.getHostsList());
+        BitSet fixedItems = (BitSet) pinnedItems.clone();
+        plan.getMovesList().forEach(move -> fixedItems.set(vms.get(move.getVm()).item));
+        MigrationRecord.Builder moved = record.toBuilder().clearPinnedItems();
+        fixedItems.stream().forEach(moved::addPinnedItems);
         moved.getVmsBuilderList().forEach(vm -> vm.setHost(hostByItem[vm.getItem()]));
         return new Fleet(problem.toBuilder()
                 .clearCurrentHosts()
