@@ -9,6 +9,7 @@ import io.roundpack.model.ReadOptions;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 
 /**
  * The meanings of a table's columns.
@@ -71,13 +72,13 @@ public record Binding(
     }
 
     /** Reports the values of the enumerations that are undeclared in the rows of {@code table}. */
-    public void checkValues(Table table, List<String> emptyValues, Undeclared undeclared) {
+    public void checkValues(Table table, BiPredicate<BoundColumn, String> isDeclaredByOption, Undeclared undeclared) {
         for (BoundColumn column : columns) {
             if (!column.field().values().isEmpty()) {
                 table.listDistinctTexts(column.index()).stream()
                         .filter(text -> column.findValue(text).isEmpty()
                                 && !text.equals(LabelChecker.KUBERNETES_NONE)
-                                && !emptyValues.contains(text))
+                                && !isDeclaredByOption.test(column, text))
                         .forEach(text -> undeclared.addValue(kind, column, text));
             }
         }

@@ -1,6 +1,7 @@
 package io.roundpack.formats.fleet;
 
 import io.roundpack.formats.advice.Suggester;
+import io.roundpack.formats.binding.SharedDeclarations;
 import io.roundpack.formats.binding.Undeclared;
 import io.roundpack.formats.hosts.HostsFile;
 import io.roundpack.formats.hosts.Sources;
@@ -21,7 +22,13 @@ import java.util.List;
 public record BoundInput(
         InputOptions options, VmTable vms, Sources sources, Undeclared undeclared, InputErrors errors) {
     public static BoundInput bindFile(Path path, InputFile file, InputOptions typedOptions) {
-        InputOptions options = InputFile.prefixErrors(path, () -> Sources.completeOptions(file, typedOptions));
+        BoundInput input =
+                bindTables(path, file, InputFile.prefixErrors(path, () -> Sources.completeOptions(file, typedOptions)));
+        InputOptions extended = SharedDeclarations.extendToHosts(input.options, input.undeclared);
+        return extended.equals(input.options) ? input : bindTables(path, file, extended);
+    }
+
+    private static BoundInput bindTables(Path path, InputFile file, InputOptions options) {
         Undeclared undeclared = new Undeclared();
         InputErrors errors = new InputErrors();
         Sources sources = new Sources(file, options, undeclared);

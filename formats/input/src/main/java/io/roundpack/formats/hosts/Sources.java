@@ -107,12 +107,12 @@ public final class Sources {
         WorkbookContents contents = new WorkbookContents(schema, RvTools.getFormat(options.reading()), undeclared);
         contents.addTable(vmFile, vmMatch, vmTable);
         Streams.concat(hosts.stream(), exportedHosts.stream()).forEach(table -> {
-            table.binding().checkValues(table.table(), emptyValues, undeclared);
+            table.binding().checkValues(table.table(), (column, text) -> emptyValues.contains(text), undeclared);
             contents.addTable(table.file(), table.match(), table.table());
         });
         detailSheets = DetailSheet.readSheets(vmFile, schema, options.reading());
         detailSheets.forEach(sheet -> contents.addTable(vmFile, sheet.match(), sheet.table()));
-        contents.checkOtherSheets();
+        contents.reportUndeclared();
         if (hosts.isPresent()
                 && vmMatch.source() instanceof SheetRows sheet
                 && hosts.get().isSheet(vmFile, sheet.name())) {

@@ -10,13 +10,15 @@ public record SheetRows(String name, List<Row> rows, List<Annotation> annotation
      *
      * @param row from 1
      * @param columnIndex from 0
-     * @param text empty for {@link Kind#STRIKETHROUGH}
+     * @param text empty unless it is a {@link Kind#COMMENT}
      */
     public record Annotation(Kind kind, int row, int columnIndex, String text) {
         public enum Kind {
             /** A note, a threaded comment or a text box. */
             COMMENT,
-            STRIKETHROUGH
+            STRIKETHROUGH,
+            /** At the first cell of the format's range. Its condition is not evaluated. */
+            CONDITIONAL_STRIKETHROUGH
         }
     }
 

@@ -10,22 +10,29 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
 import org.dhatim.fastexcel.reader.CellAddress;
 import org.dhatim.fastexcel.reader.CellRangeAddress;
+import org.jspecify.annotations.Nullable;
 
 /** Collects from the XML of one sheet what the workbook library does not expose, and checks what it does not check. */
 final class SheetScanner {
+    private static final Pattern CELL_ADDRESS = Pattern.compile("[A-Z]{1,3}\\d{1,7}");
+
     /** The styles and shared strings, which all sheets of a workbook refer to by index. */
     static final class SharedParts {
         private final Set<String> struckFontIds = new HashSet<>();
         private final Set<String> struckStyleIds = new HashSet<>();
+        private final Set<String> struckConditionalStyleIds = new HashSet<>();
         private final BitSet struckStrings = new BitSet();
         private String section = "";
         private int stringCount;
         private int fontIndex = -1;
         private int styleIndex = -1;
+        private int conditionalStyleIndex = -1;
 
         /** Conditional formats and named styles have elements with the same names, in other sections. */
         void visitStyleElement(XMLStreamReader element) {
@@ -44,6 +51,12 @@ final class SheetScanner {
                     styleIndex++;
                     if (struckFontIds.contains(readAttribute(element, "fontId"))) {
                         struckStyleIds.add(Integer.toString(styleIndex));
+                    }
+                }
+                case "dxfs/dxf" -> conditionalStyleIndex++;
+                case "dxfs/strike" -> {
+                    if (enablesStrike(element)) {
+                        struckConditionalStyleIds.add(Integer.toString(conditionalStyleIndex));
                     }
                 }
                 default -> {}
@@ -68,6 +81,9 @@ final class SheetScanner {
     private int row;
     private int columnIndex;
     private String cellType = "";
+
+    /** The first cell of the current conditional format. These follow all cells of the sheet. */
+    private @Nullable CellAddress conditionalCell;
 
     SheetScanner(SharedParts shared) {
         this.shared = shared;
@@ -99,9 +115,14 @@ final class SheetScanner {
                     visitStringIndex(element.getElementText().strip());
                 }
             }
-            case "strike" -> markIfStruck(cellType.equals("inlineStr") && enablesStrike(element));
-            // An extension may have the font of a conditional format.
-            case "extLst" -> cellType = "";
+            case "strike" ->
+                markIfStruck((conditionalCell != null || cellType.equals("inlineStr")) && enablesStrike(element));
+            case "conditionalFormatting" -> {
+                // In an extension, the range follows the rules and each rule has its own font.
+                Matcher address = CELL_ADDRESS.matcher(readAttribute(element, "sqref"));
+                conditionalCell = new CellAddress(address.lookingAt() ? address.group() : "A1");
+            }
+            case "cfRule" -> markIfStruck(shared.struckConditionalStyleIds.contains(readAttribute(element, "dxfId")));
             case "mergeCell" -> mergedRanges.add(CellRangeAddress.valueOf(readAttribute(element, "ref")));
             case "sheetCalcPr" -> requiresCalculation |= requiresCalculation(element);
             case "rPh" -> hasPhoneticRuns = true;
@@ -124,7 +145,14 @@ final class SheetScanner {
 
     private void markIfStruck(boolean isStruck) {
         if (isStruck) {
-            struckCells.add(new Annotation(Annotation.Kind.STRIKETHROUGH, row, columnIndex, ""));
+            struckCells.add(
+                    conditionalCell == null
+                            ? new Annotation(Annotation.Kind.STRIKETHROUGH, row, columnIndex, "")
+                            : new Annotation(
+                                    Annotation.Kind.CONDITIONAL_STRIKETHROUGH,
+                                    conditionalCell.getRow() + 1,
+                                    conditionalCell.getColumn(),
+                                    ""));
         }
     }
 

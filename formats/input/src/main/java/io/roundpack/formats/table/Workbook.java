@@ -11,9 +11,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.xml.stream.XMLStreamException;
@@ -42,16 +44,24 @@ public final class Workbook {
         return sheets.stream().map(Sheet::getName).toList();
     }
 
-    /** Returns the first row of a sheet that has a value or, failing that, its first comment. */
-    public Optional<List<String>> readSample(String name) {
+    public boolean hasContent(String name) {
+        return !readTexts(name, /* minCount= */ 1).isEmpty();
+    }
+
+    /** Returns the distinct texts of a sheet's rows until there are {@code minCount} or, without a row, those of its comments. */
+    public List<String> readTexts(String name, int minCount) {
         return readOrConvert(() -> {
-            List<List<String>> rows = new ArrayList<>();
-            streamSheet(name).visitRows(row -> !rows.add(row.fields()));
-            return rows.isEmpty()
-                    ? readSheet(name).annotations().stream()
-                            .map(annotation -> List.of(annotation.text()))
-                            .findFirst()
-                    : Optional.of(rows.get(0));
+            Set<String> texts = new LinkedHashSet<>();
+            streamSheet(name).visitRows(row -> {
+                texts.addAll(row.fields());
+                texts.remove("");
+                return texts.size() < minCount;
+            });
+            if (texts.isEmpty()) {
+                readSheet(name).annotations().forEach(annotation -> texts.add(annotation.text()));
+                texts.remove("");
+            }
+            return List.copyOf(texts);
         });
     }
 
@@ -117,9 +127,11 @@ public final class Workbook {
             Map<Integer, Row> rowsByNumber = Maps.uniqueIndex(rows, Row::number);
             // A format on an empty cell shows nothing.
             Stream<SheetRows.Annotation> struckCells = scanner.listStruckCells().stream()
-                    .filter(cell -> Optional.ofNullable(rowsByNumber.get(cell.row()))
-                            .filter(row -> !row.getField(cell.columnIndex()).isEmpty())
-                            .isPresent());
+                    .filter(cell -> cell.kind() != SheetRows.Annotation.Kind.STRIKETHROUGH
+                            || Optional.ofNullable(rowsByNumber.get(cell.row()))
+                                    .filter(row ->
+                                            !row.getField(cell.columnIndex()).isEmpty())
+                                    .isPresent());
             sheet = new SheetRows(
                     name,
                     rows,

@@ -84,7 +84,15 @@ public record VmTable(HeaderMatch match, Table table, Binding binding, List<RowE
         table.unmergeCaptions(resourceIndexes);
         int nameIndex = binding.findIndex(VmFields.NAME);
         List<RowException> summaryErrors = SummaryRows.removeSummaries(table, nameIndex, resourceIndexes, options);
-        binding.checkValues(table, reading.emptyValues(), undeclared);
+        binding.checkValues(
+                table,
+                (column, text) -> reading.emptyValues().contains(text)
+                        || (column.field().equals(VmFields.STATE)
+                                && filters.stream()
+                                        .anyMatch(filter -> filter.getRole() != RowRoles.Role.EXCLUDED
+                                                && table.getColumnIndex(filter.header()) == column.index()
+                                                && filter.marksRow(text))),
+                undeclared);
         binding.listColumns(VmFields.TAGS)
                 .forEach(column -> Tags.checkDeclarations(table, column, reading, undeclared));
         return new VmTable(match, table, binding, summaryErrors);

@@ -32,7 +32,7 @@ public record DetailSheet(String name, HeaderMatch match, Table table, Binding b
             for (String name : file.listSheetNames()) {
                 if (RvTools.removeSheetPrefix(name).equalsIgnoreCase(formatName)
                         && !OptionValues.containsName(declared.ignoredSheets(), name)
-                        && file.getWorkbook().readSample(name).isPresent()) {
+                        && file.getWorkbook().hasContent(name)) {
                     sheets.add(readSheet(file, name, format, declared.sheets().getOrDefault(name, TableSchema.EMPTY)));
                 }
             }

@@ -63,7 +63,7 @@ public final class RvTools {
                 ? file.listSheetNames().stream()
                         .filter(name -> HOSTS_SHEET.matcher(name).matches()
                                 && !OptionValues.containsName(options.schema().ignoredSheets(), name)
-                                && file.getWorkbook().readSample(name).isPresent())
+                                && file.getWorkbook().hasContent(name))
                         .findFirst()
                 : Optional.empty();
     }

@@ -98,7 +98,8 @@ public final class WorkloadReader {
             throw new BadInputException(path + ": a .vbp file has no columns, and needs no schema.");
         }
         BoundInput input = BoundInput.bindFile(path, file, options);
-        return SchemaDraft.formatDraft(Declarations.resolveSchema(options), input.listSuggestions(/* isDraft= */ true));
+        return SchemaDraft.formatDraft(
+                Declarations.resolveSchema(input.options()), input.listSuggestions(/* isDraft= */ true));
     }
 
     /**

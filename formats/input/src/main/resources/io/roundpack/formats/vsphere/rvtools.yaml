@@ -276,7 +276,10 @@ sheets:
     Path: datastore_path
     # The export does not show which hosts see a raw device.
     Raw: pinned
-    Shared Bus: &shared_bus {field: pinned, values: {noSharing: false, virtualSharing: true, physicalSharing: true}}
+    # Version 3 writes the index of the mode.
+    Shared Bus: &shared_bus
+      field: pinned
+      values: {noSharing: false, virtualSharing: true, physicalSharing: true, 0: false, 1: true, 2: true}
     vDiskControllerSharedBus: *shared_bus
   vNetwork:
     VM: name

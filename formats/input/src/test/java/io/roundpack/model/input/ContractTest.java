@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.roundpack.formats.output.InstanceJson;
 import io.roundpack.model.BadInputException;
+import io.roundpack.model.Host;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.UnplannedVm;
 import io.roundpack.model.Vm;
@@ -221,5 +222,52 @@ class ContractTest {
                         Workload::getSpareHostCount,
                         Workload::getMinHostCount)
                 .containsExactly(tuple(20L, 90L, 0, 3), tuple(40L, 100L, 1, 0));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            cluster => ,cluster/a,1,h1,x/b,1,h2,y => cluster/h1,x/h2,y => 1
+            cluster => /a,1,h1/b,1,h2 => cluster/h1,x/h2,y => 1
+            cluster => ,cluster/a,1,h1,y/b,1,h2,y => cluster/h1,x/h2,y => 2
+            Serial => /a,1,h1/b,1,h2 => serial/h1,x/h2,y => 1
+            """)
+    void ignoreColumnOptionAppliesToTheHostsIfItCanOnlyMeanTheirColumn(
+            String header, String rows, String hostRows, int expectedClusterCount) throws IOException {
+        InputOptions options = createOptions("cpu=10", reading -> reading.setIgnoredColumns(List.of(header)));
+
+        assertThat(readFleet("name,cpu,current_host" + rows, addHosts(options, "name," + hostRows), ""))
+                .hasSize(expectedClusterCount);
+    }
+
+    @Test
+    void ignoreColumnOptionLeavesTheStatesAndTheOwnColumnsOfTheHosts() throws IOException {
+        InputOptions options = createOptions("cpu=10", reading -> reading.setIgnoredColumns(List.of("state", "Notes")));
+        String rows = "name,cpu,Notes/a,1,x";
+
+        assertThat(readFleet(rows, addHosts(options, "name,state/h1,on/h2,maintenance"), "")
+                        .get(0)
+                        .getInventory())
+                .extracting(Host::acceptsVms)
+                .containsExactly(true, false);
+        assertThatThrownBy(() -> readFleet(rows, addHosts(options, "name,Notes/h1,x"), ""))
+                .hasMessageContaining("--hosts-ignore-column Notes");
+    }
+
+    @Test
+    void headerOfTheClusterAppliesToBothTables() throws IOException {
+        assertThat(readFleet("name,cpu,Pod/a,1,x/b,1,y", addHosts(CPU, "name,Pod/h1,x/h2,y"), "vms: {Pod: cluster}"))
+                .extracting(workload -> workload.getInventory().get(0).name())
+                .containsExactly("h1", "h2");
+    }
+
+    @Test
+    void stoppedOptionDeclaresItsValueOfTheStateColumn() throws IOException {
+        InputOptions options = createOptions("cpu=10", reading -> reading.setStopped(List.of("state=halted")));
+        String rows = "name,cpu,current_host,state/a,1,h1,running/b,1,h1,halted";
+
+        assertThat(readFleet(rows, options, "").get(0).getUnplannedVms())
+                .extracting(UnplannedVm::kind)
+                .containsExactly(UnplannedVm.Kind.STOPPED);
+        assertThatThrownBy(() -> readFleet(rows + "/c,1,h1,lost", options, "")).hasMessageContaining("\"lost\"");
     }
 }

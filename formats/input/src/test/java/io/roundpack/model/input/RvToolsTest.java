@@ -141,6 +141,7 @@ class RvToolsTest {
             => => vUSB: VM;Connected / a;True / b;False => ! * *
             => => vNetwork: VM;Adapter;Direct Path IO / a;SR-IOV;False / b;Vmxnet3;True / c;E1000;True => ! * !
             => => vDisk: VM;Raw;Shared Bus / a;True;noSharing / b;False;virtualSharing / c;False;noSharing => ! ! *
+            => => vDisk: VM;Shared Bus / a;0 / b;1 / c;2 => * ! !
             => => vCD: VM;Connected;Device Type / a;True;ATAPI cdrom0 / b;True;ISO [isos] x.iso / c;False;Remote device => ! 2 *
             VM ID / vm-1 / vm-2 / vm-3 => => vUSB: VM;VM ID;Connected / a;vm-9;True / b;vm-2;True => * ! *
             => => vCPU: VM;Reservation / a;1000 / b;0 => ! * *

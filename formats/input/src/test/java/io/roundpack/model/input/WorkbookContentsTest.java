@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -180,5 +181,58 @@ class WorkbookContentsTest {
                 assertThat(error).as("byte %d", index).isInstanceOf(BadInputException.class);
             }
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", quoteCharacter = '"', textBlock = """
+            <conditionalFormatting sqref='B2:C9 E1'><cfRule dxfId='1'/></conditionalFormatting> => VMs!B2
+            <conditionalFormatting sqref='B2:C9'><cfRule dxfId='0'/></conditionalFormatting> =>
+            <extLst><conditionalFormatting><cfRule><dxf><font><strike/></font></dxf></cfRule></conditionalFormatting></extLst> => VMs!A1
+            """)
+    void conditionalFormatThatStrikesIsRefusedUntilItIsIgnored(String format, @Nullable String expectedCell)
+            throws IOException {
+        Path file = WorkbookFixture.writeWorkbook(directory, Map.of("VMs", VMS));
+        try (FileSystem archive = FileSystems.newFileSystem(file)) {
+            Path sheet = archive.getPath(SHEET_PART);
+            Files.writeString(sheet, Files.readString(sheet).replace("</worksheet>", format + "</worksheet>"));
+            Path styles = archive.getPath("xl/styles.xml");
+            Files.writeString(
+                    styles,
+                    Files.readString(styles)
+                            .replaceFirst(
+                                    "<dxfs.*</dxfs>",
+                                    "<dxfs><dxf><font><strike val='0'/></font></dxf><dxf><font><strike/></font></dxf></dxfs>"));
+        }
+
+        if (expectedCell != null) {
+            assertThatThrownBy(() -> readWorkbook(file, "")).hasMessageContainingAll(expectedCell, "Needs a decision");
+        }
+        assertThat(readWorkbook(file, expectedCell == null ? "" : "ignored_comments: [" + expectedCell + "]")
+                        .getVms())
+                .hasSize(2);
+    }
+
+    @Test
+    void commentsUnderOneHeaderInTwoSheetsGetOneSuggestion() throws IOException {
+        Path file = WorkbookFixture.writeWorkbook(directory, ImmutableMap.of("VMs", VMS, "Hosts", "Name\nh1"));
+        try (FileSystem archive = FileSystems.newFileSystem(file)) {
+            Path relationships = Files.createDirectories(archive.getPath("xl/worksheets/_rels"));
+            for (Map.Entry<Integer, String> comment :
+                    Map.of(1, "new", 2, "do not use").entrySet()) {
+                String part = "comments" + comment.getKey() + ".xml";
+                Files.writeString(
+                        archive.getPath("xl", part),
+                        "<comments><comment ref='A2'><t>" + comment.getValue() + "</t></comment></comments>");
+                Files.writeString(
+                        relationships.resolve("sheet" + comment.getKey() + ".xml.rels"),
+                        "<Relationships><Relationship Id='r1' Type='" + RELATIONSHIP_TYPES + "comments' Target='../"
+                                + part + "'/></Relationships>");
+            }
+        }
+        InputOptions options = WorkloadFixture.createOptions("cpu=8", reading -> reading.setHostsFile(file.toString()));
+
+        assertThatThrownBy(() -> WorkloadReader.readWorkload(file, options))
+                .hasMessageContainingAll("VMs!A2: new", "Hosts!A2: do not use", "Needs a decision")
+                .hasMessageNotContaining("options and add them");
     }
 }

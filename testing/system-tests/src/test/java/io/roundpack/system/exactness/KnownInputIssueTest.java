@@ -10,13 +10,9 @@ import io.roundpack.model.Workload;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.system.harness.ExpectedFailure;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
-import org.dhatim.fastexcel.ConditionalFormattingExpressionRule;
-import org.dhatim.fastexcel.Workbook;
-import org.dhatim.fastexcel.Worksheet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -131,41 +127,6 @@ class KnownInputIssueTest {
 
         assertThat(catchThrowable(() -> readRows("name,memory/web,48/db,32", options)))
                 .as("the file is accepted")
-                .isInstanceOf(BadInputException.class);
-    }
-
-    private static Worksheet addSheet(Workbook workbook, String name, String rows) {
-        Worksheet sheet = workbook.newWorksheet(name);
-        String[] lines = rows.split("/", -1);
-        for (int row = 0; row < lines.length; row++) {
-            String[] fields = lines[row].split(",", -1);
-            for (int column = 0; column < fields.length; column++) {
-                sheet.value(row, column, fields[column]);
-            }
-        }
-        return sheet;
-    }
-
-    /** The clean twin has a format whose condition holds for no cell. */
-    @Test
-    @ExpectedFailure("the workbook is accepted")
-    void hostThatAConditionalFormatStrikesIsRefused() throws IOException {
-        Path file = directory.resolve("hosts.xlsx");
-        try (OutputStream stream = Files.newOutputStream(file);
-                Workbook workbook = new Workbook(stream, "test", "1.0")) {
-            addSheet(workbook, "VMs", "name,cpu,current_host/web,4,h1/db,2,h2");
-            addSheet(workbook, "Hosts", "name,cpu/h1,32/h2,32")
-                    .style(2, 0)
-                    .strikethrough()
-                    .set(new ConditionalFormattingExpressionRule("B3=32", /* stopIfTrue= */ true));
-        }
-        InputOptions options = InputOptions.NONE.withReading(new ReadOptions.Builder()
-                .setSheet("VMs")
-                .setHostsFile(file.toString())
-                .build());
-
-        assertThat(catchThrowable(() -> WorkloadReader.readWorkload(file, options)))
-                .as("the workbook is accepted")
                 .isInstanceOf(BadInputException.class);
     }
 }
