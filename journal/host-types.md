@@ -51,6 +51,8 @@ The changes in one row were not measured separately.
   hosts, so the cut proved nothing. It stays for envelopes of at most three hosts, where a higher threshold is cheaper than lower prices.
 - **One envelope for each set of accepted items.** `cloud-noise-t5-rules` had 29 to 47 trees that way, and 8 or 9 with restrictions merged. Each tree costs about as much as a merged one.
 - **Letting the disjoint columns choose the mix of hosts.** With many VMs per host, few columns are disjoint, and their types are arbitrary.
+- **A larger margin where the slack is ample.** On `cloud-noise-t5-rules` at 10,000 VMs, with a target of 1,293, 70% of the slack instead of 30% saved 3% of the work, and lowered the cut's
+  bound from 1,300 to 1,294. That run showed that a cut often proves more than its target, which the prover had discarded. It no longer does; the results below precede that change.
 - **Trusting the early LP estimate.** A short LP that ends with small steps has not covered its items yet. It gave 172.7 for an LP of 175.2 and a volume bound of 175, so no prover ran.
 
 ## Results

@@ -45,8 +45,10 @@ final class HostTypeProver extends PriceProver {
         CountCutRepair repair = new CountCutRepair(root, lp, target, mergesRestrictions, random);
         List<HostCut> cuts = repair.proveCut(bound + 1, pass);
         if (!cuts.isEmpty()) {
+            // A cut that has not used up its slack proves more than its target. No objective exceeds this limit.
+            int maxBound = root.getHosts().getSupply().getExistingHostCount() + root.countItems();
             new HostCountSearch(root, cuts, pass)
-                    .findHighestBound(bound, target)
+                    .findHighestBound(bound, Math.min(maxBound, estimateBound(lp)))
                     .ifPresent(certificate -> {
                         bound = certificate.getBound();
                         proposal = Optional.of(new Proposal(certificate, (double) pass.getUsed(), false));
