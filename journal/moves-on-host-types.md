@@ -56,12 +56,15 @@ The hard case was 5,000 VMs with 12 resources on 962 hosts that all differ. The 
 | Repairs on more hosts, and the current placement | 962 | 0 |
 | The order tries every VM on every host before it takes a missing one | 962 | 0 |
 | `DirectEvacuation`: only moves that fit at once | 955 | 115 |
-| **`PlanExtension`: further stages, in which VMs wait on the hosts emptied so far** | 793 | 4,093 |
+| `PlanExtension`: further stages, in which VMs wait on the hosts emptied so far | 793, but rejected by the verifier | 4,093 |
+| **The same, with each VM in at most one stage** | 875 after four rounds | 1,317 |
 
 The wrong guess was that the sampled order gave up too early. Even a repair that emptied one host with 9 moves was a cycle. The full scan stays, since it is what
 shows that, but it first took 45 s, and now tests a VM that had no room only on hosts that a VM has left since.
 Direct moves alone are cheap (0.01 to 0.35 s of work on five other nights) and end 8% to 16% above the incumbent, so they are a start and a safe result for a short deadline.
-The stages took four rounds and 74 s of work. They move a VM several times: the unexecutable plan had 2,603 moves.
+The free stages took 74 s of work, and moved some VMs three times or more. `MigrationReplay` allows two moves, a rule that the manual does not list and that the replay in
+the module's own test lacked, so only a whole run showed it. A VM that has moved is now pinned, which also keeps its host on, and 108 s of work reach 875 hosts.
+Allowing more moves in the verifier would gain the other 82 hosts on this night. That decision is open.
 
 On 412 random fleets of 9 items for which direct moves reach a placement, the first version missed one. The search is a heuristic, so status 7 is no proof.
 
