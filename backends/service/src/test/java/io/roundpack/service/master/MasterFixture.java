@@ -8,6 +8,7 @@ import io.grpc.Deadline;
 import io.grpc.ManagedChannel;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.roundpack.batch.TaskFunction;
 import io.roundpack.batch.cluster.scheduler.SchedulerOptions;
 import io.roundpack.batch.cluster.worker.Worker;
 import io.roundpack.batch.cluster.worker.WorkerOptions;
@@ -76,14 +77,16 @@ abstract class MasterFixture {
         address = HostAndPort.fromParts("127.0.0.1", portReservation.getLocalPort());
         startMaster(RunPolicy.DEFAULT, ReplicaOptions.DEFAULT_RESERVED_BYTES);
         client = new ClusterClient(List.of(address), credentials, TIMEOUT);
-        worker = Worker.start(
-                new WorkerOptions("worker", List.of(address), 1, Optional.empty()),
-                credentials,
-                new SearchTaskFunction(CODE_VERSION, definition -> {
-                    taskListener.run();
-                    return PROBLEM;
-                }),
-                () -> {});
+        worker = startWorker("worker", new SearchTaskFunction(CODE_VERSION, definition -> {
+            taskListener.run();
+            return PROBLEM;
+        }));
+    }
+
+    /** Starts a worker that counts as a machine of its own. The caller closes it. */
+    Worker startWorker(String name, TaskFunction function) throws IOException {
+        return Worker.start(
+                new WorkerOptions(name, List.of(address), 1, Optional.empty(), name), credentials, function, () -> {});
     }
 
     @AfterEach

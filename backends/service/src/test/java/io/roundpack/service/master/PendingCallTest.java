@@ -11,17 +11,22 @@ import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
+import io.roundpack.batch.TaskFunction;
+import io.roundpack.batch.TaskOutput;
+import io.roundpack.batch.cluster.worker.Worker;
 import io.roundpack.service.proto.JobRequest;
 import io.roundpack.service.proto.JobResponse;
 import io.roundpack.service.proto.RunServiceGrpc;
 import io.roundpack.service.proto.RunServiceGrpc.RunServiceFutureStub;
 import io.roundpack.service.proto.SubmitRunRequest;
+import io.roundpack.store.BlobReader;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -32,6 +37,7 @@ class PendingCallTest extends MasterFixture {
     private static final long HEAP_BYTES = 64 << 20;
 
     private final List<Future<?>> calls = new ArrayList<>();
+    private final List<Worker> workers = new ArrayList<>();
     private ManagedChannel channel;
     private RunServiceFutureStub stub;
 
@@ -47,6 +53,7 @@ class PendingCallTest extends MasterFixture {
     @AfterEach
     void closeChannel() {
         channel.shutdownNow();
+        workers.forEach(Worker::close);
     }
 
     @Test
@@ -65,7 +72,7 @@ class PendingCallTest extends MasterFixture {
     }
 
     @Test
-    void smallCallsAreLimitedToo() {
+    void smallCallsAreLimitedToo() throws IOException {
         startJobs(1100, 1);
 
         waitForRejections(1100 - 1024);
@@ -125,10 +132,34 @@ class PendingCallTest extends MasterFixture {
         waitForStop("small");
     }
 
-    /** Starts jobs that wait, because no worker has their code version. */
-    private void startJobs(int jobCount, int byteCount) {
+    /** Its tasks end only when they are stopped. */
+    private static final class BlockingFunction implements TaskFunction {
+        static final String VERSION = "blocking";
+
+        @Override
+        public String getCodeVersion() {
+            return VERSION;
+        }
+
+        @Override
+        public TaskOutput runTask(ByteString input, BlobReader blobs) throws InterruptedException {
+            new CountDownLatch(1).await();
+            return new TaskOutput(input, ByteString.EMPTY);
+        }
+
+        @Override
+        public ByteString combineSummaries(ByteString input, List<ByteString> summaries, BlobReader blobs) {
+            return ByteString.EMPTY;
+        }
+    }
+
+    /** Starts jobs that never end. With fewer than two machines, they would fail at once. */
+    private void startJobs(int jobCount, int byteCount) throws IOException {
+        workers.add(startWorker("first", new BlockingFunction()));
+        workers.add(startWorker("second", new BlockingFunction()));
+        await().atMost(TIMEOUT).until(() -> workers.stream().allMatch(Worker::isConnectedToAllMasters));
         JobRequest job = JobRequest.newBuilder()
-                .setCodeVersion("absent")
+                .setCodeVersion(BlockingFunction.VERSION)
                 .addTaskInputs(ByteString.copyFrom(new byte[byteCount]))
                 .setTimeLimitMillis(Duration.ofHours(1).toMillis())
                 .build();
