@@ -50,6 +50,19 @@ class ConfirmationTest {
                 .hasSize(JOB.tasks().size());
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aResultThatIsCorruptedAfterItsComputationIsOutvoted(long seed) {
+        SimulatedCluster cluster = createCluster(3, seed);
+        cluster.getWorkers().get(0).corruptResults();
+        cluster.advanceTime(Duration.ofSeconds(1));
+
+        assertThat(cluster.runJob(JOB).results())
+                .isEqualTo(createCluster(1, seed)
+                        .runJob(JOB.withConfirmation(false))
+                        .results());
+    }
+
     @Test
     void workersOfOneMachineStartNoAttempt() {
         SimulatedCluster cluster = createCluster(4, 1);

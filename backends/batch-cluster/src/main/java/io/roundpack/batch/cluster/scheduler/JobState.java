@@ -13,6 +13,7 @@ import io.roundpack.batch.JobResult.Status;
 import io.roundpack.batch.ResultVotes;
 import io.roundpack.batch.cluster.protocol.AttemptReport;
 import io.roundpack.batch.cluster.protocol.Summary;
+import io.roundpack.store.BlobId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -128,7 +129,7 @@ final class JobState {
         }
         Optional<String> mismatch = task.output == null || task.hasAbandonedDescendant
                 ? Optional.empty()
-                : AttemptPolicy.findMismatch(task.node, output.getChecksum(), task.output.getChecksum());
+                : AttemptPolicy.findMismatch(task.node, computeChecksum(output), computeChecksum(task.output));
         if (mismatch.isPresent()) {
             attempts.endAttempt(
                     attempt,
@@ -154,12 +155,13 @@ final class JobState {
     private void handleVote(AttemptState attempt, AttemptReport report, ResultVotes votes) {
         TaskState task = attempt.task;
         AttemptReport.Output output = report.getOutput();
-        if (!task.isRunnable() || !votes.addVote(attempt.worker.getMachineId(), output.getChecksum())) {
+        ByteString checksum = computeChecksum(output);
+        if (!task.isRunnable() || !votes.addVote(attempt.worker.getMachineId(), checksum)) {
             attempts.endAttempt(attempt, Outcome.DUPLICATE, report);
             updateQueue(task);
             return;
         }
-        for (String machineId : votes.listDissentingMachines(output.getChecksum())) {
+        for (String machineId : votes.listDissentingMachines(checksum)) {
             LOGGER.warn(
                     "The workers {} are on a machine that returned another output for {} than two other machines",
                     group.listWorkerNames(machineId),
@@ -168,6 +170,16 @@ final class JobState {
         attempts.endAttempt(attempt, task.output == null ? Outcome.SUCCEEDED : Outcome.DUPLICATE, report);
         task.output = output;
         acceptOutput(attempt, output);
+    }
+
+    /** Covers the bytes that have arrived. A checksum from the worker would miss a change after its computation. */
+    private static ByteString computeChecksum(AttemptReport.Output output) {
+        Summary summary = output.getSummary();
+        return AttemptPolicy.computeChecksum(
+                output.getResult(),
+                summary.hasSource()
+                        ? new BlobId(summary.getSource().getBlobId())
+                        : BlobId.hashContent(summary.getContent()));
     }
 
     private void acceptOutput(AttemptState attempt, AttemptReport.Output output) {

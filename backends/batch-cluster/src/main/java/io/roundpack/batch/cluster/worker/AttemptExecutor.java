@@ -1,7 +1,6 @@
 package io.roundpack.batch.cluster.worker;
 
 import com.google.protobuf.ByteString;
-import io.roundpack.batch.AttemptPolicy;
 import io.roundpack.batch.TaskFunction;
 import io.roundpack.batch.TaskOutput;
 import io.roundpack.batch.cluster.protocol.AttemptReport;
@@ -50,18 +49,17 @@ public record AttemptExecutor(TaskFunction function, Consumer<Blob> summaryCache
             throw new IOException("The task output has %d bytes, above the limit of %d."
                     .formatted(byteCount, Protocol.MAX_PAYLOAD_BYTES));
         }
-        Blob summaryBlob = Blob.of(output.summary());
         Summary.Builder summary = Summary.newBuilder();
         if (output.summary().size() <= start.getMaxInlineSummaryBytes()) {
             summary.setContent(output.summary());
         } else {
+            Blob summaryBlob = Blob.of(output.summary());
             summaryCache.accept(summaryBlob);
             summary.getSourceBuilder().setBlobId(summaryBlob.id().bytes());
         }
         return AttemptReport.Output.newBuilder()
                 .setResult(output.result())
                 .setSummary(summary)
-                .setChecksum(AttemptPolicy.computeChecksum(output.result(), summaryBlob.id()))
                 .setReferenceNanos(output.referenceDuration().toNanos())
                 .build();
     }

@@ -45,6 +45,7 @@ public final class SimulatedWorker {
     private double slowdown;
     private @Nullable Session session;
     private boolean paused;
+    private boolean corruptsResults;
 
     SimulatedWorker(SimulationContext context, int index, TaskFunction function, double slowdown) {
         this.context = context;
@@ -59,6 +60,11 @@ public final class SimulatedWorker {
     /** Applies to the attempts that start from now on. */
     public void setSlowdown(double newSlowdown) {
         slowdown = newSlowdown;
+    }
+
+    /** Changes each later result between its computation and its report, as faulty memory does. */
+    public void corruptResults() {
+        corruptsResults = true;
     }
 
     /** Restarts the process as one more worker on the machine of {@code other}. */
@@ -222,6 +228,9 @@ public final class SimulatedWorker {
                     function, blob -> endpoint.cache.put(blob.id(), new CachedBlob(blob.content(), 0, 0)));
             try {
                 report.setOutput(executor.executeAttempt(start, inputs));
+                if (corruptsResults) {
+                    report.getOutputBuilder().setResult(ByteString.copyFromUtf8("corrupted"));
+                }
             } catch (IOException | InterruptedException | RuntimeException e) {
                 report.setError(e.toString());
             }
