@@ -20,35 +20,36 @@ public final class ReportFile {
     private ReportFile() {}
 
     /**
-     * Stages the report, or else the deletion of an earlier one. Call it after staging the other files.
+     * Stages the report, or else the deletion of one that describes another result. Call it after staging the other files.
      *
-     * @throws IOException if the report cannot be written, and {@code directory} holds a complete result to keep
+     * @throws IOException if the report of a new result cannot be written, and {@code directory} holds a complete result to keep
      */
     public static void stageReport(FileTransaction files, Path directory, boolean isNewResult, Formatter formatter)
             throws IOException {
-        if (!isNewResult && Files.exists(directory.resolve(ReportHtml.FILE_NAME))) {
-            return;
-        }
         byte[] report;
         try {
             report = formatter.formatReport();
         } catch (IOException | RuntimeException | OutOfMemoryError e) {
-            omitReport(files, directory, e);
+            omitReport(files, directory, isNewResult, e);
             return;
         }
         try {
             files.stageFile(directory.resolve(ReportHtml.FILE_NAME), report);
         } catch (IOException e) {
-            if (Files.exists(directory.resolve(ResultFiles.RESULT_FILE_NAME))
+            if (isNewResult
+                    && Files.exists(directory.resolve(ResultFiles.RESULT_FILE_NAME))
                     && Files.exists(directory.resolve(ReportHtml.FILE_NAME))) {
                 throw e;
             }
-            omitReport(files, directory, e);
+            omitReport(files, directory, isNewResult, e);
         }
     }
 
-    private static void omitReport(FileTransaction files, Path directory, Throwable cause) throws IOException {
-        LOGGER.error("The result in {} has no {}", directory, ReportHtml.FILE_NAME, cause);
-        files.stageDeletion(directory.resolve(ReportHtml.FILE_NAME));
+    private static void omitReport(FileTransaction files, Path directory, boolean isNewResult, Throwable cause)
+            throws IOException {
+        LOGGER.error("Cannot write the {} of the result in {}", ReportHtml.FILE_NAME, directory, cause);
+        if (isNewResult) {
+            files.stageDeletion(directory.resolve(ReportHtml.FILE_NAME));
+        }
     }
 }

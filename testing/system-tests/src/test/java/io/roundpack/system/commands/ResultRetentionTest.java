@@ -628,8 +628,8 @@ class ResultRetentionTest extends ApiTestBase {
                 new SolveOptions().setWorkerCount(1))) {
             assertThat(run.solve(round -> {}).stop().reason()).isEqualTo(StopReason.OPTIMAL);
         }
-        Map<Path, String> tables = hashOutput(".*\\.csv|root-prices\\.json");
-        assertThat(tables).hasSize(5);
+        Map<Path, String> tables = hashOutput(".*\\.(csv|html)|root-prices\\.json");
+        assertThat(tables).hasSize(6);
 
         for (Path table : List.copyOf(tables.keySet())) {
             byte[] content = Files.readAllBytes(table);
