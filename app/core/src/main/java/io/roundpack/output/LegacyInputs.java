@@ -1,5 +1,7 @@
 package io.roundpack.output;
 
+import io.roundpack.formats.table.Header;
+import io.roundpack.formats.vsphere.RvTools;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.InputSource;
 import io.roundpack.model.MemoryResource;
@@ -7,11 +9,14 @@ import io.roundpack.model.ReadOptions;
 import io.roundpack.model.Resource;
 import io.roundpack.model.UnplannedVm;
 import io.roundpack.model.Workload;
+import io.roundpack.model.schema.InputSchema;
+import io.roundpack.model.schema.TableSchema;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.service.proto.RunDefinition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -29,7 +34,7 @@ final class LegacyInputs {
         }
 
         List<String> defects = new ArrayList<>();
-        List<String> columns = listUndeclaredColumns(workload.getSource());
+        List<String> columns = listUndeclaredColumns(workload.getSource(), codeVersion);
         if (!columns.isEmpty()) {
             defects.add("it ignored columns that no option names and that may hold a rule ("
                     + BadInputException.joinEntries(
@@ -46,16 +51,24 @@ final class LegacyInputs {
     }
 
     /** Those releases applied --ignore-column to both files. */
-    private static List<String> listUndeclaredColumns(InputSource source) {
+    private static List<String> listUndeclaredColumns(InputSource source, String codeVersion) {
         ReadOptions options = source.options().reading();
+        InputSchema format = RvTools.getFormat(options);
+        // Since 0.4.0, vRAM gives the memory of a system VM, although the run lists it as unused.
+        Predicate<String> isRead = header -> header.equals("vRAM") && !TaskCode.isReleaseUpTo(codeVersion, "0.3.0");
         return Stream.concat(
-                        source.unusedColumns().stream(),
+                        source.unusedColumns().stream().filter(header -> !isIgnored(header, format.vms())),
                         source.unusedHostColumns().stream()
+                                .filter(header -> !isIgnored(header, format.hosts()) && !isRead.test(header))
                                 .filter(header ->
                                         options.hostsIgnoredColumns().stream().noneMatch(header::equalsIgnoreCase)))
                 .filter(header -> options.ignoredColumns().stream().noneMatch(header::equalsIgnoreCase))
                 .distinct()
                 .toList();
+    }
+
+    private static boolean isIgnored(String header, TableSchema format) {
+        return format.isIgnored(header) || format.isIgnored(Header.parseHeader(header).name());
     }
 
     private static boolean mayLackStorage(Workload workload) {

@@ -14,7 +14,7 @@ class StoredRelease070Test extends StoredReleaseTestBase {
     }
 
     @ParameterizedTest
-    @CsvSource({"storage, 2", "ignored-licence, 1"})
+    @CsvSource({"storage, 2", "ignored-licence, 1", "standard-columns, 1"})
     void aRunWithRelocationsOrIgnoredColumnsStaysExecutable(String name, int expectedHostCount) throws IOException {
         aFinishedRunVerifiesInFullAndResumeKeepsItsPlan(name, expectedHostCount, 0);
     }
@@ -28,6 +28,13 @@ class StoredRelease070Test extends StoredReleaseTestBase {
         assertThat(result.get("lower_bound_any_size").intValue()).isOne();
         assertThat(result.has("result_id")).isTrue();
         harness.startStandaloneChecker(output).expectExit(0);
+    }
+
+    @Test
+    void theDefectOfAnRvToolsRunNamesOnlyTheColumnsThatHoldARule() throws IOException {
+        aFinishedRunVerifiesInFullAndResumeKeepsItsPlan("hardware-version", 1, 11);
+
+        assertThat(output.readResult().get("input_defect").textValue()).contains("(\"HW version\")");
     }
 
     @Test

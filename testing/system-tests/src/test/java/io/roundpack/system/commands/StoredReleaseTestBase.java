@@ -26,7 +26,7 @@ abstract class StoredReleaseTestBase extends CommandTestBase {
     }
 
     @ParameterizedTest
-    @CsvSource({"current-hosts, 7, 0", "clusters, 3, 0", "system-vms, 1, 11"})
+    @CsvSource({"current-hosts, 7, 0", "clusters, 3, 0", "system-vms, 1, 0"})
     void aFinishedRunVerifiesInFullAndResumeKeepsItsPlan(String name, int expectedHostCount, int expectedExitStatus)
             throws IOException {
         copyDirectory(releaseDirectory.resolve(name));
