@@ -68,7 +68,8 @@ final class LegacyInputs {
     }
 
     private static boolean isIgnored(String header, TableSchema format) {
-        return format.isIgnored(header) || format.isIgnored(Header.parseHeader(header).name());
+        return format.isIgnored(header)
+                || format.isIgnored(Header.parseHeader(header).name());
     }
 
     private static boolean mayLackStorage(Workload workload) {

@@ -44,6 +44,7 @@ class RecoveryGuardTest {
 
         guard.reserveVote(createRivalRequest(7));
 
+        assertThatThrownBy(() -> guard.reserveVote(createRivalRequest(7, 2))).isInstanceOf(IOException.class);
         assertThatThrownBy(() -> guard.checkCandidacy(createVoteRequest(7, NEWEST_ENTRY)))
                 .isInstanceOf(IOException.class);
         guard.checkCandidacy(createVoteRequest(8, NEWEST_ENTRY));
@@ -192,9 +193,13 @@ class RecoveryGuardTest {
     }
 
     private static RequestVoteRequestProto createRivalRequest(long term) {
+        return createRivalRequest(term, 1);
+    }
+
+    private static RequestVoteRequestProto createRivalRequest(long term, int masterIndex) {
         return createVoteRequest(term, NEWEST_ENTRY).toBuilder()
                 .setServerRequest(RaftRpcRequestProto.newBuilder()
-                        .setRequestorId(RaftSettings.getPeerId(1).toByteString()))
+                        .setRequestorId(RaftSettings.getPeerId(masterIndex).toByteString()))
                 .build();
     }
 

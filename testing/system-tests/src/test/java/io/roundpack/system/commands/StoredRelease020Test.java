@@ -49,7 +49,7 @@ class StoredRelease020Test extends CommandTestBase {
 
         Map<Path, List<List<String>>> moves = new HashMap<>();
         for (Path path : Sets.filter(files.keySet(), file -> file.endsWith("migrations.csv"))) {
-            moves.put(path, readMoves(path));
+            moves.put(path, PlanCsv.parseTable(Files.readAllBytes(path)));
         }
 
         harness.runCommand("resume", output);
@@ -59,7 +59,7 @@ class StoredRelease020Test extends CommandTestBase {
                 .containsAllEntriesOf(
                         Maps.filterKeys(files, path -> path.toString().endsWith(".csv") && !moves.containsKey(path)));
         for (Path path : moves.keySet()) {
-            assertThat(readMoves(path)).isEqualTo(moves.get(path));
+            assertThat(readColumns(path, moves.get(path).get(0))).isEqualTo(moves.get(path));
         }
         harness.runCommand("verify", output);
     }
@@ -130,10 +130,11 @@ class StoredRelease020Test extends CommandTestBase {
         assertThat(harness.runCommand("verify", output, "--full").readStdout()).contains("lower bound 1, gap 1.");
     }
 
-    /** Returns the VM, the hosts and the step of each row. */
-    private static List<List<String>> readMoves(Path file) throws IOException {
-        return PlanCsv.parseTable(Files.readAllBytes(file)).stream()
-                .map(row -> row.subList(0, 4))
+    private static List<List<String>> readColumns(Path file, List<String> headers) throws IOException {
+        List<List<String>> rows = PlanCsv.parseTable(Files.readAllBytes(file));
+        return rows.stream()
+                .map(row ->
+                        headers.stream().map(rows.get(0)::indexOf).map(row::get).toList())
                 .toList();
     }
 }

@@ -109,6 +109,21 @@ class BoundCheckTest {
     }
 
     @Test
+    void jobRefutesACheckThatIsSlowInThisProcess() throws Exception {
+        JobRunner runner = request -> Collections.nCopies(
+                request.getTaskInputsCount(),
+                ProofResult.newBuilder().setFailure("a false claim").build().toByteString());
+
+        assertThat(checkBound(createBlockedCheck(), runner, AMPLE_TIME, false)).isEqualTo(Status.FAILED);
+    }
+
+    @Test
+    void slowCheckWhoseJobFailsIsOwedAtItsDeadline() throws Exception {
+        assertThat(checkBound(createBlockedCheck(), FAILING_RUNNER, Duration.ofSeconds(1), false))
+                .isEqualTo(Status.OWED);
+    }
+
+    @Test
     void checkWhoseJobFailsRunsInThisProcess() throws Exception {
         JobRunner runner = request -> {
             ownCheckRelease.countDown();

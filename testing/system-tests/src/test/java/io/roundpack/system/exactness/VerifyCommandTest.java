@@ -24,7 +24,6 @@ import io.roundpack.verifier.output.AuditedOutput;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -202,12 +201,11 @@ class VerifyCommandTest {
     @Test
     void rejectsEveryDamagedOrMissingStoreFile() throws IOException {
         copyRun();
-        List<Path> files = new ArrayList<>(listFiles(copy.resolve("store")));
-        // A proof job ends the log with an epoch, which no claim depends on.
+        List<Path> files = listFiles(copy.resolve("store"));
+        // A proof job ends the log with an epoch. No claim depends on it, and its loss leaves no trace.
         Path lastEntry = Collections.max(listFiles(copy.resolve("store/log")));
-        if (!ChecksummedFiles.readMessage(lastEntry, LogEntry.parser()).hasCommit()) {
-            files.remove(lastEntry);
-        }
+        boolean endsWithCommit =
+                ChecksummedFiles.readMessage(lastEntry, LogEntry.parser()).hasCommit();
         assertThat(files).isNotEmpty();
         for (Path file : files) {
             byte[] content = Files.readAllBytes(file);
@@ -220,9 +218,11 @@ class VerifyCommandTest {
                         .isInstanceOfAny(VerificationException.class, IOException.class)
                         .hasMessageContaining(file.getFileName().toString());
             }
-            Files.delete(file);
-            assertThatThrownBy(this::auditCopy, "%s is missing", file)
-                    .isInstanceOfAny(VerificationException.class, IOException.class);
+            if (endsWithCommit || !file.equals(lastEntry)) {
+                Files.delete(file);
+                assertThatThrownBy(this::auditCopy, "%s is missing", file)
+                        .isInstanceOfAny(VerificationException.class, IOException.class);
+            }
             Files.write(file, content);
         }
     }
