@@ -64,7 +64,8 @@ shows that, but it first took 45 s, and now tests a VM that had no room only on 
 Direct moves alone are cheap (0.01 to 0.35 s of work on five other nights) and end 8% to 16% above the incumbent, so they are a start and a safe result for a short deadline.
 The free stages took 74 s of work, and moved some VMs three times or more. `MigrationReplay` allows two moves, a rule that the manual does not list and that the replay in
 the module's own test lacked, so only a whole run showed it. A VM that has moved is now pinned, which also keeps its host on, and 108 s of work reach 875 hosts.
-Allowing more moves in the verifier would gain the other 82 hosts on this night. That decision is open.
+A whole run of 170 s on 4 workers reached 812 hosts with 3,427 moves, which the verifier accepts; it ended with status 5, since the phase was incomplete.
+Allowing more moves in the verifier would gain the other 19 hosts on this night, and much time. That decision is open.
 
 On 412 random fleets of 9 items for which direct moves reach a placement, the first version missed one. The search is a heuristic, so status 7 is no proof.
 
