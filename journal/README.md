@@ -11,6 +11,9 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [Pins and clusters](clusters.md)
 - [From a placement to a plan](planning.md)
 - [Unattended plans on exports that the readers had not seen](acceptance-review.md)
+- [A contract for the input](input-contract.md)
+- [Source formats: RVTools and next-hosts.csv](source-formats.md)
+- [Real host sizes and rules in the model](host-sizes-and-rules.md)
 
 ## Moves
 
@@ -23,6 +26,7 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [Effort that follows the expected gain in moves](move-return.md)
 - [Memory moved](memory-moved.md)
 - [What a planner decides: prices, sites and host failures](planner-decisions.md)
+- [Moves on hosts of several types](moves-on-host-types.md)
 
 ## Finding placements
 
@@ -46,6 +50,7 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [The remaining work of a pool tree](pool-tree-estimate.md)
 - [A faster pool tree, and one that fills a cluster](pool-tree-speed.md)
 - [Rounds of a pool tree, planned from its estimates](pool-tree-rounds.md)
+- [The search and the bound for host types](host-types.md)
 
 ## The solver's strategy
 
@@ -61,6 +66,8 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [Verifying the bound on moves, and a second reading of the plan's checks](move-verifier.md)
 - [Keeping a false bound out of the output](certificate-checks.md)
 - [Checking a result before it is written](result-checks.md)
+- [Checking host rules without the model's reduction](host-rule-checks.md)
+- [Who may give a verdict on a proof](faulty-workers.md)
 
 ## Reviews and tests
 
@@ -105,12 +112,15 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [Master recovery](master-recovery.md)
 - [Restarting without the third master](master-exclusion.md)
 - [Cluster clock](cluster-clock.md)
+- [A suspension ends no run](suspension-and-deadlines.md)
+- [Backup, restore and the identity of a data directory](backup-and-restore.md)
 
 ## Commands
 
 - [Meeting the deadline whatever hangs](deadline.md)
 - [A result without the cluster](client-fallback.md)
 - [Exit statuses that a script can act on](exit-statuses.md)
+- [One immutable result, published by one rename](atomic-results.md)
 - [Cold start](cold-start.md)
 - [The fixed cost of a night](fixed-cost.md)
 
@@ -123,462 +133,4 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 
 ## Bugs
 
-Each entry says who found the bug, how it showed, its cause, the fix and the test.
-
-- ["No other host has storage for it" beside an empty spare](bug-spare-not-a-relocation-target.md)
-- [`--ignore-column` for a VM column dropped the hosts' states](bug-ignore-column-in-both-files.md)
-- [`--include Env=prod` dropped an idle host marked `Production`](bug-host-environment-spelled-out.md)
-- [`--max-hosts` above the usable hosts gave exit status 7](bug-max-hosts-above-the-usable-hosts.md)
-- [`--retention 90` and `--older-than 6M` deleted fresh runs](bug-ambiguous-deletion-age.md)
-- [`--rvtools` disabled the checks of any hosts file](bug-rvtools-disabled-host-checks.md)
-- [`--sheet` dropped the VMs of another sheet](bug-vms-of-another-sheet.md)
-- [`--trust-disk` also trusted each log that the process loaded later](bug-trust-disk-outlives-the-start.md)
-- [A `.vbp` item after a comment was dropped](bug-vbp-item-after-comment.md)
-- [A backlog of rounds was reported as an outage](bug-backlog-reported-as-outage.md)
-- [A backup of a running single master was refused without a remedy](bug-backup-of-a-running-single-master.md)
-- [A bound stayed unchecked although the deadline had room](bug-owed-bound-never-checked.md)
-- [A bound was left unchecked although the deadline had room](bug-bound-unchecked-despite-time.md)
-- [A budget of vCPUs beside the cores was refused](bug-budget-of-vcpus-refused.md)
-- [A burst of large runs failed behind the trials, and `fetch` blocked](bug-runs-fail-behind-trials.md)
-- [A capacity in an unknown unit or named as a speed was ignored](bug-capacity-in-unknown-unit-ignored.md)
-- [A capacity in words dropped its resource](bug-capacity-in-words-drops-resource.md)
-- [A capacity that all hosts share was taken for a rating](bug-shared-digit-taken-for-a-rating.md)
-- [A capacity written as a product was not read](bug-capacity-as-a-product.md)
-- [A caption became a host](bug-caption-became-a-host.md)
-- [A caption of one word became a host](bug-one-word-caption.md)
-- [A catch-up fetched 64 packs at once whatever their size](bug-unbounded-pack-fetch.md)
-- [A certificate that every user could write was trusted](bug-writable-certificate.md)
-- [A class archive under a strict umask stopped other users' commands](bug-class-archive-under-strict-umask.md)
-- [A class of hosts was taken for a drive](bug-host-class-taken-for-a-drive.md)
-- [A client with a slow disk fell behind its cluster's rounds](bug-slow-disk-falls-behind-the-rounds.md)
-- [A clock that went back during an outage returned time that a run had used](bug-slow-clock-returns-search-time.md)
-- [A cluster was healthy while a write hung or failed](bug-healthy-with-a-hanging-disk.md)
-- [A cluster without `result.json` escaped the rollback](bug-incomplete-result-escapes-rollback.md)
-- [A column `CPU` hid the number of cores](bug-cpu-column-hides-cores.md)
-- [A column `host` was not read, and hosts that ran VMs were powered off](bug-host-column-not-read.md)
-- [A column that marked only one host was ignored](bug-exceptional-host-beside-empty-cells.md)
-- [A column with the UUIDs of the hosts was not read, nor a site that the files disagree on](bug-host-identifier-column-not-read.md)
-- [A command could overwrite settings that another one had just stored](bug-settings-lost-before-lock.md)
-- [A controller restart at a driver's start failed the run](bug-slurm-controller-outage.md)
-- [A controller that stopped during `scontrol` failed a new run](bug-slurm-ping-fails-run.md)
-- [A count prover proposed a tree that it had given up as too deep](bug-deep-count-tree-proposed.md)
-- [A count tree's node ignored its budget and its interrupt](bug-count-node-without-a-limit.md)
-- [A damaged hash file of a snapshot stopped a single master](bug-damaged-hash-file.md)
-- [A damaged header on a full disk reported a readable run as lost](bug-full-disk-reports-an-intact-pack-as-lost.md)
-- [A damaged list of members was trusted](bug-damaged-members-file.md)
-- [A damaged vote file stopped a single master](bug-damaged-vote-file-stops-a-single-master.md)
-- [A deadline given to `resume` during an outage never reached the cluster](bug-new-deadline-lost-in-outage.md)
-- [A defect or a size of a host was missed, and a usage refused](bug-host-defect-or-size-missed.md)
-- [A delayed duplicate reverted a follower's members](bug-duplicate-append-reverts-members.md)
-- [A delayed request moved the run's deadline by its delay](bug-delayed-request-moves-deadline.md)
-- [A detached search left no time for a slow output](bug-detached-search-ignores-reserve.md)
-- [A directory of a cluster that was started from a backup replaced the original's runs](bug-directory-of-a-restored-copy.md)
-- [A directory of a restored copy erased runs while another master was excluded or behind](bug-restored-copy-beside-a-lagging-master.md)
-- [A directory with a client's round 0 never got its result after an upgrade](bug-round-zero-of-another-build.md)
-- [A directory with rounds that a restored cluster lacks took that cluster's stop reason](bug-directory-ahead-of-restored-cluster.md)
-- [A disk that filled during `resume` left no `result.json`](bug-full-disk-deletes-result.md)
-- [A dividing column of both files was not compared](bug-shared-dividing-column.md)
-- [A driver that was late at the deadline left its Slurm array behind](bug-late-driver-leaves-slurm-array.md)
-- [A factor of the cores was planned as the total](bug-cores-per-socket-planned.md)
-- [A failed command still replaced some results of a successful search](bug-failure-replaces-result-of-search.md)
-- [A failed `fetch` of several clusters deleted `next-hosts.csv` and `report.html`](bug-failed-fetch-deletes-totals.md)
-- [A failed listing deleted the log and all snapshots](bug-failed-listing-formats-the-storage.md)
-- [A failed or interrupted command on several clusters replaced some of their results](bug-failed-fleet-command-replaces-totals.md)
-- [A failed or interrupted truncation left files that Ratis did not expect](bug-interrupted-log-truncation.md)
-- [A failed or small host was filled if only stopped rows named it](bug-host-facts-of-stopped-rows.md)
-- [A failed `resume` kept the initial placement of a cancelled run](bug-cancellation-hides-missing-search.md)
-- [A failed `resume` replaced an executable result](bug-failed-resume-replaces-executable-result.md)
-- [A failed upload waited for a stalled follower](bug-upload-retry-waits-for-a-stalled-follower.md)
-- [A failed VM counted as a finished job](bug-failed-vm-lost-its-storage.md)
-- [A failed write of a term or a vote stopped a master](bug-failed-vote-write.md)
-- [A failure replaced a result that lacked `result.pb` or `result.json`](bug-failure-replaces-result-without-record.md)
-- [A `fetch` copied new rounds, but returned the former result](bug-fetch-returns-the-former-result.md)
-- [A `fetch` just after the deadline derived a worse plan](bug-fetch-after-deadline-worse-plan.md)
-- [A filter dropped a spare host that belongs to no part](bug-shared-spare-dropped-by-filter.md)
-- [A filter missed its row without a message](bug-filter-matches-nothing.md)
-- [A filter on a site selected the wrong hosts](bug-site-filter-and-empty-cells.md)
-- [A final result of 0.3.0 could not be corrected without its cluster](bug-old-result-needs-its-cluster.md)
-- [A flag of one character split a group](bug-short-tag-flag-splits-group.md)
-- [A fleet's reserve ignored the other runs of its process](bug-fleet-ignores-other-runs.md)
-- [A follower acknowledged an entry and voted for a log without it](bug-vote-overtakes-an-entry.md)
-- [A follower that crashed while it installed a snapshot never rejoined](bug-crash-during-snapshot-installation.md)
-- [A follower that was cut off from the leader was reported as healthy](bug-cut-off-follower-reported-healthy.md)
-- [A follower whose fsync kept failing discarded its intact log](bug-failing-fsync-discards-the-log.md)
-- [A foreign run in a cluster's directory joined executable totals](bug-foreign-run-joins-totals.md)
-- [A full master that won an election blocked reads and failed open runs](bug-full-leader-blocks-reads.md)
-- [A header that was damaged while its master was stopped cost the pack](bug-header-damaged-while-stopped.md)
-- [A healthy cluster was called unreachable before it could respond](bug-short-deadline-precedes-connection.md)
-- [A higher uptime deleted new runs on a single master](bug-uptime-of-another-container.md)
-- [A hint in a header hid its rule](bug-hint-in-header.md)
-- [A host in maintenance was evacuated to another site or platform](bug-evacuation-to-another-platform.md)
-- [A host returned from maintenance without its restrictions](bug-closed-host-lost-its-restriction.md)
-- [A host that its monitor showed as down received VMs](bug-state-under-feature-header.md)
-- [A host that reported VMs was powered off](bug-host-vm-count.md)
-- [A host that was struck through got VMs](bug-struck-host-gets-vms.md)
-- [A host that was struck through still received VMs](bug-struck-host-in-rich-text.md)
-- [A host with one unlisted VM was powered off or filled](bug-one-unlisted-vm.md)
-- [A host without the migration flag received VMs](bug-empty-migration-flag.md)
-- [A host's capacity came from a column of another quantity](bug-capacity-from-another-column.md)
-- [A host's cell was read in the wrong unit and capped](bug-host-capacity-unit.md)
-- [A host's count of VMs under a Japanese header was not read](bug-japanese-count-of-vms.md)
-- [A host's counts of VMs and of containers were not added](bug-vm-and-container-counts-not-added.md)
-- [A host's failed health check was ignored](bug-host-health-ignored.md)
-- [A host's sockets were taken for its cores](bug-sockets-taken-for-cores.md)
-- [A host's totals showed a missing VM, and were not read](bug-totals-show-an-unlisted-vm.md)
-- [A hosts file with counts and no resource crashed the reader](bug-hosts-without-resources-crash.md)
-- [A huge text in a workbook exhausted the heap](bug-huge-workbook-text.md)
-- [A killed `fetch` turned the result of Ctrl-C into `cancelled`](bug-killed-fetch-loses-own-cancellation.md)
-- [A large demand was taken as proof of a decimal point](bug-decimal-point-inferred-from-a-large-demand.md)
-- [A late `resume` returned the result of an earlier deadline](bug-resume-returns-earlier-deadline.md)
-- [A later `--max-gap` stayed in one directory](bug-later-max-gap-stays-in-one-directory.md)
-- [A leader of 0.5.0 or earlier cannot share a new `--max-gap`](bug-earlier-leader-drops-max-gap.md)
-- [A leader whose file system stalled kept leading](bug-stalled-leader-keeps-leading.md)
-- [A leader whose reads hung kept leading](bug-hanging-read-keeps-leading.md)
-- [A limit on the VMs of a host was exceeded](bug-vm-limit-exceeded.md)
-- [A log that had consumed the reserve blocked the next restart](bug-log-consumes-the-reserve.md)
-- [A mapped header gave the hosts its unit](bug-mapped-header-gives-hosts-its-unit.md)
-- [A master discarded its intact log](bug-intact-log-discarded.md)
-- [A master that could not open its log verified a restored copy](bug-master-without-a-log-verifies-a-copy.md)
-- [A master that reloaded its log waited for a lost one](bug-reload-waits-for-a-lost-master.md)
-- [A master with a higher term was never readmitted](bug-higher-term-blocks-readmission.md)
-- [A merged caption was refused although it was excluded](bug-excluded-merged-caption.md)
-- [A migration flag in other words passed](bug-migration-flag-in-other-words.md)
-- [A migration phase whose rounds were all shortened could not be resumed](bug-shortened-phase-is-final.md)
-- [A migration round that lost tasks could not be made up for](bug-partial-migration-round-is-final.md)
-- [A name above the length limit ended in `StackOverflowError`](bug-long-name-overflows-stack.md)
-- [A name could reorder a line of the terminal](bug-bidi-controls-in-messages.md)
-- [A new leader's first entry exceeded the write timeout](bug-first-entry-exceeds-write-timeout.md)
-- [A node got more pods than its limit](bug-pod-limit-exceeded.md)
-- [A note lowered a host's capacity in unknown words](bug-note-lowers-capacity-in-any-words.md)
-- [A note on a VM's size was refused](bug-note-on-a-vm-refused.md)
-- [A note under `Boot notes` was not read](bug-note-under-an-attribute-header.md)
-- [A partial count replaced a host's number of VMs](bug-host-count-overwritten.md)
-- [A pending append could change a new leader's log](bug-pending-append-reaches-a-leader.md)
-- [A plain `resume` ended a healthy run](bug-expired-deadline-sent-later.md)
-- [A plain `resume` replaced a run's limits and deadline with those of its directory](bug-resume-replaces-limits.md)
-- [A plan added a host while a listed one stayed off](bug-host-added-beside-an-unused-one.md)
-- [A planned upgrade counted as done](bug-planned-upgrade-taken-as-done.md)
-- [A point for thousands was read as a decimal point](bug-thousands-point-in-comma-csv.md)
-- [A rebooting VM counted as stopped](bug-rebooting-vm-counted-as-stopped.md)
-- [A received snapshot left conflicting entries in the log](bug-snapshot-keeps-conflicting-entries.md)
-- [A refusal advised the filter that was given](bug-filter-advised-again.md)
-- [A refused `resume` of several clusters stored its options in some of them](bug-refused-resume-changes-other-clusters.md)
-- [A refused Slurm job replaced the record of the run's owner](bug-refused-job-replaces-slurm-record.md)
-- [A rejected `resume --cluster` was stored in the directory](bug-rejected-cluster-is-stored.md)
-- [A relative data directory broke the transfer of a snapshot](bug-relative-data-path-breaks-snapshot-transfer.md)
-- [A repeated header in another order could be excluded](bug-reordered-header.md)
-- [A repeated list of groups was read as one name](bug-repeated-group-list-read-as-name.md)
-- [A repeated `resume` undid an acknowledged `cancel`](bug-repeated-resume-undoes-cancel.md)
-- [A reservation, a ratio or a note in the hosts file had no effect](bug-host-settings-without-effect.md)
-- [A restored copy of a cluster was not recognized after a snapshot](bug-restored-copy-with-a-snapshot.md)
-- [A restoring master either blocked the cluster or never stood](bug-restoring-leader-blocks-the-cluster.md)
-- [A result of 0.2.0 gave exit status 5 or 7 without an `outcome`](bug-exit-status-without-outcome.md)
-- [A result of 0.2.0 without `result.pb` was not repaired](bug-missing-record-of-second-release.md)
-- [A result without `result.pb` was taken for one of 0.1.0](bug-missing-result-record.md)
-- [A `resume` could lower the proven bound of rounded demands](bug-rounded-bound-falls.md)
-- [A `resume` could reopen a run that had just closed](bug-resume-races-with-closing.md)
-- [A `resume` just before the deadline wrote round 0, although the cluster had the optimum](bug-resume-near-deadline-ignores-cluster.md)
-- [A `resume` near the deadline reported a healthy cluster as unreachable](bug-reserve-precedes-first-response.md)
-- [A `resume` that starts slowly misses the last rounds of a detached run](bug-slow-resume-misses-last-rounds.md)
-- [A `resume` without Slurm's programs waited for its deadline](bug-resume-without-sbatch-idles.md)
-- [A `resume` without time replaced a plan with a worse one](bug-resume-without-time-worsens-plan.md)
-- [A room was taken for a site](bug-room-taken-for-a-site.md)
-- [A round that the cluster had lost made its earlier rounds unreadable](bug-lost-round-blocks-earlier-rounds.md)
-- [A row with too many fields was accepted](bug-shifted-csv-fields.md)
-- [A rule in a note was missed after 30 other texts](bug-rule-note-after-many-values.md)
-- [A rule was lost in a wide cell or a tall header](bug-rule-in-a-merged-or-stacked-cell.md)
-- [A run in its migration phase failed after an upgrade](bug-unfinished-migration-phase-without-tasks.md)
-- [A run read its `SolveOptions` after the caller had changed them](bug-options-read-after-creation.md)
-- [A run that an operator had cancelled was rewritten as `executable`](bug-remote-cancellation-becomes-executable.md)
-- [A run that fills the leader's heap in a later round can fail another run (open)](bug-heap-exhaustion-blames-another-run.md)
-- [A run that its cluster had refused ended as optimal](bug-refused-submission-exits-0.md)
-- [A run that was created during the outage of an upgrade could not be resumed](bug-unsubmitted-run-after-upgrade.md)
-- [A run that was submitted to two clusters made their directories match](bug-run-in-two-clusters.md)
-- [A run with other options for moves joined the totals](bug-other-move-options-join-totals.md)
-- [A run without a search reported missing hosts](bug-missing-search-reported-as-missing-hosts.md)
-- [A run wrote to a directory that it no longer owned](bug-moved-directory-receives-rounds.md)
-- [A running master did not notice a damaged pack header](bug-damaged-pack-header-not-scrubbed.md)
-- [A second resource of the disks was not planned](bug-second-disk-resource-not-planned.md)
-- [A second sheet of VMs under `Server` or `ESXi Host` was ignored](bug-vm-sheet-with-server-header.md)
-- [A separator or a Japanese ditto mark split a group](bug-group-split-by-separator.md)
-- [A sheet `Maintenance` was skipped](bug-maintenance-sheet-skipped.md)
-- [A sheet of rules with lists of members was ignored](bug-rule-sheet-with-members.md)
-- [A sheet of VMs named Nodes was ignored](bug-vm-sheet-named-nodes.md)
-- [A shell executed the text of an advised option](bug-advised-option-not-quoted.md)
-- [A short and a qualified name were two hosts](bug-short-and-qualified-host-name.md)
-- [A single master on a full disk refused `fetch`, `list` and `delete`](bug-full-disk-stops-a-single-master.md)
-- [A site after an underscore was taken for a rack](bug-site-after-an-underscore-taken-for-a-rack.md)
-- [A site after the rack was ignored](bug-site-after-the-rack.md)
-- [A site of two letters was taken for a rack](bug-site-in-a-rack-code.md)
-- [A site's report said "proven optimal" although a cluster had no plan](bug-site-report-optimal-beside-a-refused-cluster.md)
-- [A size column under an unknown header was ignored](bug-host-size-not-planned.md)
-- [A slow follower acknowledged entries that it had not stored](bug-slow-follower-acknowledges-unwritten-entries.md)
-- [A slow listener made a cluster's result stale](bug-slow-listener-stale-result.md)
-- [A smaller host size in the VM table was accepted](bug-smaller-host-size-accepted.md)
-- [A snapshot blocked the readmission of a slow follower](bug-snapshot-blocks-readmission.md)
-- [A speculative attempt stayed pending beside free CPUs](bug-straggler-exclusion-blocks-round.md)
-- [A stalled follower and a restart of another master stopped the cluster](bug-stalled-follower-stops-the-cluster.md)
-- [A stalled write outlived its log](bug-stalled-write-outlives-its-log.md)
-- [A starting master reported the role `failed`](bug-starting-master-reported-failed.md)
-- [A state in the name of a current host was ignored](bug-state-in-current-host.md)
-- [A stopped `resume` turned an executable plan into `moves_not_searched`](bug-same-plan-loses-its-outcome.md)
-- [A stopped VM kept a resource that the hosts call memory](bug-memory-of-a-stopped-vm-by-host-header.md)
-- [A stopped VM on a disconnected host refused a diskless cluster](bug-disconnected-stopped-vm-refuses-diskless-hosts.md)
-- [A stopped VM overfilled a resource with an unknown name](bug-unknown-storage-not-charged.md)
-- [A stopped VM was charged its disk speed](bug-disk-speed-read-as-storage.md)
-- [A stopped VM with a group got a target or none by the order of the rows](bug-grouped-stopped-vm-gets-no-search.md)
-- [A stopped VM's `root_gb` was not counted](bug-stopped-storage-under-other-names.md)
-- [A suspended leader set the cluster clock back](bug-suspended-leader-sets-the-clock-back.md)
-- [A suspension of a single master moved every deadline](bug-suspended-single-master-stops-the-clock.md)
-- [A tag of several words and a completed upgrade were refused](bug-tag-of-several-words-refused.md)
-- [A tag that switches a rule became a group](bug-switch-tag-read-as-group.md)
-- [A tag with a key or in quotes hid a maintenance](bug-maintenance-tag-with-a-key.md)
-- [A thousands point was a decimal point outside megabytes](bug-thousands-point-outside-megabytes.md)
-- [A torn last write of the log prevented a restart](bug-torn-log-write.md)
-- [A transient read error during the proof check marked the run as refuted](bug-read-error-refutes-run.md)
-- [A truncated `result.json` of 0.1.0 stopped `resume` and `fetch`](bug-truncated-result-of-first-release.md)
-- [A unit in a currency format was ignored](bug-unit-in-currency-format.md)
-- [A value that forbade a move was neither a pin nor refused](bug-pin-in-other-words.md)
-- [A VM moved onto a host that the VM table showed as down](bug-failed-host-in-vm-table.md)
-- [A VM moved to another location](bug-host-location-ignored.md)
-- [A VM on one added host confirmed all of them](bug-one-added-host-confirmed-all.md)
-- [A workbook's own sheet of hosts was ignored](bug-hosts-sheet-ignored.md)
-- [A worker that kept crashing used up the retries of tasks](bug-crashing-worker-abandons-tasks.md)
-- [An abbreviated size of a host was not read](bug-abbreviated-size-of-a-host.md)
-- [An added host took the name of a loaded one](bug-added-host-name-in-use.md)
-- [An attempt that waited for the root's pool ignored its interrupt](bug-pool-root-wait-ignores-interrupt.md)
-- [An election on full disks emptied the files with the votes](bug-empty-vote-file.md)
-- [An element that hung before its first claim counted as free](bug-hung-element-counts-as-free.md)
-- [An empty hash file stopped the pruning of snapshots](bug-empty-hash-file-stops-pruning.md)
-- [An excluded VM was dropped as a sample of its namesake](bug-namesake-dropped-as-sample.md)
-- [An ignored column of the inventory hid the capacities of next-hosts.csv](bug-ignored-column-hides-next-capacities.md)
-- [An intact log was discarded for its list of members](bug-intact-log-refused-for-its-members-file.md)
-- [An interrupt of `FleetRun.solve` deleted the total `result.json`](bug-interrupted-fleet-deletes-totals.md)
-- [An IP address was taken for a capacity](bug-address-taken-for-a-capacity.md)
-- [An older `--max-gap` replaced one that 0.5.0 had stored](bug-older-max-gap-replayed.md)
-- [An unrelated column made a running VM stopped, finished or an agent](bug-unrelated-column-stops-a-vm.md)
-- [An upgraded master waits beside masters of 0.3.0 if all its runs were deleted](bug-upgraded-master-waits-after-deletion.md)
-- [Another host's agents closed a host, and the bounds had no caveat](bug-closed-host-without-caveat.md)
-- [Any --hosts turned off the comparison with all other sheets](bug-hosts-option-hid-sheets.md)
-- [Choosing the targets of many stopped VMs exceeded the deadline](bug-search-for-targets-exceeds-the-deadline.md)
-- [Clients and workers never learned the new address of a replaced master](bug-moved-master-not-found.md)
-- [Closing the log could deadlock](bug-log-close-deadlocks.md)
-- [CloudStack's lost hosts and system VMs received VMs](bug-rows-that-are-no-usable-hosts.md)
-- [`cluster start` killed a cluster whose disk was nearly full](bug-cluster-start-with-full-disk.md)
-- [Concurrent `credentials` commands overwrote each other](bug-concurrent-credentials.md)
-- [Concurrent submissions timed out together](bug-concurrent-submissions-time-out-together.md)
-- [Console ports under `KVM` were refused](bug-console-ports-refused.md)
-- [Copying the output directory released its lock](bug-copy-releases-lock.md)
-- [Cores per socket under a longer header were planned as the total](bug-prefixed-core-factors.md)
-- [Counts and rules under common headers were ignored](bug-count-and-rule-headers.md)
-- [Counts of VMs under `Number` were ignored](bug-counts-under-number.md)
-- [Ctrl-C during `fetch` left no `result.json`](bug-signal-during-fetch-deletes-result.md)
-- [Damage to the log of a running master went unnoticed](bug-log-damaged-under-a-running-master.md)
-- [`delete --older-than` deleted a run that had just been resumed](bug-deletion-of-resumed-run.md)
-- [`delete DIR` reported runs as deleted that the cluster never had](bug-delete-reports-missing-runs.md)
-- [Different groups were merged](bug-different-groups-merged.md)
-- [Elements that started suspended failed the run](bug-slurm-suspended-elements.md)
-- [Errors during a load cost data that was intact](bug-load-errors-cost-intact-data.md)
-- [Executable totals outlasted a refuted bound](bug-totals-outlast-refuted-bound.md)
-- [Exit status 9 depended on the order of the stopped rows](bug-storage-missing-depends-on-row-order.md)
-- [Faults still lost a lower `--max-gap`](bug-max-gap-lost-in-faults.md)
-- [`fetch --max-gap` ignored a cluster whose run had continued locally](bug-fetch-ignores-gap-of-local-run.md)
-- [`fetch --max-gap` replaced the placement of an earlier release](bug-new-gap-limit-replaces-plan.md)
-- [`fetch` and `resume` exited with 0 although plan files were missing or truncated](bug-damaged-plan-files-accepted.md)
-- [`fetch` had no result for a run that failed before round 0](bug-failed-run-without-placement.md)
-- [`fetch` joined a cluster's damaged table into the totals](bug-fetch-joins-damaged-table.md)
-- [`fetch` kept an unchecked bound although the deadline had room](bug-fetch-keeps-owed-bound.md)
-- [`fetch` moved the stored deadline, and dropped unsent settings](bug-fetch-moves-deadline.md)
-- [`fetch` of several clusters asked the first run's masters for all](bug-fetch-uses-first-cluster.md)
-- [`fetch` of several clusters used a result that another command had replaced](bug-fetch-uses-replaced-result.md)
-- [`fetch` turned an executable result of Ctrl-C into `cancelled`](bug-fetch-turns-own-cancellation-into-remote.md)
-- [Filters and shorthand lost facts of a VM](bug-filters-and-shorthand-lost-facts.md)
-- [Five bugs of clients that were left open at first](bug-open-client-issues.md)
-- [Full masters that lacked packs had no leader after a restart](bug-full-members-elect-no-leader.md)
-- [Further disks and devices of a VM were ignored](bug-further-disks-and-devices.md)
-- [Further spellings of capacities, counts and rules were misread](bug-further-host-and-rule-misreads.md)
-- [Gigabits under `NIC` were taken for counts of adapters](bug-gigabits-under-nic.md)
-- [Host sizes, totals, merged groups and rules in the VM table were misread](bug-misplaced-sizes-totals-and-rules.md)
-- [Hosts files from an asset register were refused](bug-asset-register-refused.md)
-- [Hosts were overfilled despite a note, a ratio or a reservation](bug-capacity-lowered-by-another-column.md)
-- [Immovable VMs were taken for a system VM](bug-immovable-vms-as-system-vm.md)
-- [In a rolling upgrade, a foreign directory without runs erased all runs](bug-foreign-directory-without-runs.md)
-- [Inputs with a clean twin](bug-inputs-with-a-clean-twin.md)
-- [Large runs that expired in the queue exhausted the leader's heap](bug-expiring-queue-exhausts-leader.md)
-- [Limits, reservations and counts passed under other headers](bug-host-limits-under-other-headers.md)
-- [Links, adapters and features of hosts were refused](bug-devices-and-features-of-hosts-refused.md)
-- [Locked and unclustered VMs were moved](bug-locked-and-unclustered-vms-move.md)
-- [Lost packs stayed unrepaired while the cluster was healthy](bug-lost-packs-stay-unrepaired.md)
-- [Maintenance after the first word passed](bug-maintenance-after-the-first-word.md)
-- [Masters on one machine confirmed its wrong clock](bug-masters-share-one-wrong-clock.md)
-- [Masters whose fsyncs took 200 ms elected no leader](bug-slow-disks-elect-no-leader.md)
-- [Memory and traffic of a stopped VM counted as storage](bug-memory-counted-as-storage.md)
-- [Memory was not planned although both files had it](bug-demand-header-taken-for-usage.md)
-- [Merged group cells passed beside a count column](bug-merged-groups-beside-count.md)
-- [Names of partners were read as groups](bug-partners-read-as-groups.md)
-- [New checks refused harmless VM tables](bug-descriptive-vm-columns-refused.md)
-- [New VMs went to another hall or datacenter](bug-new-vm-in-another-hall.md)
-- [New VMs went to hosts of another datacenter](bug-site-check-bypassed.md)
-- [New VMs were placed in another location](bug-new-vms-of-another-location.md)
-- [`next-hosts.csv` dropped `Location`](bug-next-hosts-drops-location-column.md)
-- [`next-hosts.csv` had the planner's sizes and states](bug-next-hosts-derived-facts.md)
-- [next-hosts.csv was refused with a limit on pods or a filter on standalone hosts](bug-next-hosts-refused-with-pods-or-standalone-filter.md)
-- [Notes and irregular layouts hid the restrictions of an unread sheet](bug-unread-sheet-notes-and-layouts.md)
-- [One anti-affinity group was read as two](bug-anti-affinity-group-split.md)
-- [One cluster's damaged directory blocked the commands on all others](bug-damaged-cluster-blocks-the-others.md)
-- [One cluster's damaged directory hid the status of all](bug-damaged-cluster-blocks-status.md)
-- [One damaged pack made `resume` write round 0 and cancel the cluster's run](bug-damaged-pack-overwrites-result.md)
-- [One directory of another cluster replaced all runs](bug-directory-of-another-cluster.md)
-- [One directory's `--max-gap` replaced another's by mistake](bug-max-gap-changes-apply-out-of-order.md)
-- [One exact match disabled the check of a filter](bug-partial-filter-match.md)
-- [One failed append blocked a follower](bug-failed-append-blocks-a-follower.md)
-- [One failed deletion of an obsolete segment made the log unloadable](bug-failed-purge-leaves-a-gap.md)
-- [One failed read made a master skip its snapshot](bug-failed-read-skips-the-snapshot.md)
-- [One failed `stat` deleted the open log segment](bug-failed-stat-deletes-the-log.md)
-- [One failed `stat` made a master forget its term and vote](bug-failed-stat-forgets-the-vote.md)
-- [One fast clock deleted new runs](bug-one-fast-clock-deletes-runs.md)
-- [One faulty Slurm node used up the retries of most tasks](bug-slurm-faulty-node.md)
-- [One killed element excluded its healthy node](bug-killed-element-excludes-healthy-node.md)
-- [One master without space for its log left the cluster without a leader](bug-full-member-blocks-a-restart.md)
-- [One name in two spellings became two](bug-label-with-zeros-or-a-period.md)
-- [One stalled commit, or two slow launches, ended a run long before its deadline](bug-stall-ends-run-early.md)
-- [One stalled fsync left a resume no time to search](bug-one-stall-ends-search.md)
-- [One stalled proof check blocked all submissions](bug-stalled-job-blocks-submissions.md)
-- [One unreadable segment prevented a master's start](bug-unreadable-segment-prevents-start.md)
-- [One VM switched off the check of locations](bug-one-vm-hides-other-location.md)
-- [Only the last of two limits on VMs applied](bug-repeated-limit-on-vms.md)
-- [Open: a run of an earlier release gets another placement in a new directory](bug-earlier-run-in-new-directory.md)
-- [Open: the loss of `result.pb` and a second file replaces the plan](bug-two-lost-files-replace-plan.md)
-- [Open: the totals and `status` state different stop reasons](bug-totals-differ-from-status.md)
-- [Ordinary columns were refused](bug-ratings-limits-and-host-copies-refused.md)
-- [Ordinary hosts files were refused](bug-ordinary-hosts-refused.md)
-- [Partly received submissions exhausted the leader's direct memory](bug-partial-requests-exhaust-direct-memory.md)
-- [Percentages were fractions beside a capacity of 80](bug-percentages-beside-a-capacity-of-80.md)
-- [PowerShell's `$null` was a group](bug-powershell-null-as-group.md)
-- [Proxmox's CPU usage was planned as cores](bug-proxmox-cpu-usage-planned.md)
-- [Quadratic and repeated work after the cutoff](bug-quadratic-output.md)
-- [Rack codes and a pinned kernel were refused](bug-rack-code-and-version-pin-refused.md)
-- [Replaced snapshots stayed on the disk](bug-replaced-snapshots-stay.md)
-- [`resume --backend local` left a killed driver's array in the queue](bug-slurm-array-left-queued.md)
-- [`resume` and `fetch` undid an edit of `next-hosts.csv`](bug-edited-next-hosts-overwritten.md)
-- [`resume` could recreate a deleted run](bug-deleted-id-is-forgotten.md)
-- [`resume` damaged a snapshot that was made of hard links](bug-resume-changes-linked-snapshot.md)
-- [`resume` discarded an edit of `next-hosts.csv` although the plan was the same](bug-resume-discards-edit-of-next-hosts.md)
-- [`resume` exited with 0 beside files that said `storage_missing`](bug-stored-outcome-changed-by-the-search-for-targets.md)
-- [`resume` exited with 0 for the unordered moves of 0.1.0](bug-unordered-moves-are-executable.md)
-- [`resume` of a copy cancelled the original's Slurm array](bug-copy-cancels-slurm-array.md)
-- [`resume` of several clusters gave each the first one's backend](bug-resume-gives-first-backend.md)
-- [`resume` removed a raised `--max-worker-seconds` that the run had never reached](bug-raised-worker-limit-removed.md)
-- [`resume` reopened an optimal run, and waited in the queue for a result that existed](bug-resume-reopens-finished-run.md)
-- [`resume` returned the result of a deadline that another directory had extended](bug-resume-returns-result-of-former-deadline.md)
-- [Rounded demands overloaded a host during moves or beside a stopped VM](bug-rounded-loads-during-moves.md)
-- [Rounding gave a placement above the exact capacity](bug-rounding-overloads-a-host.md)
-- [Row numbers and other attributes of both files were refused](bug-shared-attribute-refused.md)
-- [Rules and host states in cell comments were ignored](bug-cell-comments-unread.md)
-- [Rules that name a host or another VM were ignored](bug-rule-that-names-a-host-or-vm.md)
-- [`Run.solve` in a parallel stream hung until its deadline](bug-solve-in-common-pool-hangs.md)
-- [Runs of release 0.1.0 aged from their deadline](bug-age-of-old-runs.md)
-- [Runs that needed no search ended as `not_searched`](bug-not-searched-without-need.md)
-- [Several restrictions passed as attributes](bug-witness-and-other-hints.md)
-- [Sheets of hosts under other names were not compared](bug-hosts-sheet-not-recognized.md)
-- [Sheets of rules were missed, and refused after they were copied](bug-rules-sheet-not-recognized.md)
-- [Shifted rows passed if they were the majority](bug-shifted-majority-accepted.md)
-- [Slow votes missed every election](bug-slow-votes-miss-the-election.md)
-- [Slurm ran the tasks of a command that had ended](bug-paused-controller-keeps-tasks.md)
-- [Sockets under `CPU` were planned as cores without `Cores` or `--host`](bug-sockets-beside-memory.md)
-- [`solve` wrote no result beside several displaced stopped VMs](bug-displaced-vms-fail-the-audit.md)
-- [`solve()` of a submitted run returned round 0 after its deadline](bug-solve-after-submit-returns-round-zero.md)
-- [Speculative attempts got no Slurm element](bug-speculation-gets-no-element.md)
-- [Standalone hosts and replica servers were joined](bug-vm-table-shows-separate-hosts.md)
-- [Standalone hosts formed one cluster](bug-standalone-hosts-joined.md)
-- [Standard host exports were refused](bug-proxmox-and-hyper-v-hosts-refused.md)
-- [Statistics, plans and contracts were refused as restrictions](bug-statistics-and-contracts-refused.md)
-- [`status` added a foreign run to the totals](bug-status-sums-foreign-run.md)
-- [`status` and `list` said optimal for a plan that was not the delivered one](bug-status-claims-unselected-plan.md)
-- [`status DIR` said `running` for a stopped run while `DIR` was locked](bug-status-of-locked-directory.md)
-- [`status` exited with 0 although its output was lost](bug-query-with-unwritable-output.md)
-- [`status` failed beside a starting `resume --backend local`](bug-status-reads-settings-twice.md)
-- [`status` reported a result that the joined files did not hold](bug-status-ignores-stale-totals.md)
-- [Stopped rows hid the unlisted running VMs of a host](bug-stopped-rows-hide-unlisted-vms.md)
-- [Stopped VMs were relocated to hosts without storage](bug-stopped-vm-relocated-to-a-diskless-host.md)
-- [Stopped VMs without a target delayed the result by minutes](bug-stopped-vms-without-a-target-delay-the-result.md)
-- [Storage in both files was neither planned nor refused](bug-storage-under-other-headers.md)
-- [Storage named `vm_space` counted as slots](bug-storage-named-after-vm.md)
-- [`submit()` and then `solve()` overwrote `run.pb` after an outage](bug-submit-then-solve-overwrites-run.md)
-- [Sums, maintenance windows and removed VMs were refused](bug-sums-and-windows-refused.md)
-- [Terminal characters split a group](bug-terminal-characters-split-a-group.md)
-- [Text after the items of a .vbp file was ignored](bug-vbp-lower-case-setting.md)
-- [The advice after a failed command on several clusters was wrong](bug-advice-after-failed-fleet-command.md)
-- [The advice for a dividing column of the hosts file was refused](bug-advice-for-hosts-zone-refused.md)
-- [The advised headroom let moves use a host's reservation](bug-moves-used-a-host-reservation.md)
-- [The backup of a healthy follower lacked its last packs](bug-backup-lacks-last-packs.md)
-- [The cell `disabled` under the header `Disabled` left a host on](bug-disabled-flag-read-inverted.md)
-- [The checkers accepted an `unplanned.csv` that contradicted the outcome](bug-unplanned-file-contradicts-outcome.md)
-- [The cluster was healthy while a follower could store no pack](bug-healthy-with-failing-pack-writes.md)
-- [The colors of `grep` split a group](bug-grep-colors-split-a-group.md)
-- [The count, pin and groups of rows that are not placed were ignored](bug-rules-of-unplanned-rows.md)
-- [The driver planned for workers of another code version](bug-driver-counts-other-versions.md)
-- [The exchange that frees a stopped VM's storage exceeded `--max-moves`](bug-storage-exchange-exceeds-max-moves.md)
-- [The exit status differed from the stored outcome](bug-exit-status-differs-from-stored-outcome.md)
-- [The fourth partial migration round could not be made up for](bug-fourth-partial-round-is-final.md)
-- [The headroom balancer's sum could depend on the JDK](bug-risk-sum-depends-on-jdk.md)
-- [The host of a running VM could be powered off](bug-running-vm-on-an-unknown-host.md)
-- [The intact plan of 0.1.0 was replaced](bug-plan-of-first-release-replaced.md)
-- [The leader kept any number of unanswered calls](bug-unbounded-pending-calls.md)
-- [The next night used a host that no one had added](bug-added-host-of-unexecuted-plan.md)
-- [The option beside a trade-off did not select it](bug-trade-off-option-under-a-price.md)
-- [The pool root was solved again in every round](bug-pool-root-repeats.md)
-- [The queue of submissions never recovered from an outage](bug-upload-queue-after-outage.md)
-- [The relocations that exit status 10 requires first overfilled a host](bug-early-relocations-overfill-a-host.md)
-- [The reserve ignored large inputs, many clusters, slow disks and a busy client](bug-reserve-ignores-size-disk-and-load.md)
-- [The `resume` of a final result did not store a new `--cluster`](bug-final-resume-drops-new-cluster.md)
-- [The `resume` of a killed solve of several clusters removed `--max-rounds`](bug-interrupted-fleet-loses-limit.md)
-- [The `resume` of an optimal result did not store a new `--cluster`](bug-optimal-resume-drops-new-cluster.md)
-- [The same targets give exit status 0 or 9 by the order of the rows](bug-missing-storage-judged-too-early.md)
-- [The search of a certificate with cuts was not charged](bug-cut-proof-not-charged.md)
-- [The second night moved VMs between platforms](bug-next-hosts-drops-platforms.md)
-- [The second night overloaded a host with a system VM](bug-system-vm-on-the-second-night.md)
-- [The Slurm backend deleted a user's files and cancelled jobs of their names](bug-slurm-deletes-user-files.md)
-- [The snapshot of a deposed leader reverted a follower's members](bug-deposed-leader-reverts-members.md)
-- [The spare of an executed plan was refused on the next night](bug-added-spare-refused.md)
-- [The status of an account stopped a running VM](bug-account-status.md)
-- [The system tests ignored uncaught exceptions](bug-system-tests-ignored-uncaught-exceptions.md)
-- [The time for a fleet's output was reserved twice](bug-fleet-reserve-counted-twice.md)
-- [The total in a column of usage was not read](bug-capacity-in-a-usage-column.md)
-- [The total of a host's VMs was read as its capacity](bug-demand-total-read-as-capacity.md)
-- [The upgrade of a single master takes its idle time off the age of its runs](bug-upgrade-of-a-single-master-lowers-ages.md)
-- [The upper row of a header was dropped with its rule](bug-upper-header-row-dropped.md)
-- [The VM table kept a standalone host's folder as its cluster](bug-standalone-parent-in-vm-table.md)
-- [Thousands were still read as fractions](bug-irregular-thousands.md)
-- [Three new checks refused ordinary VM tables](bug-new-checks-refused-ordinary-tables.md)
-- [Titles and descriptions were refused](bug-titles-and-descriptions-refused.md)
-- [Transient read errors discarded the log of a running master](bug-read-errors-discard-a-running-log.md)
-- [Two forms of a limit on VMs were lost](bug-limit-on-vms-with-a-remark.md)
-- [Two kinds of output directory made every Slurm element fail](bug-slurm-output-paths.md)
-- [Two old directories outvoted the current one after an upgrade](bug-old-directories-outvote-the-current-one.md)
-- [Uncalculated formulas were read as 0, or as no pin](bug-uncalculated-formulas.md)
-- [Under `--rvtools`, a host of 255.631 GiB had 255,631 GiB](bug-rvtools-enlarged-other-hosts-files.md)
-- [Unedited exports were refused](bug-standard-exports-refused.md)
-- [Units in number formats were dropped](bug-unit-in-number-format.md)
-- [`verify --input` blamed the release for a missing hosts file](bug-verify-blames-the-release.md)
-- [`verify --input` rejected a correct run of 0.3.0](bug-release-missing-from-known-versions.md)
-- [`verify` accepted a stopped VM's own host as its target](bug-own-host-verifies-as-a-target.md)
-- [`verify` rejected an intact result of 0.4.0 or 0.5.0 that missed a limit](bug-verify-derives-other-targets.md)
-- [`verify` rejected the result of a 0.2.0 client whose leader had been upgraded](bug-verify-rejects-earlier-client.md)
-- [`verify` reported an intact run as damaged beside a `resume`](bug-verify-beside-resume.md)
-- [VMs above the header were dropped](bug-vms-above-header-dropped.md)
-- [VMs and rules in another sheet were ignored](bug-other-sheet-with-other-headers.md)
-- [VMs moved between the CPU vendors that their table named](bug-cpu-vendor-in-vm-table.md)
-- [VMs moved between vCenters and hypervisors under other headers](bug-vcenter-under-other-headers.md)
-- [VMs moved into another cluster or onto a standalone host](bug-host-joins-the-only-cluster.md)
-- [VMs moved onto a host whose VMs were all in an unknown state](bug-unknown-states-of-a-lost-host.md)
-- [VMs moved to hosts that cannot run or receive them](bug-moves-between-platforms.md)
-- [VMs moved to reserved, retired and unreachable hosts](bug-further-host-restrictions.md)
-- [With dense groups, tasks ran for many times their budget and ignored their interrupt](bug-dense-groups-overrun-tasks.md)
-- [With unequal hosts, commands claimed proofs that the input refuted](bug-claims-for-unequal-hosts.md)
-- [Without `result.pb`, intact tables were replaced](bug-missing-record-replaces-plan.md)
-- [Workbooks with a harmless sheet of hosts were refused](bug-harmless-host-sheets-refused.md)
-- [Worker logs and Slurm jobs were written to a moved directory's former path](bug-logs-and-jobs-follow-the-path.md)
-- [Writing a result again changed its verdict on the moves](bug-rewrite-changes-verdict-on-moves.md)
-- [Wrong credentials left a directory behind on an overloaded client](bug-credentials-probe-under-load.md)
-- [Years and counts of parts were taken for capacities](bug-year-or-count-taken-for-a-capacity.md)
+[The index of bugs](bugs/README.md) lists the entries on single bugs.

@@ -26,7 +26,7 @@ These were decided by argument, and only the chosen ones were built.
 ## Storage for stopped VMs
 
 A VM without a target was tested for storage at the time of its row, so the order of the rows decided between exit status 0 and 9. A second test after all rows
-had been [tried and undone](bug-missing-storage-judged-too-early.md), because the other rows take storage that they need not.
+had been [tried and undone](bugs/missing-storage-judged-too-early.md), because the other rows take storage that they need not.
 
 Now the judgement is made once, from the complete targets: the VMs without one must fit together into what is left. The search for targets knows this goal, and reserves
 storage for such VMs on hosts that their groups deny. The strategies only propose.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Since [a suspension counts for deadlines](bug-suspended-single-master-stops-the-clock.md), a hardware clock that jumped ahead while a single master was suspended ended all its open runs. The kernel adds that clock's
+Since [a suspension counts for deadlines](bugs/suspended-single-master-stops-the-clock.md), a hardware clock that jumped ahead while a single master was suspended ended all its open runs. The kernel adds that clock's
 difference to both the wall clock and the uptime, so one machine cannot tell a jump from a long suspension.
 
 ## Options

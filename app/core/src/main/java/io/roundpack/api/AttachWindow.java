@@ -11,7 +11,7 @@ import java.time.Duration;
 
 /**
  * The time that a command has for collecting its cluster's rounds, however early its cutoff is. That is as necessary as round 0,
- * but an outage ends it. See journal/bug-short-deadline-precedes-connection.md.
+ * but an outage ends it.
  *
  * @param connectDeadline applies while it is unknown if the cluster has a leader
  * @param copyDeadline applies while the leader is reachable

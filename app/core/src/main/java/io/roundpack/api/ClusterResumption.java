@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One resume of a run on its cluster, which takes effect once however often it is attempted. It applies the unsent changes
- * of run.pb to the limits that the cluster has. See journal/bug-repeated-resume-undoes-cancel.md.
+ * of run.pb to the limits that the cluster has.
  */
 final class ClusterResumption {
     private final ClusterClient client;

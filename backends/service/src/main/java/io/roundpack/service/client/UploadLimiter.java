@@ -18,7 +18,7 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Limits the bytes of the submissions that this process sends to one cluster at once. They share a link, so without a limit all of them
- * reach their timeout unfinished. See journal/bug-concurrent-submissions-time-out-together.md.
+ * reach their timeout unfinished.
  */
 final class UploadLimiter {
     /** A link of 2 Mbit/s carries this within the default timeout. */

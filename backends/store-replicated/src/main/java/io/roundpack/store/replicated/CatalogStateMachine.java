@@ -301,7 +301,7 @@ final class CatalogStateMachine extends BaseStateMachine {
         return snapshot == null ? RaftLog.INVALID_LOG_INDEX : snapshot.getIndex();
     }
 
-    /** After an I/O error Ratis reports no snapshot or an older one. See journal/bug-failed-read-skips-the-snapshot.md. */
+    /** After an I/O error Ratis reports no snapshot or an older one. */
     private void loadSnapshot() throws IOException {
         Path latestFile = logStorage.findLatestSnapshot().orElse(null);
         if (latestFile != null) {

@@ -9,7 +9,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The cluster that this master's data directory belongs to. Every probe reply, Raft request and upload that this master
  * receives passes this class, since Raft would merge the logs of two clusters. {@link OriginVerifier} decides on the
- * origin. Thread-safe. See journal/bug-directory-of-another-cluster.md.
+ * origin. Thread-safe.
  */
 final class ClusterIdentity {
     private static final Logger LOGGER = LoggerFactory.getLogger(ClusterIdentity.class);

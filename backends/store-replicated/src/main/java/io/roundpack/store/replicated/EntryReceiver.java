@@ -34,7 +34,7 @@ final class EntryReceiver {
         return submitRequest(request);
     }
 
-    /** Ratis would keep the later entries, but forget their members. See journal/bug-duplicate-append-reverts-members.md. */
+    /** Ratis would keep the later entries, but forget their members. */
     private AppendEntriesReplyProto acknowledgeDuplicate(AppendEntriesRequestProto request, TermIndex lastEntry)
             throws IOException {
         AppendEntriesReplyProto reply = submitRequest(request.toBuilder()
@@ -50,7 +50,7 @@ final class EntryReceiver {
                 : reply;
     }
 
-    /** After one failed append Ratis fails every later one. See journal/bug-failed-append-blocks-a-follower.md. */
+    /** After one failed append Ratis fails every later one. */
     private AppendEntriesReplyProto submitRequest(AppendEntriesRequestProto request) throws IOException {
         failureCheck.checkCondition();
         boolean raisesTerm = request.getLeaderTerm() > division.getInfo().getCurrentTerm();

@@ -9,7 +9,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Ends a term in which the leader can never reach a follower, or is restoring packs that a follower holds. A higher term is
  * safe at any time, and its leader starts afresh.
- * One thread calls this class. See journal/bug-higher-term-blocks-readmission.md.
+ * One thread calls this class.
  */
 final class LeaderWatchdog {
     private static final Logger LOGGER = LoggerFactory.getLogger(LeaderWatchdog.class);
@@ -49,7 +49,7 @@ final class LeaderWatchdog {
         }
     }
 
-    /** See journal/bug-restoring-leader-blocks-the-cluster.md. */
+    /** A leader serves nothing while it restores packs, so it ends its term once another master can lead. */
     private void checkRestore(RaftNode node) {
         if (node.getGuard().isCaughtUp()
                 || !node.isLeaderReady()

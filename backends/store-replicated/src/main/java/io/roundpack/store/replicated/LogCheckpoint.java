@@ -16,7 +16,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 
 /**
  * Hard links to the files of the log while Ratis loads it. Ratis takes a file that it cannot examine for an
- * absent or empty one, and then deletes it or the whole log. See journal/bug-failed-stat-deletes-the-log.md.
+ * absent or empty one, and then deletes it or the whole log.
  */
 final class LogCheckpoint {
     private static final String DIRECTORY_PATTERN = "checkpoint_\\d+_-?\\d+";

@@ -18,7 +18,7 @@ import org.apache.ratis.util.MD5FileUtil;
 
 /**
  * Checks that a running master could restart from its log and snapshot, which Ratis serves from memory. One thread calls
- * {@link #scrubLog}. See journal/bug-log-damaged-under-a-running-master.md.
+ * {@link #scrubLog}.
  */
 final class LogScrubber {
     private static final Duration MIN_INTERVAL = Duration.ofSeconds(1);

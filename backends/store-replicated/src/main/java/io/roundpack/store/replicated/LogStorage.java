@@ -38,8 +38,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What the files of Ratis need for a crash or a power loss, and Ratis does not do itself. Thread-safe. See
- * journal/bug-torn-log-write.md.
+ * What the files of Ratis need for a crash or a power loss, and Ratis does not do itself. Thread-safe.
  */
 final class LogStorage {
     /** A log that cannot be opened, read or written may be intact, as when the process has no file descriptor left. */
@@ -291,8 +290,7 @@ final class LogStorage {
     }
 
     /**
-     * Ratis truncates a closed segment before it renames it, and later derives the name from the content. See
-     * journal/bug-interrupted-log-truncation.md.
+     * Ratis truncates a closed segment before it renames it, and later derives the name from the content.
      */
     private void renameTruncatedSegments() throws IOException {
         List<LogSegmentFile> segments = LogSegmentFile.listSegments(logDirectory);

@@ -8,7 +8,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** Detects a read of a pack that hangs in a call of the leader. Thread-safe. See journal/bug-hanging-read-keeps-leading.md. */
+/** Detects a read of a pack that hangs in a call of the leader. Thread-safe. */
 final class ReadWatchdog {
     static final Duration CHECK_INTERVAL = Duration.ofMillis(200);
 

@@ -13,8 +13,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 
 /**
  * The writer of each term, and the indexes that are known to be committed in it. Within one cluster these facts never
- * change, so no two of its masters contradict each other, however old a disk is. Thread-safe. See
- * journal/bug-restored-copy-beside-a-lagging-master.md.
+ * change, so no two of its masters contradict each other, however old a disk is. Thread-safe.
  */
 final class TermHistory {
     static final int MAX_TERM_COUNT = 10_000;

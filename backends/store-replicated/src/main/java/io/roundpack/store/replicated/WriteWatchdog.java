@@ -7,7 +7,7 @@ import java.util.Optional;
 
 /**
  * Reloads the log of a leader or a candidate that a write holds up, so that another election can take place. A single
- * master only reports the write. One thread calls {@link #checkWrites}. See journal/bug-stalled-leader-keeps-leading.md.
+ * master only reports the write. One thread calls {@link #checkWrites}.
  */
 final class WriteWatchdog {
     static final Duration CHECK_INTERVAL = Duration.ofMillis(200);
