@@ -51,7 +51,7 @@ class RunLifecycleTest extends MasterFixture {
         assertThat(client.cancelRun("run").getStop().getReason()).isEqualTo(StopReason.CANCELLED);
         client.deleteRun("run");
 
-        assertThatThrownBy(() -> client.getRunStatus("run")).hasMessageContaining("has no run");
+        assertThatThrownBy(() -> client.getRunStatus("run")).hasMessageContaining("has been deleted");
     }
 
     @Test
