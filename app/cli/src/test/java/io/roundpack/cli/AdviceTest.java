@@ -106,6 +106,7 @@ class AdviceTest {
             Host State                  | Connected  | Not Responding          | b:IMMOVABLE
             anti_affinity               | db         | db                      | a:db b:db
             tags                        | web=1;pin  | plb_anti_affinity_db x  | a:pinned b:db
+            tags                        | web        | no-drs                  | b:pinned
             PossibleOwners              | h1;h2      | h2                      | a:h1 a:h2 b:h2
             Parent Cluster              | prod       | test                    | clusters=2
             """)
@@ -154,6 +155,18 @@ class AdviceTest {
             Owner        | ann       | bob                    | name,Model ; h1,Xeon ; h2,EPYC
             Owner        | ann       | bob                    | name,state ; h1,on ; h2,broken
             Owner        | ann       | bob                    | name,labels ; h1,zone=a ; h2,zone=b
+            Owner        | ann       | bob                    | name,Notes ; h1, ; h2,back to the vendor on Friday
+            Owner        | ann       | bob                    | name,Purpose ; h1,DMZ ; h2,General
+            Owner        | ann       | bob                    | name,Version ; h1,6.5.0 ; h2,8.0.2
+            Owner        | ann       | bob                    | name,Location ; h1,Tokyo ; h2,Osaka
+            Licence      | oracle    | ''                     | name,Licences ; h1,oracle;sql ; h2,
+            VLAN         | 10        | 20                     | name,VLANs ; h1,10 ; h2,10;20
+            Constraints  | Oracle    | ''                     | ''
+            HA partner   | b         | a                      | ''
+            Change freeze | no       | yes                    | ''
+            Farm         | north ; c,1,h1,north | south       | ''
+            Owner        | ann       | bob                    | name,labels ; h1, ; h2,maintenance=true
+            disk         | 10        | 20                     | name,CapacityGB ; h1,25 ; h2,25
             """)
     void adviceDoesNotIgnoreAPossibleRestriction(String header, String first, String second, String hosts)
             throws IOException {
@@ -162,6 +175,30 @@ class AdviceTest {
         arguments.addAll(splitAdvice(getRefusal(arguments)));
 
         assertThat(getRefusal(arguments)).contains("Needs a decision").doesNotContain("\n  --");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Name,Host,NumCpu,CoresPerSocket ; a,h1,2,2 ; b,h2,4,1         | Name,Serial,Rack,Model,IP ; h1,A,R1,R640,10.0.0.1 ; h2,B,R2,R650,10.0.0.2 | ''
+            VMName,ComputerName,cpu,State ; a,h1,1,Running ; b,h2,1,Off   | ComputerName,LogicalProcessorCount ; h1,8 ; h2,8 | b:STOPPED
+            name,cpu,node,uptime,CPU Usage ; a,1,h1,5,2% ; b,1,h2,7,3%    | node,uptime,CPU Usage ; h1,9,5% ; h2,8,6%        | ''
+            name,cpu,Host,Availability Zone ; a,1,h1,east ; b,1,h2,west   | name ; h1 ; h2                                   | clusters=2
+            name,cpu,Host,Zone ; a,1,h1,east ; b,1,h2,west                | name,Zone ; h1,east ; h2,west ; h3,west          | clusters=2
+            name,cpu,Host,Zone,Cluster Name ; a,1,h1,east,x ; b,1,h2,west,y | ''                                             | clusters=2
+            """)
+    void ordinaryExportNeedsOneStep(String vms, String hosts, String expectedRules) throws IOException {
+        List<String> arguments = writeFiles(vms, hosts);
+        arguments.addAll(splitAdvice(getRefusal(arguments)));
+
+        assertThat(describeRules(readInput(arguments))).isEqualTo(expectedRules);
+    }
+
+    @Test
+    void filterDeclaresItsStatesIfNoVmHasAHost() throws IOException {
+        List<String> arguments = writeFiles("name,cpu,Powerstate ; a,1,poweredOn ; b,1,poweredOff", "");
+        arguments.add("--exclude=Powerstate=poweredOff");
+
+        assertThat(readInput(arguments).get(0).getVms()).extracting(Vm::name).containsExactly("a");
     }
 
     @Test

@@ -43,7 +43,7 @@ public final class Aliases {
     record Alias(Pattern header, String field, Values values, String value) {}
 
     static final String PROTECTION =
-            ".*(donot|dont|never)(move|migrate|evict|disrupt|vmotion).*|no(move|migrate|migration|vmotion)|(is)?(im|un|non|not)(move?able|migratable)";
+            ".*(donot|dont|never)(move|migrate|evict|disrupt|vmotion|touch).*|no(move|migrate|migration|vmotion|drs)|(is)?(im|un|non|not)(move?able|migratable)";
     static final String MOBILITY =
             ".*safetoevict|(is|live|can|allow)*(move?able|migratable|evictable)|(can|allow)(be|live)?(moved?|migrated?|migration|vmotion)"
                     + "|(live)?(migration|vmotion)(allowed|possible)";
@@ -56,7 +56,7 @@ public final class Aliases {
     private static final List<Alias> SHARED = List.of(
             createAlias("(parent|vm|host|compute|vsphere|vmware|esxi?)?cluster" + IDENTIFIER, "cluster"),
             createAlias("(parent)?datacent(er|re)" + IDENTIFIER, "datacenter"),
-            createAlias("(parent)?vcenter(name|server|ip|fqdn)?|visdkserver", "vcenter"),
+            createAlias("(parent)?vcenter(name|server|ip|fqdn)?|visdkserver|viserver", "vcenter"),
             createAlias(
                     "(num(ber)?(of)?|total|physical|provisioned|virtual|logical)?(v?cpus?|cores|cpucores|processors?)(count|total|requests?|req)?"
                             + UNIT + "|maxcpu",
@@ -73,7 +73,7 @@ public final class Aliases {
             createAlias("(vm|virtualmachine|instance|server|pod|guest|machine|display)(name)?|namelabel", "name"),
             createAlias("(vm|instance)?(uu)?id", "id"),
             createAlias(
-                    "(current|esxi?|vm|parent|compute|osextsrvattr)?(host|node|hypervisor)(name|hostname)?|residenton|runningon|runson",
+                    "(current|esxi?|vm|parent|compute|osextsrvattr)?(host|node|hypervisor)(name|hostname)?|computername|residenton|runningon|runson",
                     "current_host"),
             createAlias(
                     "(vm|instance|replica|pod|server)count|countvms|copies|quantity|qty|multiplicity|demand|(num(ber)?|no|desired)?(of)?(replicas|instances|vms|servers)",
@@ -126,7 +126,7 @@ public final class Aliases {
             createAlias(SITE + IDENTIFIER, "uniform"));
 
     private static final List<Alias> HOSTS = List.of(
-            createAlias("(esxi?|vm|hypervisor)?(host|node|hypervisor|server)(name)?|namelabel", "name"),
+            createAlias("(esxi?|vm|hypervisor)?(host|node|hypervisor|server|computer)(name)?|namelabel", "name"),
             createAlias(
                     "(host|node|connection|power|runtime|resource|admin|service)*(state|status)|zustand|estado|.tat|(scheduling)?eligibility|binary",
                     "state",
@@ -150,6 +150,17 @@ public final class Aliases {
             createAlias(
                     ".*(ratio|overcommit|reserv(ed|ation)|allocatable|usable|taints?|limit|hosttags|availableto|poweron|wakeon|quorum|votes).*|max(?!cpu|mem|disk).+",
                     REVIEW));
+
+    /** Headers of the VM table that may hold a rule, but also a mere description. */
+    private static final Pattern POSSIBLE_RULE = Pattern.compile(
+            ".*(licen[cs]|lizenz|constraint|restrict|require|tolerations|traits|freeze|frozen|exclu[ds]|exempt|device|partner|drsgroup|consolidat(e|ion)$).*"
+                    + "|(ha|cluster)?(peer|pair)s?|(not|never)with|taskstate|(volume|storage)(type|class)|(local|shared)(storage|disks?)");
+
+    /** Headers under which hosts may differ although they can take each other's VMs. */
+    private static final Pattern DESCRIPTION = Pattern.compile(
+            ".*(serial|servicetag|asset|address|model|vendor|manufacturer|bios|firmware|rack|slot|chassis|enclosure|position|owner|contact"
+                    + "|purchase|warranty|created|uptime|boottime|year|cost|price|hostname|fqdn|backup).*"
+                    + "|.*(id|ip|ipv[46]|mac|url|number)|no|item|seq|os|app(lication)?|folder|age|build|location|standort|displayname|ilo|idrac|ipmi|bmc");
 
     /** Words with which free text restricts a VM or a host. */
     private static final Pattern VM_RESTRICTION = Pattern.compile(
@@ -218,6 +229,14 @@ public final class Aliases {
                         alias.values != Values.NONE || alias.field.endsWith("group") || alias.field.equals(REVIEW));
     }
 
+    static boolean isPossibleRuleHeader(String header) {
+        return POSSIBLE_RULE.matcher(simplifyText(header)).matches();
+    }
+
+    static boolean isDescriptionHeader(String header) {
+        return DESCRIPTION.matcher(simplifyText(header)).matches();
+    }
+
     static boolean mentionsRestriction(TableKind table, String text) {
         if (table == TableKind.HOSTS) {
             return HOST_RESTRICTION.matcher(text).find();
@@ -228,7 +247,7 @@ public final class Aliases {
     }
 
     /** Returns the canonical resource of which {@code header} is an alias. */
-    static Optional<String> findResource(String header) {
+    public static Optional<String> findResource(String header) {
         return findAlias(TableKind.HOSTS, header).map(Alias::field).filter(ResourceKind.CANONICAL_KINDS::containsKey);
     }
 

@@ -9,13 +9,12 @@ import com.google.common.collect.Streams;
 import com.google.common.primitives.Doubles;
 import io.roundpack.formats.binding.TableKind;
 import io.roundpack.formats.binding.Undeclared;
-import io.roundpack.formats.table.Flags;
 import io.roundpack.formats.table.NumberParser;
 import io.roundpack.formats.table.QuantityText;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -27,10 +26,9 @@ record ColumnDoubts(SuggestedFields fields) {
     static final String RULE =
             "it may restrict the plan. If it does, state that with pinned, a group, allowed_hosts, required_labels, a host's state or keep_on, or --min-hosts.";
 
-    private static final String DIVISION =
-            "VMs may be unable to move between the hosts that differ in it. Map it to cluster.";
+    static final String DIVISION = "VMs may be unable to move between the hosts that differ in it. Map it to cluster.";
 
-    /** With fewer VMs that repeat the value of their host, a column often has one value on each host by coincidence. */
+    /** With fewer VMs that repeat the value of their host, a descriptive column often has one value on each host by coincidence. */
     private static final int MIN_REPEATED_COUNT = 5;
 
     /** The first distinct values show whether a column holds hosts or states. */
@@ -62,11 +60,25 @@ record ColumnDoubts(SuggestedFields fields) {
         if (continuesColumn(column)) {
             return Optional.of("it has no header, and may continue the column before it. Join the two.");
         }
-        return column.texts().stream().allMatch(QuantityText::isQuantity)
-                        && !column.texts().stream()
-                                .allMatch(text -> text.matches("[01]") && column.table() == TableKind.HOSTS)
-                ? findQuantityDoubt(column).or(() -> findHostAttributeDoubt(column))
-                : column.table() == TableKind.VMS ? findVmDoubt(column) : findHostDoubt(column);
+        boolean isQuantity = column.texts().stream().allMatch(QuantityText::isQuantity);
+        Optional<String> doubt = isQuantity ? findQuantityDoubt(column) : Optional.empty();
+        if (column.table() == TableKind.HOSTS) {
+            return doubt.or(() -> findHostDoubt(column, isQuantity));
+        }
+        if (Aliases.isPossibleRuleHeader(column.header()) && differsWithinCluster(column)) {
+            return Optional.of(RULE);
+        }
+        return isQuantity ? doubt.or(() -> findHostAttributeDoubt(column)) : findVmDoubt(column);
+    }
+
+    boolean differsWithinCluster(Undeclared.Column column) {
+        List<String> texts = fields.listCellTexts(column.table(), column.header());
+        List<String> clusters = fields.listTexts(column.table(), "cluster");
+        Map<String, String> firstTexts = new HashMap<>();
+        return IntStream.range(0, texts.size())
+                .anyMatch(index -> !firstTexts
+                        .computeIfAbsent(clusters.isEmpty() ? "" : clusters.get(index), cluster -> texts.get(index))
+                        .equalsIgnoreCase(texts.get(index)));
     }
 
     private boolean continuesColumn(Undeclared.Column column) {
@@ -82,11 +94,20 @@ record ColumnDoubts(SuggestedFields fields) {
         String key = simplifyText(column.header());
         TableKind otherTable = column.table() == TableKind.VMS ? TableKind.HOSTS : TableKind.VMS;
         if (!IDENTIFIER.matcher(key).matches()
+                && !key.matches(".*(used|usage|uptime).*")
+                && Aliases.findResource(column.header())
+                        .filter(fields::isPlanned)
+                        .isEmpty()
                 && fields.listHeaders(otherTable).stream()
                         .anyMatch(header -> simplifyText(header).equals(key))) {
             return Optional.of("both tables have it, so it may be a resource. Map it to one in both.");
         }
-        for (String resource : List.of("cpu", "memory")) {
+        // A host may have a capacity for which no VM has a demand, but a demand without its capacity can overload a
+        // host.
+        for (String resource : column.table() == TableKind.HOSTS
+                        && Aliases.findResource(column.header()).isEmpty()
+                ? List.of("cpu", "memory", "disk", "gpu", "iops", "network")
+                : List.of("cpu", "memory")) {
             if (fields.hasField(otherTable, resource)
                     && !fields.hasField(column.table(), resource)
                     && !fields.isPlanned(resource)
@@ -157,8 +178,9 @@ record ColumnDoubts(SuggestedFields fields) {
                 && QuantityText.isQuantity(column.texts().get(0))) {
             return Optional.of("it may be the size of the hosts. State that with --host or --hosts.");
         }
-        boolean isEvident = indexes.length - hostCount >= MIN_REPEATED_COUNT
-                || key.matches(".*(host|node|hypervisor|cluster|domain|zone|vcenter|parent|vendor|cpumodel).*");
+        boolean isEvident =
+                indexes.length - hostCount >= (Aliases.isDescriptionHeader(column.header()) ? MIN_REPEATED_COUNT : 1)
+                        || key.matches(".*(host|node|hypervisor|cluster|domain|zone|vcenter|parent|vendor|cpumodel).*");
         if (key.matches("(host|node|hypervisor).*") && column.texts().stream().anyMatch(ValueAliases::closesHost)) {
             return Optional.of(RULE);
         }
@@ -167,21 +189,19 @@ record ColumnDoubts(SuggestedFields fields) {
                 : Optional.empty();
     }
 
-    private Optional<String> findHostDoubt(Undeclared.Column column) {
-        Set<String> texts = new HashSet<>(fields.listCellTexts(TableKind.HOSTS, column.header()));
-        if (texts.size() < 2) {
-            return Optional.empty();
-        }
-        if (texts.stream().allMatch(text -> text.isEmpty() || Flags.isTrue(text) || Flags.isFalse(text))
-                || texts.stream().anyMatch(ValueAliases::closesHost)) {
-            return Optional.of("it may keep VMs off a host. Map it to state, schedulable or label.");
-        }
-        return texts.stream()
-                                .flatMap(text -> Aliases.findPlatform(text).stream())
-                                .distinct()
-                                .count()
-                        > 1
-                ? Optional.of(DIVISION)
+    /** Any difference between the hosts of a cluster may restrict a move, unless the header is known to describe something else. */
+    private Optional<String> findHostDoubt(Undeclared.Column column, boolean isQuantity) {
+        boolean isDescription = Aliases.isDescriptionHeader(column.header())
+                || (isQuantity
+                        && (USAGE.matcher(simplifyText(column.header())).matches()
+                                || Aliases.findResource(column.header()).isPresent()));
+        long platformCount = column.texts().stream()
+                .flatMap(text -> Aliases.findPlatform(text).stream())
+                .distinct()
+                .count();
+        return (!isDescription || platformCount > 1) && differsWithinCluster(column)
+                ? Optional.of(
+                        "hosts of one cluster differ in it, so it may keep VMs off some. Map it to cluster, label, state or schedulable.")
                 : Optional.empty();
     }
 }

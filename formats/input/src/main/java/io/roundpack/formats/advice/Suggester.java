@@ -75,7 +75,7 @@ public final class Suggester {
         // The columns that identify rows come first, because other suggestions depend on them.
         columns.stream()
                 .sorted(Comparator.comparing(
-                        column -> !Aliases.findField(column).matches("name|current_host")))
+                        column -> !Aliases.findField(column).matches("name|current_host|cluster")))
                 .forEach(column -> suggestColumn(column, resourceByColumn.get(column)));
         ListMultimap<Map.Entry<TableKind, BoundColumn>, String> textsByColumn = LinkedListMultimap.create();
         for (Undeclared.Entry entry : undeclared.listEntries()) {
@@ -97,7 +97,9 @@ public final class Suggester {
                         "label " + quoteText(label.key()) + ", in which hosts differ although no VM requires it",
                         label.samples(),
                         schema.ignoreLabel(label.key()),
-                        isSite ? "VMs may be unable to cross it. Give each part its own cluster." : "");
+                        isSite
+                                ? "VMs may be unable to cross it. Give each part its own cluster."
+                                : Aliases.mentionsRestriction(TableKind.HOSTS, label.key()) ? ColumnDoubts.RULE : "");
             }
         }
         Multimaps.asMap(textsByColumn)
@@ -118,6 +120,12 @@ public final class Suggester {
             suggestions.addMapping(column, resource);
         } else if (column.isFiltered() && isSettledByFilter(column, alias)) {
             return;
+        } else if (simplifyText(column.header()).equals("corespersocket")
+                && fields.findHeader(column.table(), "cpu")
+                        .filter("NumCpu"::equalsIgnoreCase)
+                        .isPresent()) {
+            // PowerCLI's NumCpu counts the cores of all sockets.
+            suggestions.addMapping(column, ColumnSchema.IGNORE);
         } else if (field.matches("|pinned|tags|" + Aliases.REVIEW)
                 && !Aliases.isLocationHeader(column.header())
                 && isSharedLabel(column)) {
@@ -151,12 +159,14 @@ public final class Suggester {
                 .filter(filter -> normalizeName(filter.header()).equals(normalizeName(column.header())))
                 .toList();
         if (field.equals("state")) {
-            // An excluded row may run, so only --stopped and --agent declare a state.
+            // An excluded row on a planned host counts as running, so only --stopped and --agent declare its state.
+            boolean hasHosts = fields.hasField(TableKind.VMS, "current_host");
             ValueAliases aliases = new ValueAliases(
                     column.table(), alias.orElseThrow(), column.texts(), /* hasPowerState= */ false, Set.of());
             return column.texts().stream()
                     .filter(text -> filters.stream()
-                            .noneMatch(filter -> filter.getRole() != RowRoles.Role.EXCLUDED && filter.marksRow(text)))
+                            .noneMatch(filter ->
+                                    (!hasHosts || filter.getRole() != RowRoles.Role.EXCLUDED) && filter.marksRow(text)))
                     .allMatch(text -> aliases.suggestValue(text).orElse("").matches("running|ignore"));
         }
         if (field.matches("uniform|datacenter|vcenter")) {
@@ -205,13 +215,23 @@ public final class Suggester {
                 || (isInBothTables(column)
                         ? siteCount > 1 || siteCount == column.texts().size()
                         : column.table() == TableKind.HOSTS && siteCount > 1);
-        if (isSite
-                && !(column.table() == TableKind.VMS
-                        && simplifyText(column.header()).equals("sitename")
-                        && isUnique(column))) {
-            suggestions.addMapping(column, "uniform");
-        } else {
+        List<String> clusterHeaders = Stream.of(TableKind.values())
+                .flatMap(table -> fields.findHeader(table, "cluster").stream())
+                .toList();
+        if (!isSite) {
             suggestByValues(column);
+        } else if (OptionValues.containsName(clusterHeaders, column.header())) {
+            suggestions.addMapping(column, "cluster");
+        } else if (column.isFiltered()
+                || (!clusterHeaders.isEmpty() && !fields.hasField(column.table(), "cluster"))
+                || !new ColumnDoubts(fields).differsWithinCluster(column)) {
+            suggestions.addMapping(column, "uniform");
+        } else if (mayHoldRacks
+                || !clusterHeaders.isEmpty()
+                || simplifyText(column.header()).equals("sitename")) {
+            suggestions.addDoubt(column, ColumnSchema.IGNORE, ColumnDoubts.DIVISION);
+        } else {
+            suggestions.addMapping(column, "cluster");
         }
     }
 
@@ -240,7 +260,7 @@ public final class Suggester {
                                 && Aliases.findField(other).equals("name"))) {
             suggestions.addMapping(column, "name");
         } else if (namesHost
-                && simplifyText(column.header()).equals("hostname")
+                && simplifyText(column.header()).matches("(host|computer)name")
                 && isUnique(column)
                 && column.texts().stream().noneMatch(fields::namesHosts)) {
             // That of the guest.
@@ -290,10 +310,12 @@ public final class Suggester {
     }
 
     private void addText(String subject, List<String> samples, InputSchema.Builder schema) {
-        boolean isRestriction = Stream.concat(Stream.of(subject), samples.stream())
-                .anyMatch(text -> SuggestionList.mentionsRestriction(text)
-                        || text.matches("(?is).*(struck through|sheet \"(esxi? ?)?(hosts|nodes|rules|drs)\")")
-                        || Aliases.isRuleHeader(text));
+        Set<String> vmNames = Set.copyOf(fields.listTexts(TableKind.VMS, "name"));
+        boolean isRestriction = samples.stream().anyMatch(text -> vmNames.contains(text) || fields.namesHosts(text))
+                || Stream.concat(Stream.of(subject), samples.stream().limit(SuggestionList.MAX_SEARCHED_COUNT))
+                        .anyMatch(text -> SuggestionList.mentionsRestriction(text)
+                                || text.matches("(?is).*(struck through|sheet \"(esxi? ?)?(hosts|nodes|rules|drs)\")")
+                                || Aliases.isRuleHeader(text));
         suggestions.addSuggestion(subject, samples, schema, isRestriction ? ColumnDoubts.RULE : "");
     }
 }

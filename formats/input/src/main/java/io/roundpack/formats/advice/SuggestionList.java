@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 /** The suggestions so far. */
 record SuggestionList(SuggestedFields fields, List<Suggestion> suggestions) {
     private static final int SAMPLE_COUNT = 3;
-    private static final int MAX_SEARCHED_COUNT = 300;
+    static final int MAX_SEARCHED_COUNT = 300;
 
     void addMapping(Undeclared.Column column, String field) {
         fields.addField(column.table(), field, column.header());

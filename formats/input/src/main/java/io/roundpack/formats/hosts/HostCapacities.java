@@ -3,6 +3,7 @@ package io.roundpack.formats.hosts;
 import static io.roundpack.model.ShellArguments.formatArgument;
 import static java.util.Objects.requireNonNullElse;
 
+import io.roundpack.formats.advice.Aliases;
 import io.roundpack.formats.binding.Declarations;
 import io.roundpack.formats.table.Cell;
 import io.roundpack.formats.table.NumberParser;
@@ -147,7 +148,8 @@ public record HostCapacities(String name, String hostOption, List<BigDecimal> ca
         List<Resource> resources = workloads.get(0).getResources();
         for (int dimension = 0; dimension < resources.size(); dimension++) {
             Resource resource = resources.get(dimension);
-            Optional<ResourceKind> kind = Declarations.findResourceKind(resource.name(), options.reading());
+            Optional<ResourceKind> kind = Declarations.findResourceKind(resource.name(), options.reading())
+                    .or(() -> Aliases.findResource(resource.name()).map(ResourceKind.CANONICAL_KINDS::get));
             boolean isCompute =
                     kind.equals(Optional.of(ResourceKind.CPU)) || kind.equals(Optional.of(ResourceKind.MEMORY));
             // A host may really have 1,000 times a VM's demand of these, so their units matter only if the next prefix

@@ -37,7 +37,19 @@ public final class SchemaDraft {
     public static String formatDraft(InputSchema declared, List<Suggestion> suggestions) {
         SchemaDraft draft = new SchemaDraft();
         InputSchema.Builder schema = declared.toBuilder();
+        StringWriter text = new StringWriter().append(PREAMBLE);
         for (Suggestion suggestion : suggestions) {
+            InputSchema declarations = suggestion.declarations();
+            if (suggestion.needsDecision()
+                    && declarations.vms().columns().isEmpty()
+                    && declarations.hosts().columns().isEmpty()) {
+                // An entry of a list has no part to leave open, so deleting its tag would ignore the subject.
+                text.append("#\n# Not declared: " + suggestion.subject() + ": " + suggestion.samples()
+                        + "\n# Needs a decision: "
+                        + suggestion.doubt() + " To plan without it, add it to "
+                        + String.join("", SchemaTree.formatSchema(declarations).keySet()) + ".\n");
+                continue;
+            }
             schema.addSchema(
                     suggestion.needsDecision()
                             ? clearIgnoredFields(suggestion.declarations())
@@ -47,8 +59,8 @@ public final class SchemaDraft {
                     List<CommentLine> comments =
                             draft.commentsByPath.computeIfAbsent(List.of(section, key), path -> new ArrayList<>());
                     Stream.of(suggestion.samples(), suggestion.doubt())
-                            .filter(text -> !text.isEmpty())
-                            .forEach(text -> comments.add(new CommentLine(null, null, " " + text, CommentType.BLOCK)));
+                            .filter(line -> !line.isEmpty())
+                            .forEach(line -> comments.add(new CommentLine(null, null, " " + line, CommentType.BLOCK)));
                 }
             });
         }
@@ -56,7 +68,6 @@ public final class SchemaDraft {
         options.setProcessComments(true);
         options.setSplitLines(false);
         options.setNonPrintableStyle(DumperOptions.NonPrintableStyle.ESCAPE);
-        StringWriter text = new StringWriter().append(PREAMBLE);
         new Yaml(options).serialize(draft.createNode(SchemaTree.formatSchema(schema.build()), List.of()), text);
         return text.toString();
     }

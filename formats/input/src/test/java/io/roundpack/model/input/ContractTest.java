@@ -270,4 +270,12 @@ class ContractTest {
                 .containsExactly(UnplannedVm.Kind.STOPPED);
         assertThatThrownBy(() -> readFleet(rows + "/c,1,h1,lost", options, "")).hasMessageContaining("\"lost\"");
     }
+
+    @Test
+    void plainCapacityFarAboveAllDemandsIsRefusedUnderAnAliasToo() throws IOException {
+        InputOptions options = addHosts(InputOptions.NONE, "name,ram/h1,524288");
+
+        assertThatThrownBy(() -> readFleet("name,ram/a,400", options, "{vms: {ram: ram}, hosts: {ram: ram}}"))
+                .hasMessageContaining("may have different units");
+    }
 }

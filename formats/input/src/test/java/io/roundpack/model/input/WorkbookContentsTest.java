@@ -235,4 +235,26 @@ class WorkbookContentsTest {
                 .hasMessageContainingAll("VMs!A2: new", "Hosts!A2: do not use", "Needs a decision")
                 .hasMessageNotContaining("options and add them");
     }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Date;Change/May;first draft | false
+            VM;Reason/b;dongle          | true
+            Who;What/z;h1               | true
+            Topic/do not use the spare  | true
+            """)
+    void adviceAndDraftIgnoreASheetOnlyIfItNamesNoVmHostOrRule(String rows, boolean needsDecision) throws IOException {
+        Path file = WorkbookFixture.writeWorkbook(
+                directory,
+                ImmutableMap.of("VMs", "name;cpu;current_host\na;1;h1\nb;1;h2", "Other", rows.replace('/', '\n')));
+        String draft = WorkloadReader.draftSchema(file, WorkloadFixture.createOptions("cpu=8"));
+
+        assertThat(catchThrowable(() -> readWorkbook(file, "")).getMessage())
+                .contains(needsDecision ? "Needs a decision" : "options and add them");
+        assertThat(draft).contains("Other");
+        assertThat(
+                        catchThrowable(() -> readWorkbook(file, draft.replace("!unresolved", "")))
+                                instanceof BadInputException)
+                .isEqualTo(needsDecision);
+    }
 }
