@@ -19,7 +19,7 @@ final class StopText {
                 "No task completed before the deadline, so no search ran. This is only the initial placement.";
             case MAX_ROUNDS -> "The round limit was reached.";
             case MAX_WORKER_SECONDS -> "The limit on worker-seconds was reached.";
-            case TARGET_DECIDED -> "It is known whether --max-hosts hosts of the planned size suffice.";
+            case TARGET_DECIDED -> "It is known whether --max-hosts hosts suffice.";
             case MAX_MOVES ->
                 "A placement on fewer hosts is known, but no executable plan for it was found within --max-moves,"
                         + " or it has more moves than --power-off-price or --fewest-moves accept.";
