@@ -33,33 +33,7 @@ public record Job(
         Duration stalledWork,
         int minWorkerCount,
         boolean needsConfirmation) {
-    /** Creates a job that trusts the first result of each task. */
-    public Job(
-            String owner,
-            long epoch,
-            String codeVersion,
-            List<Task> tasks,
-            List<Blob> sharedInputs,
-            ByteString combineInput,
-            Duration timeLimit,
-            Duration maxSlotWait,
-            Duration stalledWork,
-            int minWorkerCount) {
-        this(
-                owner,
-                epoch,
-                codeVersion,
-                tasks,
-                sharedInputs,
-                combineInput,
-                timeLimit,
-                maxSlotWait,
-                stalledWork,
-                minWorkerCount,
-                false);
-    }
-
-    /** Creates a job of a new owner. */
+    /** Creates a job of a new owner that trusts the first result of each task. */
     public Job(
             String owner,
             long epoch,
@@ -68,7 +42,18 @@ public record Job(
             List<Blob> sharedInputs,
             ByteString combineInput,
             Duration timeLimit) {
-        this(owner, epoch, codeVersion, tasks, sharedInputs, combineInput, timeLimit, Duration.ZERO, Duration.ZERO, 0);
+        this(
+                owner,
+                epoch,
+                codeVersion,
+                tasks,
+                sharedInputs,
+                combineInput,
+                timeLimit,
+                Duration.ZERO,
+                Duration.ZERO,
+                0,
+                /* needsConfirmation= */ false);
     }
 
     public Job {

@@ -175,7 +175,8 @@ final class RoundExecutor {
                 timeLimit,
                 clock.getTimeAfter(timeLimit),
                 Duration.ofNanos(log.getLastManifest().getTimings().getStalledWorkerNanos()),
-                slotLimit.getMinWorkerCount(schedule.request().countSlots()));
+                slotLimit.getMinWorkerCount(schedule.request().countSlots()),
+                /* needsConfirmation= */ false);
     }
 
     private void commitRound(MergedRound round, RoundTimings timings) throws IOException {

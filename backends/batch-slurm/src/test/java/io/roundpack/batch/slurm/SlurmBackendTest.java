@@ -108,7 +108,8 @@ class SlurmBackendTest {
                 Duration.ofMinutes(20),
                 Duration.ZERO,
                 Duration.ZERO,
-                minWorkerCount);
+                minWorkerCount,
+                /* needsConfirmation= */ false);
     }
 
     private static Future<JobResult> startJob(SlurmBackend backend, String... inputs) {
