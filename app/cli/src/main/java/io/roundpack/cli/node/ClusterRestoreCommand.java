@@ -42,7 +42,7 @@ final class ClusterRestoreCommand implements Callable<Integer> {
 
     @Option(
             names = "--masters",
-            paramLabel = "1|3",
+            paramLabel = "1|3|5",
             description = "The size of the new cluster. Default: that of the backup's cluster.")
     private @Nullable Integer masterCount;
 

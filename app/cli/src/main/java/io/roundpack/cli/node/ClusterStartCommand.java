@@ -14,6 +14,7 @@ import io.roundpack.runtime.WorkerHeap;
 import io.roundpack.service.client.ClusterClient;
 import io.roundpack.service.client.ClusterSnapshot;
 import io.roundpack.service.proto.WorkerGroup;
+import io.roundpack.store.replicated.Quorum;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
@@ -47,7 +48,7 @@ final class ClusterStartCommand implements Callable<Integer> {
     private static final int MAX_PORT = 65_535;
     static final String MASTER_PREFIX = "master-";
 
-    @Option(names = "--masters", paramLabel = "1|3", description = "Fixed when the cluster is created. Default: 1.")
+    @Option(names = "--masters", paramLabel = "1|3|5", description = "Fixed when the cluster is created. Default: 1.")
     private @Nullable Integer masterCount;
 
     @Option(
@@ -106,8 +107,8 @@ final class ClusterStartCommand implements Callable<Integer> {
     }
 
     static void validateMasterCount(@Nullable Integer masterCount) {
-        if (masterCount != null && masterCount != 1 && masterCount != 3) {
-            throw new BadInputException("--masters (" + masterCount + ") must be 1 or 3.");
+        if (masterCount != null && !Quorum.isSupported(masterCount)) {
+            throw new BadInputException("--masters (" + masterCount + ") must be " + Quorum.MASTER_COUNTS_TEXT + ".");
         }
     }
 

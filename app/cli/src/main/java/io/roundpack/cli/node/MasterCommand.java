@@ -13,6 +13,7 @@ import io.roundpack.runtime.DriverTrialMain;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.service.master.MasterNode;
 import io.roundpack.service.master.RunPolicy;
+import io.roundpack.store.replicated.Quorum;
 import io.roundpack.store.replicated.ReplicaOptions;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import java.io.IOException;
@@ -51,7 +52,8 @@ public final class MasterCommand implements Callable<Integer> {
             names = "--cluster",
             paramLabel = "HOST:PORT",
             split = ",",
-            description = "All 1 or 3 masters, in the same order on each. Default: only this one.")
+            description =
+                    "All " + Quorum.MASTER_COUNTS_TEXT + " masters, in the same order on each. Default: only this one.")
     private @Nullable List<HostAndPort> masters;
 
     @Option(
@@ -72,7 +74,7 @@ public final class MasterCommand implements Callable<Integer> {
 
     @Option(
             names = "--trust-disk",
-            description = "Start without hearing from both other masters. Loses rounds if the disk is an old copy.")
+            description = "Start without hearing from enough other masters. Loses rounds if the disk is an old copy.")
     private boolean trustDisk;
 
     @Option(

@@ -2,12 +2,16 @@ package io.roundpack.store.replicated;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.roundpack.store.replicated.proto.Command;
 import io.roundpack.store.replicated.proto.RunHeader;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -23,20 +27,21 @@ final class CatalogLog {
     private static final int RUN_COUNTER_BITS = 32;
 
     private final RaftSupervisor supervisor;
-    private final List<Peer> peers;
+    private final Quorum quorum;
     private final Batcher<Command, CatalogState.Outcome> commands;
     private final Batcher<Leadership, Boolean> confirmations;
 
-    /** Used by the thread of {@code confirmations}. */
-    private int firstPeerIndex;
+    /** The peers in the order in which they are asked to confirm a term. Used by the thread of {@code confirmations}. */
+    private final List<Peer> orderedPeers;
 
     // Guarded by this.
     private final SortedSet<Long> pendingRunNumbers = new TreeSet<>();
     private long nextRunNumber;
 
-    CatalogLog(RaftSupervisor supervisor, List<Peer> peers, Executor executor) {
+    CatalogLog(RaftSupervisor supervisor, Quorum quorum, List<Peer> peers, Executor executor) {
         this.supervisor = supervisor;
-        this.peers = peers;
+        this.quorum = quorum;
+        orderedPeers = new ArrayList<>(peers);
         commands = new Batcher<>("log-writer", MAX_BATCH_BYTES, Long.MAX_VALUE, executor, this::appendBatch);
         confirmations = new Batcher<>("read-confirmer", MAX_BATCH_BYTES, Long.MAX_VALUE, executor, this::confirmTerms);
     }
@@ -60,7 +65,7 @@ final class CatalogLog {
     CatalogState readCurrentState() throws IOException {
         Leadership leader = getLeadership();
         for (int failureCount = 0;
-                !peers.isEmpty() && !leader.awaitResult(confirmations.submitRequest(leader, 0));
+                quorum.getRequiredPeerCount() > 0 && !leader.awaitResult(confirmations.submitRequest(leader, 0));
                 failureCount++) {
             Waiting.sleepBeforeRetry(failureCount);
             leader.checkCurrent();
@@ -104,22 +109,27 @@ final class CatalogLog {
         return leader.node().appendEntry(entry, leader::checkCurrent);
     }
 
-    /** The probes leave after each of the reads began. The second peer is asked only if the first is slow or refuses. */
+    /** The probes leave after each of the reads began. Further peers are asked only if one is slow or refuses. */
     private List<Boolean> confirmTerms(List<Leadership> reads) throws IOException {
         long term = reads.stream().mapToLong(Leadership::term).min().orElseThrow();
         RaftNode node = reads.get(reads.size() - 1).node();
-        CompletableFuture<Boolean> firstReply = confirmTerm(node, firstPeerIndex, term);
-        boolean confirmed = Waiting.awaitResult(firstReply.copy().completeOnTimeout(false, HEDGE_MILLIS, MILLISECONDS));
+        int requiredCount = quorum.getRequiredPeerCount();
+        Map<Peer, CompletableFuture<Boolean>> replyByPeer = new HashMap<>();
+        orderedPeers.subList(0, requiredCount).forEach(peer -> replyByPeer.put(peer, confirmTerm(node, peer, term)));
+        boolean confirmed = Waiting.awaitResult(Waiting.combineResults(List.copyOf(replyByPeer.values()), requiredCount)
+                .completeOnTimeout(false, HEDGE_MILLIS, MILLISECONDS));
         if (!confirmed) {
-            firstPeerIndex = 1 - firstPeerIndex;
-            confirmed = Waiting.awaitResult(
-                    Waiting.combineResults(List.of(firstReply, confirmTerm(node, firstPeerIndex, term))));
+            List<Peer> slowPeers = List.copyOf(Maps.filterValues(replyByPeer, reply -> !reply.getNow(false))
+                    .keySet());
+            orderedPeers.removeAll(slowPeers);
+            orderedPeers.addAll(slowPeers);
+            orderedPeers.forEach(peer -> replyByPeer.computeIfAbsent(peer, unused -> confirmTerm(node, peer, term)));
+            confirmed = Waiting.awaitResult(Waiting.combineResults(List.copyOf(replyByPeer.values()), requiredCount));
         }
         return Collections.nCopies(reads.size(), confirmed && node.isStillLeading());
     }
 
-    private CompletableFuture<Boolean> confirmTerm(RaftNode node, int peerIndex, long term) {
-        Peer peer = peers.get(peerIndex);
+    private CompletableFuture<Boolean> confirmTerm(RaftNode node, Peer peer, long term) {
         return peer.sendProbe().handle((reply, error) -> {
             boolean accepted = error == null && Peer.acceptsTerm(reply, term);
             if (accepted) {

@@ -51,7 +51,7 @@ final class ClusterClock {
     /** The part of the last outage that only one wall clock has measured, until the log has it. */
     private long unconfirmedOutageMillis;
 
-    /** Only for a single master. One of three must not move the clock of the others. */
+    /** Only for a single master. One of several must not move the clock of the others. */
     private final Optional<SuspensionDetector> suspensionDetector;
 
     private long suspensionCount;

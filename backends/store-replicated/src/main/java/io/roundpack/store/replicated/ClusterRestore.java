@@ -41,7 +41,7 @@ import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
  * a directory of the original. The other masters start empty, and copy its runs.
  */
 public final class ClusterRestore {
-    /** An index below the term is what {@link RecoveryGuard} accepts as the start of a cluster beside two empty masters. */
+    /** An index below the term is what {@link RecoveryGuard} accepts as the start of a cluster beside empty masters. */
     private static final TermIndex SNAPSHOT_ENTRY = TermIndex.valueOf(2, 1);
 
     private static final String STAGING_DIRECTORY = "restore" + AtomicFiles.TEMPORARY_SUFFIX;

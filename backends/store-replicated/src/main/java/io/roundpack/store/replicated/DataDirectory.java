@@ -37,7 +37,7 @@ final class DataDirectory implements Closeable {
     /** Enough for a new segment of the log, and so for an election and a change of the members. */
     private static final int MIN_FREE_BYTES_FOR_ELECTION = 2 << 20;
 
-    /** Enough to load the log and report its state, which lets the other two masters restart. */
+    /** Enough to load the log and report its state, which lets the other masters restart. */
     private static final int MIN_FREE_BYTES_FOR_LOADING = 32 << 10;
 
     private static final int RESERVE_FILE_BYTES = 2 * MIN_FREE_BYTES_FOR_ELECTION;

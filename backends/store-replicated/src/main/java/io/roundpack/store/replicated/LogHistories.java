@@ -12,7 +12,7 @@ import java.util.Set;
  * journal/bug-directory-of-a-restored-copy.md.
  */
 final class LogHistories {
-    /** What it says about a log if both other masters hold the history that it is compared with. */
+    /** What it says about a log if a majority of the masters holds the history that it is compared with. */
     enum Conflict {
         NONE,
         /** Within one cluster, this takes an old disk and a second rare event. */

@@ -67,6 +67,11 @@ final class MemberBinding {
         return !reply.getSourceId().isEmpty() && reply.getSourceId().equals(member.getSourceId());
     }
 
+    /** Returns whether the directory is new or a copy, and has not yet caught up with a quorum. */
+    boolean isUnconfirmed() {
+        return !member.getFileIdentity().equals(fileIdentity);
+    }
+
     void describeBinding(ProbeReply.Builder reply) {
         StoredMember current = member;
         reply.setUnconfirmed(!current.getFileIdentity().equals(fileIdentity))

@@ -17,7 +17,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferExce
  * writing it. See journal/bug-damaged-members-file.md.
  */
 record MembersFile(Path file, int masterCount) {
-    /** Fails unless the file names a majority of the masters. */
+    /** Fails unless the file names a configuration that the cluster can have. */
     void checkContent() throws IOException {
         LogEntryProto entry;
         try {
@@ -26,8 +26,8 @@ record MembersFile(Path file, int masterCount) {
             throw new IOException(file + " is damaged: " + e.getMessage());
         }
         RaftConfigurationProto members = entry.getConfigurationEntry();
-        if (!isMajority(members.getPeersList())
-                || (members.getOldPeersCount() > 0 && !isMajority(members.getOldPeersList()))
+        if (!isValidConfiguration(members.getPeersList())
+                || (members.getOldPeersCount() > 0 && !isValidConfiguration(members.getOldPeersList()))
                 || members.getListenersCount() > 0
                 || !members.getUnknownFields().asMap().isEmpty()) {
             throw new IOException(file + " is damaged: it does not name the members of a quorum");
@@ -41,12 +41,12 @@ record MembersFile(Path file, int masterCount) {
                 : LogEntryProto.parseFrom(Files.readAllBytes(file)).getIndex();
     }
 
-    private boolean isMajority(List<RaftPeerProto> members) {
+    private boolean isValidConfiguration(List<RaftPeerProto> members) {
         long knownCount = RaftSettings.createGroup(masterCount).getPeers().stream()
                 .map(RaftPeer::getId)
                 .map(RaftPeerId::toByteString)
                 .filter(Lists.transform(members, RaftPeerProto::getId)::contains)
                 .count();
-        return knownCount == members.size() && 2 * knownCount > masterCount;
+        return knownCount == members.size() && knownCount >= new Quorum(masterCount).getMinMemberCount();
     }
 }

@@ -10,7 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Excludes an absent master from the Raft configuration, and readmits it when it returns. While one is excluded, every
+ * Excludes an absent one of three masters from the Raft configuration, and readmits it when it returns. While one is excluded, every
  * quorum holds both others, so either of them can restart without hearing from it (see {@link RecoveryGuard}). No
  * safety property depends on when these changes are made. See journal/master-exclusion.md.
  *

@@ -1,14 +1,20 @@
 package io.roundpack.store.replicated;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.roundpack.store.replicated.LogHistories.Conflict;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import io.roundpack.store.replicated.proto.DirectoryOrigin;
+import io.roundpack.store.replicated.proto.LogHistory;
 import io.roundpack.store.replicated.proto.LogState;
 import io.roundpack.store.replicated.proto.ProbeReply;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -17,7 +23,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Verifies that a starting master's data directory belongs to the same cluster as that of another master, and so to the
+ * Verifies that a starting master's data directory belongs to the same cluster as those of the other masters of a
  * majority. The evidence is the cluster id and the log. If one of the two has none, as after an upgrade, it is a run that both know.
  * One thread calls {@link #verifyOrigin}. See journal/bug-directory-of-another-cluster.md.
  */
@@ -36,7 +42,7 @@ final class OriginVerifier {
         NO_COMMON_RUN,
         /** The peer has this id, and an entry that this log contradicts. That entry need not be committed. */
         OTHER_HISTORY,
-        /** The peer has this id, but no peer has reached the fork term that this directory has recorded. */
+        /** The peer has this id, but too few peers have reached the fork term that this directory has recorded. */
         BEFORE_FORK,
         /** The peer's log is empty. */
         EMPTY_PEER,
@@ -46,6 +52,7 @@ final class OriginVerifier {
     }
 
     private final ReplicaOptions options;
+    private final Quorum quorum;
     private final ClusterIdentity identity;
     private final RaftSupervisor supervisor;
     private final PackStore store;
@@ -65,6 +72,7 @@ final class OriginVerifier {
             PackStore store,
             List<Peer> peers) {
         this.options = options;
+        quorum = options.getQuorum();
         this.identity = identity;
         this.supervisor = supervisor;
         this.store = store;
@@ -141,7 +149,7 @@ final class OriginVerifier {
 
     /**
      * Sets the origin and returns true if the {@link TermHistory} of a peer contradicts this master's. Of two such
-     * masters either may have the copy, so both wait unless the third contradicts one of them too.
+     * masters either may have the copy, so both wait unless a majority contradicts one of them.
      */
     private boolean reportDivergedPeers(RaftNode node) {
         int divergedCount = 0;
@@ -151,10 +159,12 @@ final class OriginVerifier {
                     peer.getLastProbe().map(Peer.Probe::unfilteredReply).orElse(null);
             if (reply != null && identity.isDivergedCopy(reply)) {
                 divergedCount++;
-                undecidedPeer = reply.getOrigin() == DirectoryOrigin.ORIGIN_FOREIGN ? null : peer;
+                if (reply.getOrigin() != DirectoryOrigin.ORIGIN_FOREIGN) {
+                    undecidedPeer = peer;
+                }
             }
         }
-        if (divergedCount == 2) {
+        if (quorum.isMajority(divergedCount)) {
             setOrigin(DirectoryOrigin.ORIGIN_FOREIGN, describeMissingEntries());
             return true;
         }
@@ -172,7 +182,7 @@ final class OriginVerifier {
     }
 
     private String describeMissingEntries() {
-        return "The log in " + options.dataDirectory() + " lacks entries that the other two masters hold,"
+        return "The log in " + options.dataDirectory() + " lacks entries that most other masters hold,"
                 + " as after a second cluster was started from copies of the data directories" + REMEDY;
     }
 
@@ -182,21 +192,21 @@ final class OriginVerifier {
         boolean onlyOtherMemberIsEmpty = false;
         for (Peer peer : peers) {
             Evidence peerEvidence = compareWithPeer(peer, node, ownLog);
-            if (peerEvidence == Evidence.SAME_CLUSTER) {
+            evidence.add(peerEvidence);
+            if (Collections.frequency(evidence, Evidence.SAME_CLUSTER) == quorum.getRequiredPeerCount()) {
                 settled = true;
                 setOrigin(DirectoryOrigin.ORIGIN_VERIFIED, "");
                 return;
             }
-            evidence.add(peerEvidence);
             onlyOtherMemberIsEmpty |= peerEvidence == Evidence.EMPTY_PEER
                     && Membership.holdsOnly(ownLog, options.masterIndex(), peer.getMasterIndex());
         }
         int conflictCount = Collections.frequency(evidence, Evidence.OTHER_CLUSTER);
-        if (conflictCount == peers.size()) {
+        if (quorum.isMajority(conflictCount)) {
             setOrigin(
                     DirectoryOrigin.ORIGIN_FOREIGN,
-                    "The data directory " + options.dataDirectory() + " belongs to another cluster than those of the"
-                            + " other two masters" + REMEDY);
+                    "The data directory " + options.dataDirectory() + " belongs to another cluster than those of most"
+                            + " other masters" + REMEDY);
         } else if (evidence.contains(Evidence.OTHER_HISTORY)) {
             resolveHistoryConflict(node, evidence);
         } else if (conflictCount > 0) {
@@ -210,10 +220,10 @@ final class OriginVerifier {
                     "The data directories of this master and of " + peers.get(evidence.indexOf(Evidence.NO_COMMON_RUN))
                             + " have no run in common" + REMEDY);
         } else if (identity.getClusterId().isEmpty() && listVerifiedPeerIds().size() > 1) {
-            setOrigin(DirectoryOrigin.ORIGIN_UNVERIFIED, "The other two masters are in different clusters");
+            setOrigin(DirectoryOrigin.ORIGIN_UNVERIFIED, "The other masters are in different clusters");
         } else if (isEmpty(ownLog)
                 || onlyOtherMemberIsEmpty
-                || Collections.frequency(evidence, Evidence.EMPTY_PEER) == peers.size()) {
+                || quorum.isMajority(Collections.frequency(evidence, Evidence.EMPTY_PEER))) {
             // The guard lets no empty log form a quorum without the others.
             setOrigin(DirectoryOrigin.ORIGIN_VERIFIED, "");
         } else if (evidence.contains(Evidence.BEFORE_FORK)) {
@@ -226,20 +236,23 @@ final class OriginVerifier {
         }
     }
 
-    /** A quorum has committed an entry in the fork term, so another master of this directory's cluster has reached it. */
+    /** A quorum has committed an entry in the fork term, so the other masters of a majority have reached it. */
     private boolean isForkConfirmed() {
         long forkTerm = identity.getBinding().getForkTerm();
         return options.startMode() == StartMode.TRUST_DISK
                 || peers.stream()
-                        .flatMap(peer -> peer.getLastProbe().stream())
-                        .map(Peer.Probe::unfilteredReply)
-                        .anyMatch(reply -> reply.getLog().getTerm() >= forkTerm
-                                && !identity.namesOtherCluster(reply.getClusterId()));
+                                .flatMap(peer -> peer.getLastProbe().stream())
+                                .map(Peer.Probe::unfilteredReply)
+                                .filter(reply -> reply.getLog().getTerm() >= forkTerm
+                                        && !identity.namesOtherCluster(reply.getClusterId()))
+                                .count()
+                        >= quorum.getRequiredPeerCount();
     }
 
     private String describeUnconfirmedFork() {
         return "The log in " + options.dataDirectory() + " continues a cluster that was started from copies of the data"
-                + " directories in term " + identity.getBinding().getForkTerm() + ", and no other master that answers"
+                + " directories in term " + identity.getBinding().getForkTerm()
+                + ", and no majority of the masters that answer"
                 + " has taken part in that" + REMEDY;
     }
 
@@ -297,21 +310,20 @@ final class OriginVerifier {
         return isEmpty(reply.getLog()) ? Evidence.EMPTY_PEER : Evidence.BEFORE_FORK;
     }
 
-    /** One master's entries may be uncommitted, so only those that both others hold count against this log. */
+    /** The entries of a minority may be uncommitted, so only those that a majority holds count against this log. */
     private void resolveHistoryConflict(RaftNode node, List<Evidence> evidence) throws IOException {
-        if (evidence.contains(Evidence.NONE) && options.startMode() != StartMode.TRUST_DISK) {
+        int unknownCount = Collections.frequency(evidence, Evidence.NONE);
+        int conflictCount = Collections.frequency(evidence, Evidence.OTHER_HISTORY);
+        if (unknownCount > 0
+                && quorum.isMajority(conflictCount + unknownCount)
+                && options.startMode() != StartMode.TRUST_DISK) {
             setOrigin(
                     DirectoryOrigin.ORIGIN_UNVERIFIED,
                     "The logs of this master and of " + peers.get(evidence.indexOf(Evidence.OTHER_HISTORY))
-                            + " differ, so the third master has to answer");
+                            + " differ, so the remaining masters have to answer");
             return;
         }
-        Conflict conflict = Collections.frequency(evidence, Evidence.OTHER_HISTORY) < peers.size()
-                ? Conflict.NONE
-                : LogHistories.findConflict(
-                        node.readHistory(),
-                        LogHistories.intersectHistories(
-                                peers.get(0).readHistory(), peers.get(1).readHistory()));
+        Conflict conflict = quorum.isMajority(conflictCount) ? findMajorityConflict(node, evidence) : Conflict.NONE;
         if (conflict == Conflict.NONE && !isForkConfirmed()) {
             setOrigin(DirectoryOrigin.ORIGIN_UNVERIFIED, describeUnconfirmedFork());
             return;
@@ -324,6 +336,23 @@ final class OriginVerifier {
             case LIKELY -> setOrigin(DirectoryOrigin.ORIGIN_UNVERIFIED, description);
             case CERTAIN -> setOrigin(DirectoryOrigin.ORIGIN_FOREIGN, description);
         }
+    }
+
+    private Conflict findMajorityConflict(RaftNode node, List<Evidence> evidence) throws IOException {
+        LogHistory ownHistory = node.readHistory();
+        Map<Peer, LogHistory> historyByPeer = new HashMap<>();
+        for (int index = 0; index < peers.size(); index++) {
+            if (evidence.get(index) == Evidence.OTHER_HISTORY) {
+                historyByPeer.put(peers.get(index), peers.get(index).readHistory());
+            }
+        }
+        return Sets.combinations(historyByPeer.keySet(), quorum.getMajority()).stream()
+                .map(majority -> Maps.filterKeys(historyByPeer, majority::contains).values().stream()
+                        .reduce(LogHistories::intersectHistories)
+                        .orElseThrow())
+                .map(sharedHistory -> LogHistories.findConflict(ownHistory, sharedHistory))
+                .max(Comparator.naturalOrder())
+                .orElseThrow();
     }
 
     /** A run's first pack holds its random id, and is stored under a number that the cluster has assigned. */

@@ -40,6 +40,7 @@ final class PackMaintenance {
     /** What a small pack is charged for its seek. */
     private static final int MIN_SCRUB_BYTES = 128 << 10;
 
+    private final Quorum quorum;
     private final PackStore store;
     private final PackFetcher fetcher;
     private final RateLimiter scrubLimiter = RateLimiter.create(SCRUB_BYTES_PER_SECOND);
@@ -62,7 +63,8 @@ final class PackMaintenance {
     /** The runs as the last pass saw them. The delay lets uploads arrive, which a fetch would duplicate. */
     private List<CatalogState.Run> runsToComplete = List.of();
 
-    PackMaintenance(PackStore store, PackFetcher fetcher) {
+    PackMaintenance(Quorum quorum, PackStore store, PackFetcher fetcher) {
+        this.quorum = quorum;
         this.store = store;
         this.fetcher = fetcher;
     }
@@ -210,10 +212,13 @@ final class PackMaintenance {
         for (List<FetchPackRequest> batch : Lists.partition(requests, CONCURRENT_FETCH_COUNT)) {
             PackFetcher.Result result = fetcher.restorePacks(batch);
             if (!result.errorByPeer().isEmpty()) {
-                // An excluded master may be lost for good, so nothing waits for it.
+                // A master may be lost for good, so nothing waits for one that is excluded, or that a majority can
+                // spare.
                 LogState log = node.describeLog();
-                if (!result.errorByPeer().keySet().stream()
-                        .allMatch(peer -> Membership.excludesMaster(log, peer.getMasterIndex()))) {
+                long failedMemberCount = result.errorByPeer().keySet().stream()
+                        .filter(peer -> !Membership.excludesMaster(log, peer.getMasterIndex()))
+                        .count();
+                if (!quorum.isMajority(quorum.getPeerCount() - failedMemberCount)) {
                     throw new IOException("A pack is missing or damaged on this master; " + result.describeErrors());
                 }
                 repairError = result.describeErrors();

@@ -28,19 +28,21 @@ final class PackReplicator {
     private static final int MAX_UPLOAD_QUEUE_BYTES = 64 << 20;
 
     private static final long LOCAL_WRITE_TIMEOUT_SECONDS = 5;
-    /** The delay before a failed upload is repeated while the other one is pending. */
+    /** The delay before a failed upload is repeated while others are pending. */
     private static final long RETRY_INTERVAL_SECONDS = 1;
-    /** Ends the retries if both other masters stay in the quorum and fail every write. */
+    /** Ends the retries if the masters that a majority needs stay in the quorum and fail every write. */
     private static final long RETRY_TIMEOUT_SECONDS = 60;
 
     private final DataDirectory directory;
+    private final Quorum quorum;
     private final List<Peer> peers;
     private final Batcher<RunPack, Boolean> localWrites;
     private final List<Batcher<RunPack, Boolean>> uploads = new ArrayList<>();
     private volatile long lastLocalWriteNanos = System.nanoTime();
     private volatile String lastUploadError = "their queues are full";
 
-    PackReplicator(DataDirectory directory, PackStore store, List<Peer> peers, Executor executor) {
+    PackReplicator(DataDirectory directory, PackStore store, Quorum quorum, List<Peer> peers, Executor executor) {
+        this.quorum = quorum;
         this.directory = directory;
         this.peers = peers;
         localWrites = new Batcher<>("pack-writer", MAX_BATCH_BYTES, Long.MAX_VALUE, executor, packs -> {
@@ -72,15 +74,15 @@ final class PackReplicator {
                 problem.ifPresent(text -> problems.add(peer + ": " + text));
             }
         }
-        if (2 * writableCount <= peers.size() + 1 && !problems.isEmpty()) {
+        if (!quorum.isMajority(writableCount) && !problems.isEmpty()) {
             throw new DiskFullException(
                     "The cluster can store nothing until runs are deleted or disk space is freed. "
                             + String.join("; ", problems) + ".",
-                    2 * problems.size() > peers.size() + 1);
+                    quorum.isMajority(problems.size()));
         }
     }
 
-    /** Returns once {@code blobs} are durable on this master and, if there are others, on one more. */
+    /** Returns once {@code blobs} are durable on a majority of the masters that includes this one. */
     List<PackId> replicateBlobs(Leadership leader, long runNumber, long epoch, Collection<Blob> blobs)
             throws IOException {
         for (Blob blob : blobs) {
@@ -110,8 +112,8 @@ final class PackReplicator {
     }
 
     /**
-     * Returns once another master has stored {@code pack}. A failed upload is repeated although the other one is pending,
-     * since that master's disk may have stalled. A repeated upload stores nothing new.
+     * Returns once the other masters of a majority have stored {@code pack}. A failed upload is repeated although another
+     * one is pending, since that master's disk may have stalled. A repeated upload stores nothing new.
      */
     private void uploadPack(Leadership leader, RunPack pack) throws IOException {
         long startNanos = System.nanoTime();
@@ -119,8 +121,8 @@ final class PackReplicator {
         uploads.forEach(queue -> results.add(queue.submitRequest(pack, pack.getByteCount())));
         BitSet failedPeers = new BitSet();
         for (int failureCount = 0; ; failureCount++) {
-            if (leader.awaitResult(
-                    Waiting.combineResults(results).completeOnTimeout(false, RETRY_INTERVAL_SECONDS, SECONDS))) {
+            if (leader.awaitResult(Waiting.combineResults(results, quorum.getRequiredPeerCount())
+                    .completeOnTimeout(false, RETRY_INTERVAL_SECONDS, SECONDS))) {
                 return;
             }
             Waiting.sleepBeforeRetry(failureCount);
@@ -130,7 +132,7 @@ final class PackReplicator {
                     .boxed()
                     .toList();
             failedIndexes.forEach(failedPeers::set);
-            if (failedPeers.cardinality() == peers.size()) {
+            if (!quorum.isMajority(quorum.masterCount() - failedPeers.cardinality())) {
                 checkRetry(pack, startNanos);
             }
             failedIndexes.forEach(
@@ -141,7 +143,7 @@ final class PackReplicator {
     private void checkRetry(RunPack pack, long startNanos) throws IOException {
         checkSpace();
         if (System.nanoTime() - startNanos > SECONDS.toNanos(RETRY_TIMEOUT_SECONDS)) {
-            throw new IOException("No other master could store pack %s in %d s: %s"
+            throw new IOException("No majority of the masters could store pack %s in %d s: %s"
                     .formatted(pack.pack().id(), RETRY_TIMEOUT_SECONDS, lastUploadError));
         }
     }

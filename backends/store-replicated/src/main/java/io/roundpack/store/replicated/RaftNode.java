@@ -3,6 +3,7 @@ package io.roundpack.store.replicated;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Comparators;
 import com.google.common.net.HostAndPort;
+import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
@@ -64,8 +65,10 @@ import org.jspecify.annotations.Nullable;
 /** One lifetime of this master's Ratis server. After a storage failure the replica closes it and starts another. */
 final class RaftNode implements Closeable {
     private final int masterIndex;
-    private final int masterCount;
+    private final Quorum quorum;
     private final RecoveryGuard guard;
+    private final PartialRecovery partialRecovery;
+    private final boolean hasReplacedDisk;
     private final boolean mayCreateCluster;
     private final LogStorage storage;
     private final LogScrubber scrubber;
@@ -111,14 +114,24 @@ final class RaftNode implements Closeable {
         }
     }
 
-    /** Loads the log and starts the server. */
-    RaftNode(ReplicaOptions options, DataDirectory directory, FileSyncer syncer, List<Peer> peers, int snapshotInterval)
+    /**
+     * Loads the log and starts the server.
+     *
+     * @param isUnconfirmed the result of {@link MemberBinding#isUnconfirmed}
+     */
+    RaftNode(
+            ReplicaOptions options,
+            DataDirectory directory,
+            boolean isUnconfirmed,
+            FileSyncer syncer,
+            List<Peer> peers,
+            int snapshotInterval)
             throws IOException {
         masterIndex = options.masterIndex();
-        masterCount = options.getMasterCount();
-        guard = new RecoveryGuard(/* trustDisk= */ peers.isEmpty());
+        quorum = options.getQuorum();
+        guard = new RecoveryGuard(quorum, /* trustDisk= */ peers.isEmpty());
         mayCreateCluster = options.startMode() == StartMode.CREATE && !directory.holdsPacks();
-        storage = new LogStorage(directory, syncer, masterCount);
+        storage = new LogStorage(directory, syncer, quorum.masterCount());
         TermIndex lastStoredEntry;
         long storedTerm;
         long storedMembersIndex;
@@ -133,7 +146,7 @@ final class RaftNode implements Closeable {
         stateMachine = new CatalogStateMachine(storage, termRecorder, snapshotInterval, this::recordFailure);
         Parameters parameters = new Parameters();
         HostAndPort address = options.masterAddresses().get(options.masterIndex());
-        transport = new RaftTransport(address, peers, guard, storage, new LocalCandidate());
+        transport = new RaftTransport(address, quorum, peers, guard, storage, new LocalCandidate());
         parameters.put(RaftTransport.PARAMETER_KEY, transport, RaftTransport.class);
         Path raftDirectory = directory.getRaftDirectory();
         AtomicFiles.createDirectories(raftDirectory);
@@ -165,6 +178,8 @@ final class RaftNode implements Closeable {
         }
         entryReceiver = new EntryReceiver(division, this::checkNoFailure, this::recordFailure);
         scrubber = new LogScrubber(storage, stateMachine, division.getRaftLog(), snapshotTransferLock);
+        hasReplacedDisk = isUnconfirmed || getLastEntry().getIndex() < 0;
+        partialRecovery = new PartialRecovery(quorum, System.nanoTime());
     }
 
     /** Must follow the publication of this node, after which every probe carries its {@link #getTermHistory}. */
@@ -263,21 +278,30 @@ final class RaftNode implements Closeable {
     }
 
     LogState describeLog() {
-        LogState.Builder log = LogState.newBuilder();
+        // Read first: a master that has caught up vouches for the term and the last entry that it reports.
+        LogState.Builder log = LogState.newBuilder().setCaughtUp(guard.isCaughtUp());
         // Read before the last entry, which then covers every commit that preceded this configuration.
         RaftConfiguration members = division.getRaftConf();
-        IntStream.range(0, masterCount)
+        IntStream.range(0, quorum.masterCount())
                 .filter(index -> members.getPeer(RaftSettings.getPeerId(index)) == null)
                 .forEach(log::setExcludedIndex);
         log.setChangingMembers(!members.getPreviousPeers().isEmpty()
                 || members.getCurrentPeers().stream().anyMatch(RaftSettings::isProvisional));
+        // Read before the last entry, which then covers every acknowledgement below the fence.
+        long fenceTerm = guard.getFenceTerm();
+        OptionalLong leaderTerm = findLeaderTerm();
         TermIndex lastEntry = getLastEntry();
+        if (leaderTerm.equals(findLeaderTerm())) {
+            leaderTerm.ifPresent(log::setLeaderTerm);
+        }
         OptionalLong termBound = guard.findTermBound();
-        return log.setTerm(Math.max(division.getInfo().getCurrentTerm(), termBound.orElse(0)))
+        return log.setTerm(Longs.max(division.getInfo().getCurrentTerm(), termBound.orElse(0), fenceTerm))
+                .setRecordedTerm(storage.getVoteFile().getRecordedTerm())
+                .setFenceTerm(fenceTerm)
+                .setReplacedDisk(hasReplacedDisk)
                 .setTermVerified(termBound.isPresent())
                 .setLastEntryTerm(lastEntry.getTerm())
                 .setLastEntryIndex(lastEntry.getIndex())
-                .setCaughtUp(guard.isCaughtUp())
                 .setLeader(findLeaderTerm().isPresent())
                 .setMayCreateCluster(mayCreateCluster)
                 .setDamaged(scrubber.findDamage().isPresent())
@@ -305,8 +329,28 @@ final class RaftNode implements Closeable {
                 guard.observeOnlyOtherMember(reply.getLog(), ownLog);
             }
         }
-        if (replies.size() == 2) {
-            guard.observeLogs(List.of(replies.get(0).getLog(), replies.get(1).getLog(), ownLog));
+        List<LogState> logs = new ArrayList<>(List.of(ownLog));
+        replies.forEach(reply -> logs.add(reply.getLog()));
+        if (logs.size() == quorum.masterCount()) {
+            guard.observeLogs(logs);
+        } else if (quorum.allowsPartialRecovery()) {
+            boolean hasProbedAllPeers = peers.stream()
+                    .allMatch(peer -> findProbeSinceStart(peer).isPresent()
+                            || !peer.getProbeError().isEmpty());
+            partialRecovery
+                    .findBounds(logs, hasProbedAllPeers, System.nanoTime())
+                    .ifPresent(guard::lowerBounds);
+        }
+    }
+
+    /** Adopts the highest fence term that this master or a peer needs. It is stored first, so that it outlasts a restart. */
+    void raiseFenceTerm(List<Peer> peers) throws IOException {
+        long term = listRepliesSinceStart(peers).stream()
+                .mapToLong(reply -> reply.getLog().getFenceTerm())
+                .reduce(partialRecovery.getRequestedFenceTerm(), Math::max);
+        if (term > guard.getFenceTerm()) {
+            recordTerm(term);
+            guard.raiseFenceTerm(term);
         }
     }
 
@@ -537,7 +581,7 @@ final class RaftNode implements Closeable {
                 server.getId(),
                 RaftSettings.GROUP_ID,
                 callCount.incrementAndGet(),
-                RaftSettings.createMembers(masterCount, excludedIndex, provisional));
+                RaftSettings.createMembers(quorum.masterCount(), excludedIndex, provisional));
         readmitting = excludedIndex.isEmpty();
         try {
             awaitReply(server.setConfigurationAsync(request), this::checkLeadership);

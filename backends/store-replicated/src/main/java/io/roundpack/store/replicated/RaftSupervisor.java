@@ -77,20 +77,20 @@ final class RaftSupervisor implements Closeable {
         return new Leadership(current, term);
     }
 
-    /** A leader that cannot store packs gives way if the other two can. Otherwise it still serves reads and deletions. */
+    /** A leader that cannot store packs gives way if the others can. Otherwise it still serves reads and deletions. */
     void handlePackWriteFailure(IOException error) {
-        boolean peersCanCommit = !peers.isEmpty()
-                && peers.stream()
-                        .allMatch(peer -> peer.findRecentReply()
-                                .filter(reply -> reply.getLog().getCaughtUp()
-                                        && reply.getDiskProblem().isEmpty())
-                                .isPresent());
+        boolean peersCanCommit = options.getQuorum()
+                .isMajority(peers.stream()
+                        .flatMap(peer -> peer.findRecentReply().stream())
+                        .filter(reply -> reply.getLog().getCaughtUp()
+                                && reply.getDiskProblem().isEmpty())
+                        .count());
         findNode()
                 .filter(current -> peersCanCommit && current.isElected())
                 .ifPresent(current -> current.recordFailure(error));
     }
 
-    /** Starts the first node. Only a single master fails here: one of three can be repaired by the others. */
+    /** Starts the first node. Only a single master fails here: one of several can be repaired by the others. */
     synchronized void startFirstNode() throws IOException {
         if (peers.isEmpty()) {
             startNode();
@@ -119,8 +119,8 @@ final class RaftSupervisor implements Closeable {
                 closeNode(current);
             } else if (damage.isPresent()
                     && current.getScrubber().hasLostVote()
-                    && listRepliesWithLog().size() == 2) {
-                // A reload restores the file, and the other two masters form a quorum meanwhile.
+                    && options.getQuorum().isMajority(listRepliesWithLog().size())) {
+                // A reload restores the file, and the other masters form a quorum meanwhile.
                 current.recordFailure(new IOException(damage.get().description()));
             } else if (damage.isPresent() && shouldReplaceRunningLog(damage.get())) {
                 failure = LOADING;
@@ -191,7 +191,8 @@ final class RaftSupervisor implements Closeable {
     }
 
     private void openNode() throws IOException {
-        RaftNode newNode = new RaftNode(options, directory, syncer, peers, snapshotInterval);
+        RaftNode newNode = new RaftNode(
+                options, directory, identity.getBinding().isUnconfirmed(), syncer, peers, snapshotInterval);
         node = newNode;
         newNode.recordStart();
         if (!hasOpenedLog) {
@@ -232,9 +233,9 @@ final class RaftSupervisor implements Closeable {
         openNode();
     }
 
-    /** Returns whether every other member of the quorum has a log. */
+    /** Returns whether a majority of the masters, or the only other member, has a log. */
     private boolean canRestoreLog(List<ProbeReply> replies) {
-        return replies.size() == 2
+        return options.getQuorum().isMajority(replies.size())
                 || replies.stream()
                         .anyMatch(reply ->
                                 Membership.holdsOnly(reply.getLog(), options.masterIndex(), reply.getMasterIndex()));

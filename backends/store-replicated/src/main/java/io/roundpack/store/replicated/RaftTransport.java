@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -51,11 +52,15 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     private static final Duration SLOW_VOTE_DURATION = Duration.ofMillis(600);
 
     private final Candidate candidate;
+    private final Quorum quorum;
     private final Map<RaftPeerId, Peer> peers;
     private final RecoveryGuard guard;
     private final LogStorage storage;
     private final HostAndPort address;
     private final Map<RaftPeerId, LogAppender> appenders = new ConcurrentHashMap<>();
+    /** The term that each peer has stored for the last pre-vote that it granted. */
+    private final Map<RaftPeerId, Long> preVoteTermByPeer = new ConcurrentHashMap<>();
+
     private final AtomicLong voteRequestCount = new AtomicLong();
     /** Whether a responsive master has been slow to answer a vote request since the last vote that arrived in time. */
     private volatile boolean areVotesSlow;
@@ -84,7 +89,14 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         }
     }
 
-    RaftTransport(HostAndPort address, List<Peer> peers, RecoveryGuard guard, LogStorage storage, Candidate candidate) {
+    RaftTransport(
+            HostAndPort address,
+            Quorum quorum,
+            List<Peer> peers,
+            RecoveryGuard guard,
+            LogStorage storage,
+            Candidate candidate) {
+        this.quorum = quorum;
         this.candidate = candidate;
         this.storage = storage;
         this.address = address;
@@ -109,11 +121,14 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         if (request.getPreVote()) {
             storage.getVoteFile().checkNoPendingWrite();
         } else {
+            checkPreVotes(request.getCandidateTerm());
             candidate.checkNoPendingAppend();
             storage.recordTerm(request.getCandidateTerm());
         }
         RequestVoteReplyProto reply = callVoter(request);
         if (request.getPreVote() && reply.getServerReply().getSuccess()) {
+            preVoteTermByPeer.put(
+                    RaftPeerId.valueOf(request.getServerRequest().getReplyId()), request.getCandidateTerm() + 1);
             // Keeps this fsync out of the election's timeout. The interrupt at the pre-vote's timeout would fail it.
             FutureTask<Boolean> write = new FutureTask<>(() -> {
                 storage.recordTerm(request.getCandidateTerm() + 1);
@@ -123,6 +138,17 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
             Waiting.awaitResult(write);
         }
         return reply;
+    }
+
+    /**
+     * {@link PartialRecovery} relies on a majority storing each term before any master votes in it. Ratis holds a pre-vote
+     * before each election, but its term can rise between the two.
+     */
+    private void checkPreVotes(long term) throws IOException {
+        if (quorum.allowsPartialRecovery()
+                && Collections.frequency(preVoteTermByPeer.values(), term) < quorum.getRequiredPeerCount()) {
+            throw new IOException("No majority has granted a pre-vote for term " + term);
+        }
     }
 
     /** See journal/bug-slow-votes-miss-the-election.md. */
@@ -260,7 +286,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
 
     /** Makes a leader of a lower term a follower in {@code term}. */
     void stepDown(long term) {
-        // Ratis ignores the term of a master that is being readmitted, but not that of the other follower.
+        // Ratis ignores the term of a master that is being readmitted, but not that of another follower.
         appenders.values().forEach(appender -> appender.getLeaderState().onFollowerTerm(appender.getFollower(), term));
     }
 

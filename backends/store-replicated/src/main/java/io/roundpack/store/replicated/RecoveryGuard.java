@@ -2,6 +2,7 @@ package io.roundpack.store.replicated;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Longs;
 import io.roundpack.store.replicated.proto.LogState;
 import java.io.IOException;
 import java.util.Collections;
@@ -18,12 +19,14 @@ import org.jspecify.annotations.Nullable;
  * Restricts the Raft traffic of a master that has just started, because its disk may be an old copy or empty.
  *
  * <p>Every vote that this master ever cast, and every entry that it ever acknowledged, is known to another master. So
- * the highest term and the newest log among all three bound what it may have forgotten. Until it has these bounds it
+ * the highest term and the newest log among all masters bound what it may have forgotten. Until it has these bounds it
  * takes no part in Raft. Then it follows no leader below that term, and supports no candidate below that log. While the
- * other two form a quorum it leaves elections to them until it has caught up, unless they elect nobody. See journal/master-recovery.md.
+ * others form a quorum it leaves elections to them until it has caught up, unless they elect nobody. See journal/master-recovery.md.
  *
  * <p>If the newer of this master's and one peer's log ends in a configuration of only these two, both have been in
  * every quorum since that change, so their states alone give the bounds. docs/durability.md has the argument.
+ *
+ * <p>In a cluster of five, {@link PartialRecovery} finds the bounds without one of the peers.
  *
  * <p>A process that reloads its log has not forgotten what it did before, so each guard passes its bounds on to the next.
  * See journal/bug-reload-waits-for-a-lost-master.md.
@@ -40,7 +43,10 @@ final class RecoveryGuard {
     /** At least the term of each vote of this master, and each entry whose commit has counted its log. */
     record Bounds(long term, TermIndex lastEntry) {}
 
+    private final Quorum quorum;
     private @Nullable Bounds bounds;
+    /** Acts like the term of the bounds, but is never lowered, since other masters rely on it. */
+    private long fenceTerm;
     /** The highest term of a leader or a candidate that this guard has admitted. */
     private long admittedTerm;
 
@@ -51,7 +57,7 @@ final class RecoveryGuard {
     private boolean peersFormQuorum;
     private boolean caughtUp;
 
-    /** The vote requests that this master has left to the other two since it last heard from a leader. */
+    /** The vote requests that this master has left to the others since it last heard from a leader. */
     private long abstentionCount;
 
     /** The own vote requests that it has withheld for a peer with the blobs, since any master last led. */
@@ -65,7 +71,8 @@ final class RecoveryGuard {
     private String problem = "Waiting for the other masters";
 
     /** @param trustDisk whether to assume that the disk has forgotten nothing */
-    RecoveryGuard(boolean trustDisk) {
+    RecoveryGuard(Quorum quorum, boolean trustDisk) {
+        this.quorum = quorum;
         if (trustDisk) {
             bounds = new Bounds(0, EMPTY_LOG);
         }
@@ -75,24 +82,25 @@ final class RecoveryGuard {
     synchronized Optional<Bounds> revokeBounds() {
         Optional<Bounds> finalBounds = Optional.ofNullable(bounds)
                 .map(initial -> new Bounds(
-                        Math.max(initial.term(), admittedTerm),
+                        Longs.max(initial.term(), admittedTerm, fenceTerm),
                         Comparators.max(initial.lastEntry(), acknowledgedEntry)));
         bounds = null;
         return finalBounds;
     }
 
-    /** Takes the states of all three masters, each observed after this master started. */
+    /** Takes the states of all masters, each observed after this master started. */
     synchronized void observeLogs(List<LogState> logs) {
         List<TermIndex> lastEntries =
                 logs.stream().map(RecoveryGuard::getLastEntry).toList();
         TermIndex newestEntry = Collections.max(lastEntries);
         int emptyCount = Collections.frequency(lastEntries, EMPTY_LOG);
-        if (emptyCount == 3 && logs.stream().noneMatch(LogState::getMayCreateCluster)) {
+        if (emptyCount == logs.size() && logs.stream().noneMatch(LogState::getMayCreateCluster)) {
             problem = "All masters have empty data directories, and none was started to create the cluster";
-        } else if (emptyCount == 2 && newestEntry.getIndex() >= newestEntry.getTerm()) {
+        } else if (quorum.isMajority(emptyCount) && newestEntry.getIndex() >= newestEntry.getTerm()) {
             // A shorter log can be the start of a new cluster, in which each leader has appended one entry.
-            problem = "Two masters have empty data directories, so commits may be lost. Check their mounts. To"
-                    + " continue without them, stop the third master and run `roundpack cluster restore` on its directory";
+            problem =
+                    "Most masters have empty data directories, so commits may be lost. Check their mounts. To continue"
+                            + " without them, stop all masters and run `roundpack cluster restore` on a remaining directory";
         } else {
             lowerBounds(computeBounds(logs));
         }
@@ -108,13 +116,22 @@ final class RecoveryGuard {
                 .filter(LogState::getCaughtUp)
                 .map(RecoveryGuard::getLastEntry)
                 .toList();
-        peersFormQuorum = livePeerEntries.size() == 2
+        peersFormQuorum = quorum.isMajority(livePeerEntries.size())
                 && logs.stream().noneMatch(log -> log.hasExcludedIndex() || log.getChangingMembers());
+    }
+
+    /** From now on this master acknowledges no leader below {@code term}, not even for a request that has begun. */
+    synchronized void raiseFenceTerm(long term) {
+        fenceTerm = Math.max(fenceTerm, term);
+    }
+
+    synchronized long getFenceTerm() {
+        return fenceTerm;
     }
 
     /** Guards a request to append entries or to install a snapshot. */
     synchronized void checkLeader(long leaderTerm) throws IOException {
-        if (bounds == null || leaderTerm < bounds.term()) {
+        if (bounds == null || leaderTerm < Math.max(bounds.term(), fenceTerm)) {
             throw new IOException("A restarted master does not follow the leader of term " + leaderTerm);
         }
         admittedTerm = Math.max(admittedTerm, leaderTerm);
@@ -132,6 +149,9 @@ final class RecoveryGuard {
     synchronized void checkAppendReply(AppendEntriesRequestProto request, AppendEntriesReplyProto reply)
             throws IOException {
         checkOpen();
+        if (request.getLeaderTerm() < fenceTerm) {
+            throw new IOException("The leader of term " + request.getLeaderTerm() + " is fenced by term " + fenceTerm);
+        }
         withheldRequestCount = 0;
         if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS && request.getEntriesCount() > 0) {
             acknowledgedEntry =
@@ -175,7 +195,7 @@ final class RecoveryGuard {
     synchronized void checkVote(RequestVoteRequestProto request) throws IOException {
         TermIndex candidateEntry = TermIndex.valueOf(request.getCandidateLastEntry());
         boolean allowed = bounds != null
-                && (request.getPreVote() || request.getCandidateTerm() > bounds.term())
+                && (request.getPreVote() || request.getCandidateTerm() > Math.max(bounds.term(), fenceTerm))
                 && (caughtUp
                         || (candidateEntry.compareTo(bounds.lastEntry()) >= 0 && !(peersFormQuorum && tryAbstain())));
         if (!allowed) {
@@ -231,7 +251,7 @@ final class RecoveryGuard {
                         Comparators.min(bounds.lastEntry(), observed.lastEntry()));
     }
 
-    /** Returns false once the other two have failed to elect a leader, as they do if the disk of one has stalled. */
+    /** Returns false once the others have failed to elect a leader, as they do if the disk of one has stalled. */
     private boolean tryAbstain() {
         return ++abstentionCount <= MAX_ABSTENTION_COUNT;
     }

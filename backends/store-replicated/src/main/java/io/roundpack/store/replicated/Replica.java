@@ -107,11 +107,11 @@ public final class Replica implements Closeable {
         originVerifier = new OriginVerifier(options, identity, supervisor, store, peers);
         lagMonitor = new LagMonitor(peers);
         writeWatchdog = new WriteWatchdog(peers);
-        catalogLog = new CatalogLog(supervisor, peers, threads);
+        catalogLog = new CatalogLog(supervisor, options.getQuorum(), peers, threads);
         membership = new Membership(peers);
-        replicator = new PackReplicator(directory, store, peers, threads);
+        replicator = new PackReplicator(directory, store, options.getQuorum(), peers, threads);
         fetcher = new PackFetcher(store, replicator, peers, supervisor::handlePackWriteFailure);
-        maintenance = new PackMaintenance(store, fetcher);
+        maintenance = new PackMaintenance(options.getQuorum(), store, fetcher);
     }
 
     /** Locks the data directory and checks its format. */
@@ -185,7 +185,11 @@ public final class Replica implements Closeable {
             return MAINTENANCE_INTERVAL;
         });
         startLoop("announce leadership", () -> announceLeadership(listener));
-        startLoop("change the members", this::updateMembers);
+        if (options.getQuorum().allowsPartialRecovery()) {
+            startLoop("raise the fence term", this::raiseFenceTerm);
+        } else {
+            startLoop("change the members", this::updateMembers);
+        }
         startLoop("synchronize packs", this::synchronizePacks);
         startLoop("compact packs", () -> {
             store.compactFiles();
@@ -335,6 +339,14 @@ public final class Replica implements Closeable {
         return POLL_INTERVAL;
     }
 
+    private Duration raiseFenceTerm() throws IOException {
+        RaftNode node = supervisor.findNode().orElse(null);
+        if (node != null && identity.isVerified()) {
+            node.raiseFenceTerm(peers);
+        }
+        return POLL_INTERVAL;
+    }
+
     private Duration updateMembers() throws IOException {
         RaftNode node = supervisor.findNode().orElse(null);
         if (node != null && node.findLeaderTerm().isPresent()) {
@@ -390,7 +402,9 @@ public final class Replica implements Closeable {
         LogState log = node.describeLog();
         return directory.findSpaceProblem().isPresent()
                 && peers.stream()
-                        .filter(peer -> !Membership.excludesMaster(log, peer.getMasterIndex()))
+                        .filter(peer -> options.getQuorum().allowsPartialRecovery()
+                                ? !peer.isAbsent() && !peer.isUnreachable()
+                                : !Membership.excludesMaster(log, peer.getMasterIndex()))
                         .allMatch(peer -> peer.findRecentReply()
                                 .filter(reply -> !reply.getDiskProblem().isEmpty())
                                 .isPresent());

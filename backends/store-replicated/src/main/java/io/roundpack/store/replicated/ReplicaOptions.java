@@ -29,8 +29,8 @@ public record ReplicaOptions(
         /** Like {@link #JOIN}, but creates the cluster if the disks of all masters are empty. */
         CREATE,
         /**
-         * Trusts this disk without hearing from both other masters, so that two masters can restart when the third was lost
-         * before they could exclude it. It is not the default because it loses commits if the disk is an old copy. Use it only when no third
+         * Trusts this disk without hearing from a majority of other masters, so that a bare majority can restart when the
+         * rest is lost. It is not the default because it loses commits if the disk is an old copy. Use it only when no further
          * master can be started, not even an empty one (journal/master-recovery.md).
          */
         TRUST_DISK
@@ -40,10 +40,10 @@ public record ReplicaOptions(
         masterAddresses = List.copyOf(masterAddresses);
         int masterCount = masterAddresses.size();
         checkArgument(
-                (masterCount == 1 || masterCount == 3)
-                        && Set.copyOf(masterAddresses).size() == masterCount,
-                "masterAddresses (%s) must hold 1 or 3 distinct addresses",
-                masterAddresses);
+                Quorum.isSupported(masterCount) && Set.copyOf(masterAddresses).size() == masterCount,
+                "masterAddresses (%s) must hold %s distinct addresses",
+                masterAddresses,
+                Quorum.MASTER_COUNTS_TEXT);
         checkArgument(
                 masterIndex >= 0 && masterIndex < masterCount,
                 "masterIndex (%s) is not an index of masterAddresses (%s)",
@@ -53,6 +53,10 @@ public record ReplicaOptions(
 
     public ReplicaOptions(Path dataDirectory, List<HostAndPort> masterAddresses, int masterIndex, StartMode startMode) {
         this(dataDirectory, masterAddresses, masterIndex, startMode, DEFAULT_RESERVED_BYTES);
+    }
+
+    Quorum getQuorum() {
+        return new Quorum(getMasterCount());
     }
 
     int getMasterCount() {

@@ -25,7 +25,7 @@ final class VoteFile {
 
     private final Path file;
     private final EntryFile termFile;
-    private long recordedTerm = -1;
+    private volatile long recordedTerm = -1;
     private volatile boolean hasPendingWrite;
 
     VoteFile(Path file, Path termFile) {
@@ -43,6 +43,11 @@ final class VoteFile {
             }
             recordedTerm = term;
         }
+    }
+
+    /** Does not wait for a pending write. */
+    long getRecordedTerm() {
+        return recordedTerm;
     }
 
     /** Guards a pre-vote, each repetition of which would block another thread on a stalled disk. */

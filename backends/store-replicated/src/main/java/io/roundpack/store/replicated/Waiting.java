@@ -58,19 +58,22 @@ final class Waiting {
         }
     }
 
-    /** Completes with true once one of {@code results} is true, and with false once each is false or has failed. */
-    static CompletableFuture<Boolean> combineResults(List<CompletableFuture<Boolean>> results) {
-        CompletableFuture<Boolean> anyResult = new CompletableFuture<>();
-        AtomicInteger remainingCount = new AtomicInteger(results.size());
+    /** Completes with true once {@code requiredCount} of {@code results} are true, and with false once that is impossible. */
+    static CompletableFuture<Boolean> combineResults(List<CompletableFuture<Boolean>> results, int requiredCount) {
+        CompletableFuture<Boolean> combinedResult = new CompletableFuture<>();
+        AtomicInteger successCount = new AtomicInteger();
+        AtomicInteger failureCount = new AtomicInteger();
         for (CompletableFuture<Boolean> result : results) {
             var unused = result.whenComplete((value, error) -> {
                 boolean success = error == null && value;
-                if (success || remainingCount.decrementAndGet() == 0) {
-                    anyResult.complete(success);
+                if (success
+                        ? successCount.incrementAndGet() == requiredCount
+                        : failureCount.incrementAndGet() > results.size() - requiredCount) {
+                    combinedResult.complete(success);
                 }
             });
         }
-        return anyResult;
+        return combinedResult;
     }
 
     static void sleepBeforeRetry(int failureCount) throws InterruptedIOException {

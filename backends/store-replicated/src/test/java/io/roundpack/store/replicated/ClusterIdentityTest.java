@@ -243,7 +243,7 @@ class ClusterIdentityTest extends ReplicaFixture {
 
         assertNeverLeader(0, 1, 2);
         ReplicaCluster.waitUntil(
-                () -> cluster.getStatus((leader + 1) % 3).problem().contains("Two masters have empty"));
+                () -> cluster.getStatus((leader + 1) % 3).problem().contains("Most masters have empty"));
         assertHoldsAllPacks(leader);
     }
 

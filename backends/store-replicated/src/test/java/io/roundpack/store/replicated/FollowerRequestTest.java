@@ -55,7 +55,13 @@ class FollowerRequestTest {
                 Uninterruptibles.awaitUninterruptibly(syncAllowed);
             }
         };
-        follower = new RaftNode(options, directory, syncer, List.of(), RaftSettings.DEFAULT_SNAPSHOT_INTERVAL);
+        follower = new RaftNode(
+                options,
+                directory,
+                /* isUnconfirmed= */ false,
+                syncer,
+                List.of(),
+                RaftSettings.DEFAULT_SNAPSHOT_INTERVAL);
     }
 
     @AfterEach

@@ -246,6 +246,7 @@ class LogTruncationTest {
         follower = new RaftNode(
                 options,
                 directory,
+                /* isUnconfirmed= */ false,
                 path -> syncCount.incrementAndGet(),
                 List.of(),
                 RaftSettings.DEFAULT_SNAPSHOT_INTERVAL);

@@ -123,7 +123,7 @@ class MasterFailureTest extends ReplicaFixture {
         deleteDirectory(cluster.getDirectory((leader + 2) % 3));
 
         cluster.startAll(StartMode.CREATE);
-        ReplicaCluster.waitUntil(() -> cluster.getStatus(leader).problem().contains("Two masters have empty"));
+        ReplicaCluster.waitUntil(() -> cluster.getStatus(leader).problem().contains("Most masters have empty"));
         cluster.stopAll();
         restoreCluster(cluster.getDirectory(leader), 3, /* allowsGaps= */ false);
 

@@ -21,7 +21,7 @@ class RecoveryGuardTest {
     private static final LogState LIVE_PEER =
             createLog(5, NEWEST_ENTRY).toBuilder().setCaughtUp(true).build();
 
-    private final RecoveryGuard guard = new RecoveryGuard(false);
+    private final RecoveryGuard guard = new RecoveryGuard(new Quorum(3), false);
 
     @Test
     void takesNoPartBeforeHearingFromBothPeers() {
@@ -153,6 +153,20 @@ class RecoveryGuardTest {
         assertThat(allowsVote(9, TermIndex.valueOf(8, 40))).isFalse();
         assertThatThrownBy(() -> checkAppendReply(TermIndex.valueOf(6, 22), AppendResult.SUCCESS))
                 .isInstanceOf(IOException.class);
+    }
+
+    @Test
+    void fenceEndsEarlierTermsAlsoForAnAppendThatHasBegun() throws IOException {
+        observeLogs(NEWEST_ENTRY);
+        guard.checkLeader(5);
+
+        guard.raiseFenceTerm(7);
+
+        assertThatThrownBy(() -> checkAppendReply(TermIndex.valueOf(5, 21), AppendResult.SUCCESS))
+                .isInstanceOf(IOException.class);
+        assertThatThrownBy(() -> guard.checkLeader(6)).isInstanceOf(IOException.class);
+        assertThat(allowsVote(7, NEWEST_ENTRY)).isFalse();
+        assertThat(guard.revokeBounds()).contains(new RecoveryGuard.Bounds(7, NEWEST_ENTRY));
     }
 
     @Test

@@ -186,7 +186,7 @@ abstract class ReplicaFixture {
         Path restoredDirectory = root.resolve("restored");
         var unused = ClusterRestore.restoreBackup(backup, restoredDirectory, OptionalInt.of(masterCount), allowsGaps);
         cluster.close();
-        for (int index = 0; index < 3; index++) {
+        for (int index = 0; index < Quorum.MAX_MASTER_COUNT; index++) {
             if (Files.exists(cluster.getDirectory(index))) {
                 Files.move(cluster.getDirectory(index), root.resolve("replaced-" + index));
             }

@@ -123,7 +123,7 @@ class RestoredCopyTest extends ReplicaFixture {
 
         joinMasters(1, 2);
 
-        waitForProblem(1, "no other master that answers has taken part");
+        waitForProblem(1, "no majority of the masters that answer has taken part");
         assertNeverLeader(1, 2);
         installDirectory("original", 0);
         joinMasters(0);

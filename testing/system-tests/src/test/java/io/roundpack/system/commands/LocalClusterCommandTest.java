@@ -82,6 +82,37 @@ class LocalClusterCommandTest extends CommandTestBase {
     }
 
     @Test
+    void fiveMastersStartAndAreAllFoundFromOneAddress() throws IOException {
+        String startText = harness.runCommand(
+                        "cluster",
+                        "start",
+                        "--masters=5",
+                        "--workers=1",
+                        "--port",
+                        TestCluster.reserveAddress().getPort())
+                .readStdout();
+        Matcher addresses = Pattern.compile("127\\.0\\.0\\.1:\\d+(,127\\.0\\.0\\.1:\\d+){4}")
+                .matcher(startText);
+        assertThat(addresses.find()).as(startText).isTrue();
+        String[] masters = addresses.group().split(",", -1);
+
+        startSolve(output, "--cluster", masters[4], "--max-rounds=1").expectExit(0);
+
+        HARD_INSTANCE.checkResult(output);
+        assertThat(harness.runCommand("cluster", "status", "--cluster", masters[0])
+                        .readStdout())
+                .contains(masters);
+    }
+
+    @Test
+    void anEvenNumberOfMastersIsBadInput() throws IOException {
+        assertThat(harness.startCommand("cluster", "start", "--masters=4")
+                        .expectExit(2)
+                        .readStderr())
+                .contains("--masters (4) must be 1, 3 or 5");
+    }
+
+    @Test
     void tooFewPortsAboveTheFirstAreBadInput() throws IOException {
         assertThat(harness.startCommand("cluster", "start", "--masters=3", "--port=65535")
                         .expectExit(2)
