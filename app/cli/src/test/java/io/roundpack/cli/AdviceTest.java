@@ -182,6 +182,8 @@ class AdviceTest {
             Name,Host,NumCpu,CoresPerSocket ; a,h1,2,2 ; b,h2,4,1         | Name,Serial,Rack,Model,IP ; h1,A,R1,R640,10.0.0.1 ; h2,B,R2,R650,10.0.0.2 | ''
             VMName,ComputerName,cpu,State ; a,h1,1,Running ; b,h2,1,Off   | ComputerName,LogicalProcessorCount ; h1,8 ; h2,8 | b:STOPPED
             name,cpu,node,uptime,CPU Usage ; a,1,h1,5,2% ; b,1,h2,7,3%    | node,uptime,CPU Usage ; h1,9,5% ; h2,8,6%        | ''
+            name,cpu,node,maxmem,mem ; a,1,h1,8,2 ; b,1,h2,8,3            | node,maxmem,mem ; h1,64,2 ; h2,64,3              | ''
+            name,cpu,Host,Notes ; a,1,h1, ; b,1,h1, ; c,1,h2,new          | name,AutoDeploy.MachineIdentity ; h1,x ; h2,y    | ''
             name,cpu,Host,Availability Zone ; a,1,h1,east ; b,1,h2,west   | name ; h1 ; h2                                   | clusters=2
             name,cpu,Host,Zone ; a,1,h1,east ; b,1,h2,west                | name,Zone ; h1,east ; h2,west ; h3,west          | clusters=2
             name,cpu,Host,Zone,Cluster Name ; a,1,h1,east,x ; b,1,h2,west,y | ''                                             | clusters=2

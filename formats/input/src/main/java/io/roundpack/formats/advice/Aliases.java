@@ -159,7 +159,7 @@ public final class Aliases {
     /** Headers under which hosts may differ although they can take each other's VMs. */
     private static final Pattern DESCRIPTION = Pattern.compile(
             ".*(serial|servicetag|asset|address|model|vendor|manufacturer|bios|firmware|rack|slot|chassis|enclosure|position|owner|contact"
-                    + "|purchase|warranty|created|uptime|boottime|year|cost|price|hostname|fqdn|backup).*"
+                    + "|purchase|warranty|created|uptime|boottime|year|cost|price|hostname|fqdn|identity|backup).*"
                     + "|.*(id|ip|ipv[46]|mac|url|number)|no|item|seq|os|app(lication)?|folder|age|build|location|standort|displayname|ilo|idrac|ipmi|bmc");
 
     /** Words with which free text restricts a VM or a host. */

@@ -28,7 +28,7 @@ record ColumnDoubts(SuggestedFields fields) {
 
     static final String DIVISION = "VMs may be unable to move between the hosts that differ in it. Map it to cluster.";
 
-    /** With fewer VMs that repeat the value of their host, a descriptive column often has one value on each host by coincidence. */
+    /** With fewer VMs that repeat the value of their host, a descriptive or sparse column often has one value on each host by coincidence. */
     private static final int MIN_REPEATED_COUNT = 5;
 
     /** The first distinct values show whether a column holds hosts or states. */
@@ -118,6 +118,8 @@ record ColumnDoubts(SuggestedFields fields) {
         return Aliases.findResource(column.header())
                 .filter(resource -> !USAGE.matcher(key).matches())
                 .flatMap(resource -> fields.findHeader(column.table(), resource)
+                        // Beside maxmem, mem is the usage.
+                        .filter(header -> !simplifyText(header).equals("max" + key))
                         .filter(header -> isStricter(column, header))
                         .map(header -> "it may be the real " + resource + ", rather than " + quoteText(header)
                                 + ". If it is, map it and ignore that one."));
@@ -178,9 +180,11 @@ record ColumnDoubts(SuggestedFields fields) {
                 && QuantityText.isQuantity(column.texts().get(0))) {
             return Optional.of("it may be the size of the hosts. State that with --host or --hosts.");
         }
-        boolean isEvident =
-                indexes.length - hostCount >= (Aliases.isDescriptionHeader(column.header()) ? MIN_REPEATED_COUNT : 1)
-                        || key.matches(".*(host|node|hypervisor|cluster|domain|zone|vcenter|parent|vendor|cpumodel).*");
+        boolean isEvident = indexes.length - hostCount
+                        >= (Aliases.isDescriptionHeader(column.header()) || textsByHost.containsValue("")
+                                ? MIN_REPEATED_COUNT
+                                : 1)
+                || key.matches(".*(host|node|hypervisor|cluster|domain|zone|vcenter|parent|vendor|cpumodel).*");
         if (key.matches("(host|node|hypervisor).*") && column.texts().stream().anyMatch(ValueAliases::closesHost)) {
             return Optional.of(RULE);
         }

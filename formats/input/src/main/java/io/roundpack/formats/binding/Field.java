@@ -16,7 +16,7 @@ public record Field(String name, List<String> values, boolean isRepeatable, bool
         return new Field(name, List.of(), /* isRepeatable= */ false, /* isImplicit= */ true);
     }
 
-    static Field createRepeatable(String name) {
+    public static Field createRepeatable(String name) {
         return createEnumeration(name, List.of());
     }
 

@@ -21,7 +21,7 @@ final class VSphereFields {
     static final Field MEMORY_SIZE = createText("configured_memory_mib");
 
     /** The path of a file of the VM, which starts with its datastore in brackets. */
-    static final Field PATH = createText("datastore_path");
+    static final Field PATH = Field.createRepeatable("datastore_path").requireDeclaration();
 
     static final List<Field> VM_FIELDS = List.of(
             RULE_KINDS,

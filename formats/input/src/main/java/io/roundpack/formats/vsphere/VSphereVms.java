@@ -74,7 +74,7 @@ public final class VSphereVms {
             hasDedicatedCores = DetailSheet.isTrue(binding, row, VSphereFields.DEDICATED_CORES);
             // vSphere starts such a VM only with all its memory reserved.
             reservedMebibytes = hasDedicatedCores ? mebibytes : BigDecimal.ZERO;
-            addDatastore(DetailSheet.getText(binding, row, VSphereFields.PATH));
+            binding.listColumns(VSphereFields.PATH).forEach(column -> addDatastore(row.getField(column.index())));
         }
 
         private boolean addDatastore(String path) {

@@ -51,6 +51,9 @@ vms:
   Fixed Passthru HotPlug: pinned
   vInfoFixedPassthruHotPlugEnabled: pinned
   Path: datastore_path
+  Log directory: datastore_path
+  Snapshot directory: datastore_path
+  Suspend directory: datastore_path
   Config status: ignore
   DNS Name: ignore
   Guest state: ignore
@@ -105,9 +108,6 @@ vms:
   HW upgrade status: ignore
   HW upgrade policy: ignore
   HW target: ignore
-  Log directory: ignore
-  Snapshot directory: ignore
-  Suspend directory: ignore
   OS: ignore
   OS according to the configuration file: ignore
   OS according to the VMware Tools: ignore

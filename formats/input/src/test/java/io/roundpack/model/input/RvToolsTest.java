@@ -136,6 +136,7 @@ class RvToolsTest {
             => vSAN Fault Domain Name / rack1 / rack2 / rack3 => => * * *
             Path / [local] a.vmx / [san] b.vmx / [san] c.vmx => => vDatastore: Name;Hosts / local;h1 / san;h1, h2, h3 => 1 * *
             Path / [local] a.vmx / [san] b.vmx / [san] c.vmx => => => 1 23 23
+            Path;Snapshot directory / [san] a.vmx;[ssd] a / [san] b.vmx;[san] b / [san] c.vmx; => => => 1 * *
             Path / [san] a.vmx / [san] b.vmx / [san] c.vmx => => vDisk: VM;Path / a;[ssd] a.vmdk / b;[san] b.vmdk => 1 * *
             Fixed Passthru HotPlug / True / False / => => => ! * *
             => => vUSB: VM;Connected / a;True / b;False => ! * *
