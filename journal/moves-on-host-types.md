@@ -69,6 +69,22 @@ Allowing more moves in the verifier would gain the other 19 hosts on this night,
 
 On 412 random fleets of 9 items for which direct moves reach a placement, the first version missed one. The search is a heuristic, so status 7 is no proof.
 
+## Searching the moves themselves
+
+An independent generator with a breadth-first search over single moves found small, full clusters that ended with status 7 although a plan existed: 3 of 750. Every
+search so far selected a placement and then ordered its moves. On such clusters only a few placements can be reached, and they are not those with the fewest moves.
+`MoveSearch` is a best-first search whose steps are valid moves. A state's priority is its moves plus three times its violations.
+
+| Option | Executable, of 300 full clusters with 4 to 9 hosts in which two VMs must leave their hosts | Worker-seconds |
+|---|---|---|
+| Without it | 177 | 318 |
+| 0.05 s of work on top of each executable search | 182 | 304 |
+| **Half of that search's budget** | 182 | 241 |
+
+The worker-seconds are from one run each on a busy machine, and show only that it costs little. Work on top was rejected because the client's short search would spend it on each of
+thousands of clusters after its timeout. Of the 109 clusters that still lack a host, the breadth-first search proved 104 to have no plan and did not decide 5. The gaps of the
+executable plans did not change. The limit of 100 items was estimated from the cost of one expansion, and not measured.
+
 ## Stopped VMs and `--max-moves`
 
 A placement was offered only with its exchanges for storage, and two special cases had failed to mend that. Now both plans are offered and the obstacle ranks them.

@@ -1,6 +1,8 @@
 package io.roundpack.migration;
 
 import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.fleet.HostTable;
+import io.roundpack.migration.order.MoveSearch;
 import io.roundpack.migration.proto.Obstacle;
 import io.roundpack.migration.proto.PlanRecord;
 import io.roundpack.migration.search.DirectEvacuation;
@@ -29,6 +31,11 @@ record ExecutableSearch(Findings findings, int minHostCount) {
 
     private static final int MAX_FAILED_EXTENSION_COUNT = 8;
 
+    /** With more items, {@link MoveSearch} expands too few states within its work. */
+    private static final int MAX_MOVE_SEARCH_ITEM_COUNT = 100;
+
+    private static final double MOVE_SEARCH_SHARE = 0.5;
+
     void searchPlans(WorkBudget budget) {
         Fleet fleet = findings.fleet.reserveStoppedStorage();
         // The order of the incumbent's moves may take the whole budget, so it comes second.
@@ -47,8 +54,25 @@ record ExecutableSearch(Findings findings, int minHostCount) {
                         .isEmpty()) {
             evacuateHosts(fleet, budget);
         }
-        bisectHostCounts(fleet, sliceBudget(budget, findFirstExecutablePlan().isPresent() ? REPAIR_SHARE : 1));
-        extendPlans(budget);
+        boolean searchesMoves = fleet.getItemCount() <= MAX_MOVE_SEARCH_ITEM_COUNT;
+        WorkBudget placementBudget = searchesMoves ? sliceBudget(budget, 1 - MOVE_SEARCH_SHARE) : budget;
+        bisectHostCounts(fleet, sliceBudget(placementBudget, findFirstExecutablePlan().isPresent() ? REPAIR_SHARE : 1));
+        extendPlans(placementBudget);
+        if (searchesMoves) {
+            searchMoves(fleet.getHosts(), budget);
+        }
+    }
+
+    private void searchMoves(HostTable finalHosts, WorkBudget budget) {
+        Fleet fleet = StoppedStorage.limitLoads(findings.fleet);
+        for (int hostCount = findLastBlockedHostCount(); hostCount >= minHostCount && !budget.isExhausted(); ) {
+            Optional<PlanRecord> plan = new MoveSearch(fleet, finalHosts, hostCount, findings.random).findPlan(budget);
+            if (plan.isEmpty()) {
+                return;
+            }
+            findings.addPlan(plan.get());
+            hostCount = plan.get().getHostCount() - 1;
+        }
     }
 
     private void evacuateHosts(Fleet fleet, WorkBudget budget) {

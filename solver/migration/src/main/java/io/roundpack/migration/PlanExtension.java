@@ -2,7 +2,7 @@ package io.roundpack.migration;
 
 import com.google.common.primitives.Ints;
 import io.roundpack.migration.fleet.Fleet;
-import io.roundpack.migration.fleet.HostTable;
+import io.roundpack.migration.order.MoveOrder;
 import io.roundpack.migration.proto.MoveRecord;
 import io.roundpack.migration.proto.Obstacle;
 import io.roundpack.migration.proto.PlanRecord;
@@ -48,14 +48,8 @@ record PlanExtension(Fleet fleet, SeededRandom random) {
                 .orElse(0);
         PlanRecord.Builder plan = second.toBuilder().clearMoves().addAllMoves(first.getMovesList());
         second.getMovesList().forEach(move -> plan.addMoves(move.toBuilder().setStep(stepCount + move.getStep())));
-        HostTable table = fleet.getHosts();
-        Set<Integer> finalHosts = Set.copyOf(Ints.asList(table.listActiveHosts(Ints.toArray(plan.getHostsList()))));
         return plan.setHeadroomMoveCount(first.getHeadroomMoveCount() + second.getHeadroomMoveCount())
-                .setTemporaryHostCount((int) plan.getMovesList().stream()
-                        .map(MoveRecord::getTargetHost)
-                        .filter(host -> !table.isPoweredOn(host) && !finalHosts.contains(host))
-                        .distinct()
-                        .count())
+                .setTemporaryHostCount(MoveOrder.countTemporaryHosts(fleet.getHosts(), plan))
                 .build();
     }
 }

@@ -82,8 +82,13 @@ final class StoppedStorage {
         }
         budget.charge(repairBudget.getUsed());
         return addOverfilledHosts(
-                MoveOrder.createPlan(fleet.withRecord(storage.limitLoads()), storage.hostByItem, random, budget),
+                MoveOrder.createPlan(limitLoads(fleet, storage.loads), storage.hostByItem, random, budget),
                 overfilledCount);
+    }
+
+    /** Returns the fleet in which no move takes the storage of stopped VMs. */
+    static Fleet limitLoads(Fleet fleet) {
+        return limitLoads(fleet, new long[fleet.getHosts().getListedCount()][fleet.getInstance().getDimensionCount()]);
     }
 
     private static PlanRecord addOverfilledHosts(PlanRecord ordered, int overfilledCount) {
@@ -206,17 +211,17 @@ final class StoppedStorage {
     }
 
     /**
-     * Returns the record with the stopped VMs subtracted from the load limits, but not below the final loads, which every
+     * Returns the fleet with the stopped VMs subtracted from the load limits, but not below the final {@code loads}, which every
      * order must reach. A usable capacity falls only to such a limit, so the same moves count as using headroom.
      */
-    private MigrationRecord limitLoads() {
+    private static Fleet limitLoads(Fleet fleet, long[][] loads) {
         Map<Integer, HostSize> realSizes = new HashMap<>();
         fleet.getRecord().getHostSizesList().forEach(size -> realSizes.put(size.getHost(), size));
         MigrationRecord.Builder record = fleet.getRecord().toBuilder();
         for (HostSize size : fleet.getRecord().getHostsWithStoppedVmsList()) {
             HostSize realSize = realSizes.get(size.getHost());
             HostSize.Builder limitedSize = record.addHostSizesBuilder().setHost(size.getHost());
-            for (int dimension = 0; dimension < instance.getDimensionCount(); dimension++) {
+            for (int dimension = 0; dimension < size.getLoadLimitsCount(); dimension++) {
                 long limit = Math.max(size.getLoadLimits(dimension), loads[size.getHost()][dimension]);
                 long usable = realSize == null
                         ? fleet.getHosts().getCapacities(size.getHost())[dimension]
@@ -224,6 +229,6 @@ final class StoppedStorage {
                 limitedSize.addLoadLimits(limit).addUsableCapacities(Math.min(limit, usable));
             }
         }
-        return record.build();
+        return fleet.withRecord(record.build());
     }
 }

@@ -11,6 +11,7 @@ import com.google.protobuf.ByteString;
 import io.roundpack.migration.fleet.Fleet;
 import io.roundpack.migration.fleet.RunningVm;
 import io.roundpack.migration.order.MoveOrder;
+import io.roundpack.migration.order.MoveSearch;
 import io.roundpack.migration.proto.MigrationState;
 import io.roundpack.migration.proto.MoveRecord;
 import io.roundpack.migration.proto.Obstacle;
@@ -112,6 +113,31 @@ class SmallFleetPlanTest {
         }
         assertThat(evacuationCount).isGreaterThan(FLEET_COUNT);
         assertThat(extensionCount).isGreaterThan(10);
+    }
+
+    @Test
+    void moveSearchMeetsEveryRuleAndFindsAPlanIfDirectMovesReachOne() {
+        int planCount = 0;
+        int indirectCount = 0;
+        for (int seed = 0; seed < 3 * FLEET_COUNT; seed++) {
+            SmallFleet small = new SmallFleet(new SeededRandom(seed), true);
+            Fleet fleet = new Fleet(small.record);
+
+            Optional<PlanRecord> plan = new MoveSearch(
+                            fleet, fleet.getHosts(), small.countExistingHosts(), new SeededRandom(seed))
+                    .findPlan(new WorkBudget(10 * TASK_BUDGET));
+
+            boolean hasDirectPlan = hasDirectPlan(small, fleet, new int[ITEM_COUNT], 0);
+            assertThat(plan.isPresent() || !hasDirectPlan).as("a plan for seed %d", seed).isTrue();
+            if (plan.isPresent()) {
+                checkPlan(small, fleet, plan.get());
+                assertThat(plan.get().getObstacle()).isEqualTo(Obstacle.NO_OBSTACLE);
+                planCount++;
+                indirectCount += hasDirectPlan ? 0 : 1;
+            }
+        }
+        assertThat(planCount).isGreaterThan(FLEET_COUNT);
+        assertThat(indirectCount).isPositive();
     }
 
     /** The instance lets a host that must be added accept every item. */

@@ -1,6 +1,9 @@
 package io.roundpack.migration.order;
 
+import com.google.common.primitives.Ints;
 import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.fleet.HostTable;
+import java.util.Set;
 import io.roundpack.migration.fleet.RunningVm;
 import io.roundpack.migration.proto.GoalRecord;
 import io.roundpack.migration.proto.MoveRecord;
@@ -31,11 +34,13 @@ public final class MoveOrder {
 
     /** Returns the plan that leads to the feasible placement {@code hostByItem}, whatever the {@code budget}. */
     public static PlanRecord createPlan(Fleet fleet, int[] hostByItem, SeededRandom random, WorkBudget budget) {
-        MoveSequencer sequencer = new MoveSequencer(fleet, hostByItem, random);
-        List<Transfer> remaining = sequencer.findSequence(budget);
-        PlanRecord.Builder plan = PlanRecord.newBuilder()
-                .setHostCount(fleet.getHosts().countHosts(hostByItem))
-                .setTemporaryHostCount(sequencer.countTemporaryHosts());
+        return createPlan(fleet, hostByItem, new MoveSequencer(fleet, hostByItem, random).findSequence(budget), budget);
+    }
+
+    /** Returns the plan of {@code transfers}, which are valid one after the other and lead to {@code hostByItem}. */
+    static PlanRecord createPlan(Fleet fleet, int[] hostByItem, List<Transfer> transfers, WorkBudget budget) {
+        List<Transfer> remaining = transfers;
+        PlanRecord.Builder plan = PlanRecord.newBuilder().setHostCount(fleet.getHosts().countHosts(hostByItem));
         Arrays.stream(hostByItem).forEach(plan::addHosts);
         MoveOrder order = new MoveOrder(
                 fleet, remaining.stream().mapToInt(Transfer::targetHost).max().orElse(0) + 1);
@@ -46,7 +51,18 @@ public final class MoveOrder {
         }
         budget.charge(order.loads.getWorkUnits() + 1000L * fleet.getVms().size());
         return plan.setObstacle(needsMissingHost(fleet, plan) ? Obstacle.MISSING_HOST : Obstacle.NO_OBSTACLE)
+                .setTemporaryHostCount(countTemporaryHosts(fleet.getHosts(), plan))
                 .build();
+    }
+
+    /** Returns the number of targets of the moves that are neither on before them nor counted after them. */
+    public static int countTemporaryHosts(HostTable hosts, PlanRecord.Builder plan) {
+        Set<Integer> finalHosts = Set.copyOf(Ints.asList(hosts.listActiveHosts(Ints.toArray(plan.getHostsList()))));
+        return (int) plan.getMovesList().stream()
+                .map(MoveRecord::getTargetHost)
+                .filter(host -> !hosts.isPoweredOn(host) && !finalHosts.contains(host))
+                .distinct()
+                .count();
     }
 
     private static boolean needsMissingHost(Fleet fleet, PlanRecord.Builder plan) {

@@ -140,10 +140,6 @@ final class MoveSequencer {
         return transfers;
     }
 
-    int countTemporaryHosts() {
-        return stagingHosts.size() - permanentHostCount;
-    }
-
     /** Moves every unit that fits its target, starting with those of {@code changedHosts}, and returns them in order. */
     private List<Unit> completeUnits(Deque<Integer> changedHosts, boolean usesHeadroom, IntConsumer hostListener) {
         List<Unit> completed = new ArrayList<>();
