@@ -17,13 +17,20 @@ import java.util.stream.IntStream;
 public final class PlanSummary {
     private PlanSummary() {}
 
+    /** Returns why the host count includes the hosts of {@link Plan#listKeptEmptyHosts}. */
+    public static String labelEmptyHosts(Plan plan) {
+        return HostAction.countsAllHosts(plan.getWorkload(), plan.getHostNames())
+                ? "Empty hosts that are counted because the plan adds a host"
+                : "Empty hosts that a rule keeps on, included in the count";
+    }
+
     /** Returns the spare hosts, the migrations and the hosts to power off; no lines if the run has none of them. */
     public static List<String> describePlan(Plan plan, Optional<MoveSummary> moves) {
         Workload workload = plan.getWorkload();
         List<String> lines = new ArrayList<>();
         List<String> keptEmptyHosts = plan.listKeptEmptyHosts();
         if (!keptEmptyHosts.isEmpty()) {
-            lines.add("Empty hosts that a rule keeps on, included in the count: " + describeHosts(keptEmptyHosts));
+            lines.add(labelEmptyHosts(plan) + ": " + describeHosts(keptEmptyHosts));
         }
         int spareCount = workload.getSpareHostCount();
         if (spareCount > 0) {

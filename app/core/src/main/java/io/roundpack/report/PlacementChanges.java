@@ -7,6 +7,7 @@ import io.roundpack.model.MemoryResource;
 import io.roundpack.model.Plan;
 import io.roundpack.planning.MoveText;
 import io.roundpack.planning.PlanRisks;
+import io.roundpack.planning.PlanSummary;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 record PlacementChanges(
         HostList poweredOffHosts,
         HostList keptEmptyHosts,
+        String emptyHostsLabel,
         HostList spareHosts,
         HostList newHosts,
         HostList poweredOnHosts,
@@ -51,6 +53,7 @@ record PlacementChanges(
         return new PlacementChanges(
                 new HostList(plan.listHostsToPowerOff()),
                 new HostList(plan.listKeptEmptyHosts()),
+                PlanSummary.labelEmptyHosts(plan),
                 new HostList(plan.listSpareHosts()),
                 new HostList(plan.listNewHosts()),
                 new HostList(plan.listHosts(HostAction.Kind.POWER_ON)),

@@ -56,7 +56,8 @@ record ExecutableSearch(Findings findings, int minHostCount) {
         }
         boolean searchesMoves = fleet.getItemCount() <= MAX_MOVE_SEARCH_ITEM_COUNT;
         WorkBudget placementBudget = searchesMoves ? sliceBudget(budget, 1 - MOVE_SEARCH_SHARE) : budget;
-        bisectHostCounts(fleet, sliceBudget(placementBudget, findFirstExecutablePlan().isPresent() ? REPAIR_SHARE : 1));
+        bisectHostCounts(
+                fleet, sliceBudget(placementBudget, findFirstExecutablePlan().isPresent() ? REPAIR_SHARE : 1));
         extendPlans(placementBudget);
         if (searchesMoves) {
             searchMoves(fleet.getHosts(), budget);

@@ -1,6 +1,5 @@
 package io.roundpack.migration;
 
-import com.google.common.primitives.Ints;
 import io.roundpack.migration.fleet.Fleet;
 import io.roundpack.migration.order.MoveOrder;
 import io.roundpack.migration.proto.MoveRecord;
@@ -11,7 +10,6 @@ import io.roundpack.migration.search.PlacementRepair;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * Appends moves to an executable plan that empty further hosts. VMs can wait on the hosts that the plan has emptied, so a

@@ -88,7 +88,9 @@ final class StoppedStorage {
 
     /** Returns the fleet in which no move takes the storage of stopped VMs. */
     static Fleet limitLoads(Fleet fleet) {
-        return limitLoads(fleet, new long[fleet.getHosts().getListedCount()][fleet.getInstance().getDimensionCount()]);
+        return limitLoads(
+                fleet,
+                new long[fleet.getHosts().getListedCount()][fleet.getInstance().getDimensionCount()]);
     }
 
     private static PlanRecord addOverfilledHosts(PlanRecord ordered, int overfilledCount) {

@@ -128,7 +128,9 @@ class SmallFleetPlanTest {
                     .findPlan(new WorkBudget(10 * TASK_BUDGET));
 
             boolean hasDirectPlan = hasDirectPlan(small, fleet, new int[ITEM_COUNT], 0);
-            assertThat(plan.isPresent() || !hasDirectPlan).as("a plan for seed %d", seed).isTrue();
+            assertThat(plan.isPresent() || !hasDirectPlan)
+                    .as("a plan for seed %d", seed)
+                    .isTrue();
             if (plan.isPresent()) {
                 checkPlan(small, fleet, plan.get());
                 assertThat(plan.get().getObstacle()).isEqualTo(Obstacle.NO_OBSTACLE);

@@ -49,12 +49,17 @@ public record HostAction(String hostName, Kind kind) {
      */
     static int countHosts(Workload workload, List<String> usedHosts) {
         Set<String> names = new HashSet<>(usedHosts);
-        boolean countsAllHosts = !workload.hasIdenticalHosts()
-                && usedHosts.stream().anyMatch(name -> workload.findHostIndex(name) == Workload.NO_HOST);
+        boolean countsAllHosts = countsAllHosts(workload, usedHosts);
         workload.getHosts().stream()
                 .filter(host -> countsAllHosts ? host.acceptsVms() : host.mustBeOn())
                 .forEach(host -> names.add(host.name()));
         return Math.max(names.size(), workload.getMinHostCount());
+    }
+
+    /** Returns whether the hosts differ, and one of {@code usedHosts} does not exist. */
+    public static boolean countsAllHosts(Workload workload, List<String> usedHosts) {
+        return !workload.hasIdenticalHosts()
+                && usedHosts.stream().anyMatch(name -> workload.findHostIndex(name) == Workload.NO_HOST);
     }
 
     /** Returns the sum of each host's shares of an added host's capacities; none if hosts are identical. A large spare absorbs more. */

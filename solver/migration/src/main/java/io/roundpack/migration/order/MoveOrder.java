@@ -3,7 +3,6 @@ package io.roundpack.migration.order;
 import com.google.common.primitives.Ints;
 import io.roundpack.migration.fleet.Fleet;
 import io.roundpack.migration.fleet.HostTable;
-import java.util.Set;
 import io.roundpack.migration.fleet.RunningVm;
 import io.roundpack.migration.proto.GoalRecord;
 import io.roundpack.migration.proto.MoveRecord;
@@ -16,6 +15,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 
 /** Orders the moves to a placement, and groups them into steps whose moves may all run at once. */
 public final class MoveOrder {
@@ -40,7 +40,8 @@ public final class MoveOrder {
     /** Returns the plan of {@code transfers}, which are valid one after the other and lead to {@code hostByItem}. */
     static PlanRecord createPlan(Fleet fleet, int[] hostByItem, List<Transfer> transfers, WorkBudget budget) {
         List<Transfer> remaining = transfers;
-        PlanRecord.Builder plan = PlanRecord.newBuilder().setHostCount(fleet.getHosts().countHosts(hostByItem));
+        PlanRecord.Builder plan =
+                PlanRecord.newBuilder().setHostCount(fleet.getHosts().countHosts(hostByItem));
         Arrays.stream(hostByItem).forEach(plan::addHosts);
         MoveOrder order = new MoveOrder(
                 fleet, remaining.stream().mapToInt(Transfer::targetHost).max().orElse(0) + 1);

@@ -81,7 +81,8 @@ public final class MoveSearch {
         this.maxHostCount = maxHostCount;
         instance = fleet.getInstance();
         int listedCount = finalHosts.getListedCount();
-        targetHosts = IntStream.range(0, listedCount).filter(finalHosts::acceptsVms).toArray();
+        targetHosts =
+                IntStream.range(0, listedCount).filter(finalHosts::acceptsVms).toArray();
         BitSet runningItems = new BitSet();
         fleet.getVms().stream()
                 .collect(groupingBy(vm -> vm.unit, LinkedHashMap::new, toList()))
@@ -185,8 +186,8 @@ public final class MoveSearch {
             int sourceHost = findUnitHost(unit);
             int itemHost = hostByItem[unit.item];
             int otherStrayCount = strayCount - (isStray(unit) ? 1 : 0);
-            long otherHash =
-                    (state == null ? 0 : state.hash()) ^ (sourceHost == Fleet.NO_HOST ? 0 : unit.hashByHost[sourceHost]);
+            long otherHash = (state == null ? 0 : state.hash())
+                    ^ (sourceHost == Fleet.NO_HOST ? 0 : unit.hashByHost[sourceHost]);
             for (int host : fleet.isPinned(unit.item) ? new int[] {itemHost} : targetHosts) {
                 List<RunningVm> vms = listMovingVms(unit, host);
                 long hash = otherHash ^ unit.hashByHost[host];
@@ -217,7 +218,9 @@ public final class MoveSearch {
             int host = hostByItem[item];
             if (host != Fleet.NO_HOST) {
                 itemCounts[host]++;
-                violation += !finalHosts.acceptsVms(host) || !finalHosts.acceptsItem(host, item) || hasConflict(item) ? 1 : 0;
+                violation += !finalHosts.acceptsVms(host) || !finalHosts.acceptsItem(host, item) || hasConflict(item)
+                        ? 1
+                        : 0;
                 for (int dimension = 0; dimension < dimensionCount; dimension++) {
                     hostLoads[host * dimensionCount + dimension] += (double) instance.getDemand(item, dimension);
                 }
@@ -229,7 +232,8 @@ public final class MoveSearch {
         for (int host : targetHosts) {
             double excess = 0;
             for (int dimension = 0; dimension < dimensionCount && itemCounts[host] > 0; dimension++) {
-                double overload = hostLoads[host * dimensionCount + dimension] - (double) finalHosts.getCapacities(host)[dimension];
+                double overload = hostLoads[host * dimensionCount + dimension]
+                        - (double) finalHosts.getCapacities(host)[dimension];
                 excess = Math.max(excess, overload / (double) instance.getCapacity(dimension));
             }
             violation += excess > 0 ? 0.5 + excess * itemCounts[host] : 0;
@@ -241,7 +245,9 @@ public final class MoveSearch {
         }
         // The hosts with the fewest items are the ones to empty.
         Arrays.sort(optionalItemCounts, 0, optionalCount);
-        return violation + Arrays.stream(optionalItemCounts, 0, Math.max(0, optionalCount - Math.max(0, freeCount))).sum();
+        return violation
+                + Arrays.stream(optionalItemCounts, 0, Math.max(0, optionalCount - Math.max(0, freeCount)))
+                        .sum();
     }
 
     /** Returns whether {@code item} shares its host and a conflict group with an earlier item. */

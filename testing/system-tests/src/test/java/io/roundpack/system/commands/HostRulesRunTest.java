@@ -2,6 +2,7 @@ package io.roundpack.system.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.roundpack.system.harness.ExpectedFailure;
 import io.roundpack.system.harness.RoundpackProcess;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -54,6 +55,41 @@ class HostRulesRunTest extends CommandTestBase {
                 .expectExit(3);
 
         harness.runCommand("verify", output, "--full");
+    }
+
+    /** Of the placements on these hosts, only one with more than the fewest moves can be reached. */
+    @Test
+    void fullHostsTakeTheVmsOfAHostInMaintenanceWithoutATemporaryHost() throws IOException {
+        startSolve(
+                        "name,cpu,memory,disk,current_host/a,2,2GiB,20,h1/b,10,8GiB,50,h3/c,4,6GiB,50,h2/d,3,8GiB,80,h1"
+                                + "/e,3,12GiB,50,h3/f,6,12GiB,10,h2",
+                        "name,state,cpu,memory,disk/h1,on,8,48GiB,100/h2,on,16,24GiB,400/h3,maintenance,16,24GiB,400",
+                        "--overcommit=cpu=1.5",
+                        "--headroom=memory=2GiB")
+                .expectExit(0);
+
+        assertOptimalResult(2);
+    }
+
+    @Test
+    void emptyHostsBesideAnAddedOneAreNotSaidToBeKeptOnByARule() throws IOException {
+        String summary = startSolve(
+                        "name,cpu,current_host,required_labels/a,20,h1,fast/b,20,h1,fast",
+                        "name,cpu,labels/h1,32,fast/h2,32,")
+                .expectExit(7)
+                .readStdout();
+
+        assertThat(List.of(summary, readFile("report.html")))
+                .allSatisfy(text -> assertThat(text)
+                        .contains("Empty hosts that are counted because the plan adds a host")
+                        .doesNotContain("Empty hosts that a rule keeps on"));
+    }
+
+    @Test
+    @ExpectedFailure("but was: 9")
+    void hostStaysOnIfNoOtherHasStorageForItsStoppedVm() throws IOException {
+        startSolve("name,disk,current_host,state/db,90,h1,running/old,50,h2,stopped", "name,disk/h1,100/h2,100")
+                .expectExit(0);
     }
 
     @Test

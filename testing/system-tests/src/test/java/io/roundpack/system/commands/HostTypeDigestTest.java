@@ -48,7 +48,10 @@ class HostTypeDigestTest extends CommandTestBase {
                 "solve",
                 writeVms(),
                 "--hosts=" + writeHosts(),
-                "--host=" + IntStream.range(0, DIMENSION_COUNT).mapToObj(dimension -> "r" + dimension + "=1300").collect(Collectors.joining(",")),
+                "--host="
+                        + IntStream.range(0, DIMENSION_COUNT)
+                                .mapToObj(dimension -> "r" + dimension + "=1300")
+                                .collect(Collectors.joining(",")),
                 "--workers=2",
                 "--max-rounds=" + LAST_SEARCH_ROUND,
                 "--launch-cost=1s",
