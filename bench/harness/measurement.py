@@ -60,6 +60,8 @@ def measure_instance(instance: Instance, options: RunOptions) -> Measurement:
     solve_arguments = ["solve", instance.path, "--output", run_directory, "--deadline", f"{options.deadline_seconds}s"]
     if host := instance.reference.get("host"):
         solve_arguments += ["--host", host]
+    if time_series := instance.reference.get("time_series"):
+        solve_arguments += ["--time-series", time_series]
     hosts_path = instance.get_hosts_path()
     if hosts_path:
         solve_arguments += ["--hosts", hosts_path]

@@ -43,6 +43,11 @@ def compute_usable_quantity(resource):
     return (resource["host_capacity"] - resource.get("reserved", 0)) * usable_fraction - resource.get("agent_demand", 0)
 
 
+def get_label(resource):
+    """Returns the header of a sample, or the name of any other resource."""
+    return resource.get("sample", resource["name"])
+
+
 def compute_limit_quantity(resource):
     """Returns the load that a host may have while VMs move."""
     return resource["host_capacity"] * resource["overcommit"] - resource.get("agent_demand", 0)
@@ -191,7 +196,7 @@ def check_placement(instance, rows):
         has_one_size = instance["format_version"] == ONE_SIZE_VERSION
         for dimension, resource in enumerate(instance["resources"] if has_one_size else rules.resources_by_host[host]):
             load, capacity = sum(vm["demands"][dimension] for vm in vms), compute_capacity(resource)
-            check_condition(load <= capacity, f"host {host!r} is overloaded: {resource['name']} {load} > {capacity}")
+            check_condition(load <= capacity, f"host {host!r} is overloaded: {get_label(resource)} {load} > {capacity}")
             message = f"host {host!r} is overloaded: the exact demands for {resource['name']} exceed its capacity"
             check_condition(exact_loads[dimension] <= max(0, compute_usable_quantity(resource)), message)
         for group, count in Counter(group for vm in vms for group in vm["anti_affinity_groups"]).items():
@@ -206,7 +211,7 @@ def check_target(resources, host, vms, arriving_vm):
     for dimension, resource in enumerate(resources):
         load = sum(vm["demands"][dimension] for vm in vms)
         limit = max(0, compute_limit_quantity(resource)) * resource["scale"]
-        check_condition(load <= limit, f"{move} exceeds capacity x overcommit: {resource['name']} {load} > {limit}")
+        check_condition(load <= limit, f"{move} exceeds capacity x overcommit: {get_label(resource)} {load} > {limit}")
         message = f"{move} exceeds capacity x overcommit with the exact demands for {resource['name']}"
         check_condition(exact_loads[dimension] <= max(0, compute_limit_quantity(resource)), message)
         uses_headroom |= load > compute_capacity(resource)
@@ -263,11 +268,14 @@ def replay_moves(instance, result, moves, final_hosts):
 
 
 def check_sizes(instance, moves):
-    """Checks that each row of migrations.csv ends with its VM's demands."""
+    """Checks that each row of migrations.csv ends with its VM's demands, and with the peak of a time series."""
     demands_by_name = {vm["name"]: vm["demands"] for vm in instance["vms"]}
     for name, _, _, _, *sizes in moves:
-        demands = [Fraction(size) * resource["scale"] for size, resource in zip(sizes, instance["resources"])]
-        check_condition(demands == demands_by_name[name], f"migrations.csv: the sizes of VM {name!r} are wrong")
+        peaks = defaultdict(Fraction)
+        for demand, resource in zip(demands_by_name[name], instance["resources"]):
+            peaks[resource["name"]] = max(peaks[resource["name"]], Fraction(demand, resource["scale"]))
+        is_correct = list(map(Fraction, sizes)) == list(peaks.values())
+        check_condition(is_correct, f"migrations.csv: the sizes of VM {name!r} are wrong")
 
 
 def check_host_actions(instance, result, host_rows, used_hosts, target_hosts):
@@ -486,7 +494,7 @@ def check_largest_size(instance):
 def check_volume_bound(instance, certificate):
     resource = instance["resources"][certificate["dimension"]]
     total, capacity = sum(vm["demands"][certificate["dimension"]] for vm in instance["vms"]), compute_capacity(resource)
-    argument = f"{resource['name']} totals {total}, and a host holds {capacity}"
+    argument = f"{get_label(resource)} totals {total}, and a host holds {capacity}"
     bound = certificate["bound"]
     check_condition(bound <= 1 or total > (bound - 1) * capacity, f"bound {bound} does not follow: {argument}")
     return f"At least {bound} hosts are needed: {argument}."

@@ -13,6 +13,7 @@ import io.roundpack.model.Host;
 import io.roundpack.model.InputSource;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Resource;
+import io.roundpack.model.ResourceSamples;
 import io.roundpack.model.UnplannedAction;
 import io.roundpack.model.UnplannedVm;
 import io.roundpack.model.Workload;
@@ -96,27 +97,34 @@ public final class InputSummary {
 
     /** Returns the physical and the usable capacities of each resource. */
     private static List<List<String>> listCapacities(Workload workload) {
-        return IntStream.range(0, workload.getResources().size())
-                .mapToObj(dimension -> List.of(
-                        CapacityText.formatRange(workload, dimension, Resource::hostCapacity),
-                        CapacityText.formatRange(workload, dimension, Resource::computeUsableQuantity)))
+        return ResourceSamples.groupDimensions(workload.getResources()).stream()
+                .map(samples -> listCapacities(workload, samples.firstDimension()))
                 .toList();
     }
 
+    private static List<String> listCapacities(Workload workload, int dimension) {
+        return List.of(
+                CapacityText.formatRange(workload, dimension, Resource::hostCapacity),
+                CapacityText.formatRange(workload, dimension, Resource::computeUsableQuantity));
+    }
+
+    /** A time series has one row, that of its busiest sample. */
     private static List<List<String>> listResourceRows(List<Workload> workloads) {
-        List<List<String>> capacities = listCapacities(workloads.get(0));
+        List<Resource> resources = workloads.get(0).getResources();
         List<List<String>> rows = new ArrayList<>();
-        for (Resource resource : workloads.get(0).getResources()) {
-            int dimension = rows.size();
+        for (ResourceSamples samples : ResourceSamples.groupDimensions(resources)) {
+            int dimension = samples.findBusiestDimension(workloads);
+            Resource resource = resources.get(dimension);
+            List<String> capacities = listCapacities(workloads.get(0), dimension);
             BigDecimal demand = workloads.stream()
                     .map(workload -> workload.computeTotalDemand(dimension))
                     .reduce(BigDecimal.ZERO, BigDecimal::add);
             rows.add(new ArrayList<>(List.of(
-                    resource.name(),
+                    resource.formatName() + (resource.isSample() ? " (busiest of " + samples.countSamples() + ")" : ""),
                     resource.unit().isEmpty() ? "none" : resource.unit(),
                     Resource.formatNumber(Resource.roundTotal(demand)),
-                    capacities.get(dimension).get(0),
-                    capacities.get(dimension).get(1))));
+                    capacities.get(0),
+                    capacities.get(1))));
         }
         return rows;
     }
@@ -192,6 +200,7 @@ public final class InputSummary {
                 .filter(dimension ->
                         vms.stream().anyMatch(vm -> vm.demands().get(dimension).signum() > 0))
                 .mapToObj(dimension -> quoteText(resources.get(dimension).name()))
+                .distinct()
                 .toList();
         return names.isEmpty()
                 ? ""

@@ -5,6 +5,7 @@ import io.roundpack.model.Instance;
 import io.roundpack.model.Placement;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Resource;
+import io.roundpack.model.ResourceSamples;
 import io.roundpack.model.Workload;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -42,7 +43,7 @@ final class CapacityWhatIf {
         }
     }
 
-    CapacityWhatIf(Plan plan, int dimension) {
+    CapacityWhatIf(Plan plan, ResourceSamples samples) {
         instance = plan.getWorkload().getInstance();
         Placement placement = plan.getPlacement();
         usedCounts = new int[instance.getHostSupply().getTypeCount()];
@@ -52,7 +53,7 @@ final class CapacityWhatIf {
             usedCounts[type]++;
             bins.add(new Bin(
                     type,
-                    capacitiesByType.computeIfAbsent(type, key -> enlargeType(plan.getWorkload(), type, dimension))));
+                    capacitiesByType.computeIfAbsent(type, key -> enlargeType(plan.getWorkload(), type, samples))));
         }
         for (int item = 0; item < instance.getItemCount(); item++) {
             Bin bin = bins.get(placement.getHostOfItem(item));
@@ -63,15 +64,18 @@ final class CapacityWhatIf {
     }
 
     /** Hosts of one type can differ in their agents, and so in their growth. The least holds for all. */
-    private static long[] enlargeType(Workload workload, int type, int dimension) {
+    private static long[] enlargeType(Workload workload, int type, ResourceSamples samples) {
         long[] capacities = workload.getInstance().copyCapacities(type);
         ImmutableIntArray hosts = workload.getHostsOfType(type);
-        capacities[dimension] = (hosts.isEmpty() ? IntStream.of(Workload.NO_HOST) : hosts.stream())
-                .mapToObj(host -> workload.getHostResources(host).get(dimension))
-                .distinct()
-                .map(CapacityWhatIf::enlargeCapacity)
-                .reduce(BigInteger.valueOf(Long.MAX_VALUE), BigInteger::min)
-                .longValue();
+        samples.streamDimensions()
+                .forEach(dimension ->
+                        capacities[dimension] = (hosts.isEmpty() ? IntStream.of(Workload.NO_HOST) : hosts.stream())
+                                .mapToObj(
+                                        host -> workload.getHostResources(host).get(dimension))
+                                .distinct()
+                                .map(CapacityWhatIf::enlargeCapacity)
+                                .reduce(BigInteger.valueOf(Long.MAX_VALUE), BigInteger::min)
+                                .longValue());
         return capacities;
     }
 

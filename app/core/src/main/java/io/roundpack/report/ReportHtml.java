@@ -1,6 +1,8 @@
 package io.roundpack.report;
 
 import io.roundpack.model.Plan;
+import io.roundpack.model.Resource;
+import io.roundpack.model.ResourceSamples;
 import io.roundpack.planning.ClaimText;
 import io.roundpack.planning.InputSummary;
 import java.io.IOException;
@@ -32,6 +34,7 @@ public final class ReportHtml {
             String workerSeconds,
             List<ResourceRow> resources,
             int hiddenResourceCount,
+            boolean hasSamples,
             LargestGroup largestGroup,
             @Nullable PriceProof priceProof,
             ProgressChart chart,
@@ -72,7 +75,10 @@ public final class ReportHtml {
                 Formats.formatSeconds(report.getLastRound().endTime()),
                 Formats.formatSeconds(report.workerTime()),
                 resources,
-                plan.getWorkload().getResources().size() - resources.size(),
+                ResourceSamples.groupDimensions(plan.getWorkload().getResources())
+                                .size()
+                        - resources.size(),
+                plan.getWorkload().getResources().stream().anyMatch(Resource::isSample),
                 largestGroup,
                 PriceProof.createProof(plan.getWorkload(), report.rootBound(), resources),
                 ProgressChart.createChart(report),

@@ -1,10 +1,13 @@
 package io.roundpack.report;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import io.roundpack.model.HostSizes;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Resource;
+import io.roundpack.model.ResourceSamples;
 import io.roundpack.model.Workload;
 import io.roundpack.planning.CapacityText;
 import java.math.BigDecimal;
@@ -13,10 +16,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The total demand for one resource.
  *
+ * @param dimension for a time series, the sample that requires the most hosts
+ * @param sample describes that sample; null for any other resource
  * @param capacity one value, or the range of the hosts that accept VMs
  * @param requiredHosts the hosts that the total demand fills, the largest first, rounded up to two decimal places
  * @param binding whether a placement below the lower bound was found for 25% more of this resource
@@ -24,7 +30,9 @@ import java.util.stream.IntStream;
  */
 record ResourceRow(
         int dimension,
+        ResourceSamples samples,
         String name,
+        @Nullable String sample,
         String total,
         String capacity,
         String usableCapacity,
@@ -41,8 +49,13 @@ record ResourceRow(
                         0, workload.getResources().size())
                 .mapToObj(dimension -> VolumeBounds.computeRequiredHosts(workload, dimension))
                 .toList();
-        List<Integer> dimensions = IntStream.range(0, requiredHosts.size())
-                .boxed()
+        Map<Integer, ResourceSamples> samplesByDimension = Maps.uniqueIndex(
+                ResourceSamples.groupDimensions(workload.getResources()),
+                samples -> samples.streamDimensions()
+                        .boxed()
+                        .max(Comparator.comparing(requiredHosts::get))
+                        .orElseThrow());
+        List<Integer> dimensions = samplesByDimension.keySet().stream()
                 .sorted(Comparator.comparing(requiredHosts::get).reversed())
                 .limit(MAX_ROW_COUNT)
                 .toList();
@@ -53,21 +66,32 @@ record ResourceRow(
         return dimensions.stream()
                 .sorted()
                 .map(dimension -> {
+                    ResourceSamples samples = requireNonNull(samplesByDimension.get(dimension));
                     int enlargedBound = VolumeBounds.roundUp(
                             VolumeBounds.computeRequiredHosts(workload, dimension, CapacityWhatIf::enlargeCapacity));
                     int whatIfBound = Maps.filterKeys(volumeBounds, other -> !other.equals(dimension)).values().stream()
                             .reduce(Math.max(ruleBound, enlargedBound), Math::max);
                     boolean binding = whatIfBound < lowerBound
-                            && new CapacityWhatIf(plan, dimension).findPlacementBelow(lowerBound);
+                            && new CapacityWhatIf(plan, samples).findPlacementBelow(lowerBound);
                     String effect = whatIfBound >= plan.getHostCount() ? "saves no host" : "unknown";
                     return createRow(
-                            plan, dimension, requiredHosts.get(dimension), binding, binding ? "saves a host" : effect);
+                            plan,
+                            dimension,
+                            samples,
+                            requiredHosts.get(dimension),
+                            binding,
+                            binding ? "saves a host" : effect);
                 })
                 .toList();
     }
 
     private static ResourceRow createRow(
-            Plan plan, int dimension, BigDecimal requiredHosts, boolean binding, String effect) {
+            Plan plan,
+            int dimension,
+            ResourceSamples samples,
+            BigDecimal requiredHosts,
+            boolean binding,
+            String effect) {
         Workload workload = plan.getWorkload();
         Resource resource = workload.getResources().get(dimension);
         BigDecimal total = workload.computeTotalDemand(dimension);
@@ -78,7 +102,11 @@ record ResourceRow(
                 .sum();
         return new ResourceRow(
                 dimension,
+                samples,
                 resource.name(),
+                resource.isSample()
+                        ? resource.sample() + ", the busiest of " + samples.countSamples() + " samples"
+                        : null,
                 resource.formatQuantity(Resource.roundTotal(total)),
                 (CapacityText.formatRange(workload, dimension, Resource::hostCapacity) + " " + resource.unit()).strip(),
                 (CapacityText.formatRange(workload, dimension, ResourceRow::floorUsableQuantity) + " "

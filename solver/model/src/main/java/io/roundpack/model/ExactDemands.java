@@ -223,7 +223,7 @@ public final class ExactDemands {
                 if (!fitsExactly(
                         vmsByHost.get(host), resource, vm -> vm.exactDemands().get(dimension))) {
                     throw new BadInputException("host " + BadInputException.quoteText(host)
-                            + " is overloaded: the exact demands for " + resource.name()
+                            + " is overloaded: the exact demands for " + resource.formatName()
                             + " exceed the usable capacity ("
                             + resource.formatQuantity(resource.computeUsableQuantity()) + ").");
                 }

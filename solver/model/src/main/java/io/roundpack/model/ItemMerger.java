@@ -76,7 +76,7 @@ final class ItemMerger {
                 BigInteger demand = Workload.sumDemands(members, dimension);
                 if (demand.compareTo(BigInteger.valueOf(capacities[dimension])) > 0) {
                     Resource resource = resources.get(dimension);
-                    problems.add(describeCause(members, members) + ", but their total " + resource.name()
+                    problems.add(describeCause(members, members) + ", but their total " + resource.formatName()
                             + " (" + resource.formatQuantity(resource.toQuantity(demand))
                             + ") exceeds the usable host capacity ("
                             + resource.formatQuantity(resource.computeUsableQuantity()) + ").");

@@ -9,10 +9,9 @@ import java.math.RoundingMode;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 
 /**
- * The resource that a live migration copies.
+ * The resource that a live migration copies. Of a time series, it is the sample with the greatest total.
  *
  * @param gibibytesPerUnit empty unless the resource has a unit of size
  */
@@ -25,9 +24,11 @@ public record MemoryResource(int dimension, Resource resource, Optional<BigDecim
         List<Resource> resources = workload.getResources();
         int kilobyte =
                 requireNonNullElse(workload.getSource().options().reading().kilobyte(), 1024);
-        return IntStream.range(0, resources.size())
-                .filter(dimension -> isMemory(workload, resources.get(dimension).name()))
-                .mapToObj(dimension -> new MemoryResource(
+        return ResourceSamples.groupDimensions(resources).stream()
+                .filter(samples -> isMemory(
+                        workload, resources.get(samples.firstDimension()).name()))
+                .map(samples -> samples.findBusiestDimension(List.of(workload)))
+                .map(dimension -> new MemoryResource(
                         dimension,
                         resources.get(dimension),
                         Optional.ofNullable(

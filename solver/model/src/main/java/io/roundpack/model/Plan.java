@@ -142,7 +142,7 @@ public final class Plan {
         if (violation instanceof Placement.Overload overload) {
             Resource resource = workload.getHostResources(hostNames.get(placement.getHostOfItem(overload.item())))
                     .get(overload.dimension());
-            return describeHostOfItem(overload.item()) + " is overloaded: its " + resource.name()
+            return describeHostOfItem(overload.item()) + " is overloaded: its " + resource.formatName()
                     + " exceeds the usable capacity (" + resource.formatQuantity(resource.computeUsableQuantity())
                     + ").";
         }

@@ -12,6 +12,7 @@ import java.math.RoundingMode;
  * @param headroom the reserved fraction, in [0, 1)
  * @param reserved headroom as a quantity in {@code unit}, which is subtracted before overcommit
  * @param agentDemand the quantity in {@code unit} that per-host agents take from every host that is on
+ * @param sample the header of the column if this dimension is one sample of the resource {@code name}, and otherwise empty
  */
 public record Resource(
         String name,
@@ -21,7 +22,20 @@ public record Resource(
         BigDecimal overcommit,
         BigDecimal headroom,
         BigDecimal reserved,
-        BigDecimal agentDemand) {
+        BigDecimal agentDemand,
+        String sample) {
+    /** Creates a resource that is no sample. */
+    public Resource(
+            String name,
+            String unit,
+            BigInteger scale,
+            BigDecimal hostCapacity,
+            BigDecimal overcommit,
+            BigDecimal headroom,
+            BigDecimal reserved,
+            BigDecimal agentDemand) {
+        this(name, unit, scale, hostCapacity, overcommit, headroom, reserved, agentDemand, "");
+    }
 
     /** Creates a resource without a reserved quantity or agents. */
     public Resource(
@@ -93,17 +107,30 @@ public record Resource(
         return quantity.stripTrailingZeros().toPlainString();
     }
 
+    public boolean isSample() {
+        return !sample.isEmpty();
+    }
+
+    /** Returns the name of this dimension for a message. */
+    public String formatName() {
+        return isSample() ? name + " at " + BadInputException.quoteText(sample) : name;
+    }
+
+    public Resource withSample(String newSample) {
+        return new Resource(name, unit, scale, hostCapacity, overcommit, headroom, reserved, agentDemand, newSample);
+    }
+
     public Resource withScale(BigInteger newScale) {
-        return new Resource(name, unit, newScale, hostCapacity, overcommit, headroom, reserved, agentDemand);
+        return new Resource(name, unit, newScale, hostCapacity, overcommit, headroom, reserved, agentDemand, sample);
     }
 
     public Resource withHostCapacity(BigDecimal newCapacity) {
-        return new Resource(name, unit, scale, newCapacity, overcommit, headroom, reserved, agentDemand);
+        return new Resource(name, unit, scale, newCapacity, overcommit, headroom, reserved, agentDemand, sample);
     }
 
     public Resource withAgentDemand(BigDecimal newDemand) {
         return new Resource(
-                name, unit, scale, hostCapacity, overcommit, headroom, reserved, normalizeQuantity(newDemand));
+                name, unit, scale, hostCapacity, overcommit, headroom, reserved, normalizeQuantity(newDemand), sample);
     }
 
     /** Returns the one representation of {@code quantity} that has no exponent and no trailing fractional zeros. */

@@ -187,7 +187,7 @@ final class RuleConflicts {
         candidates.stream().forEach(host -> {
             int dimension = findExcess(demands, host);
             Resource resource = sizes.getResources(host).get(dimension);
-            shortages.add(quoteText(hosts.get(host).name()) + " has a usable " + resource.name() + " of "
+            shortages.add(quoteText(hosts.get(host).name()) + " has a usable " + resource.formatName() + " of "
                     + resource.formatQuantity(resource.toQuantity(BigInteger.valueOf(getCapacities(host)[dimension])))
                     + " for a demand of "
                     + resource.formatQuantity(resource.toQuantity(BigInteger.valueOf(demands[dimension]))));

@@ -66,6 +66,13 @@ final class SchemaMixin {
             description = "Declares a resource as cpu, memory, storage or runtime. A stopped VM uses only storage.")
     private List<String> resourceKinds = new ArrayList<>();
 
+    @Option(
+            names = "--time-series",
+            paramLabel = "RESOURCE=PATTERN",
+            description =
+                    "Reads the columns that match, as in 'cpu=cpu_h*', as samples of a resource. The plan meets the capacity in each.")
+    private List<String> timeSeries = new ArrayList<>();
+
     InputSchema toSchema() {
         InputSchema.Builder schema =
                 schemaFile == null ? new InputSchema.Builder() : SchemaYaml.readSchema(schemaFile).toBuilder();
@@ -80,6 +87,7 @@ final class SchemaMixin {
         ignoredLabels.forEach(schema::ignoreLabel);
         InputOptionsMixin.parsePairs("--resource-kind", resourceKinds)
                 .forEach((name, kind) -> schema.setResourceKind(name, ResourceKind.parseKind(kind)));
+        InputOptionsMixin.parsePairs("--time-series", timeSeries).forEach(schema::setTimeSeries);
         return schema.build();
     }
 

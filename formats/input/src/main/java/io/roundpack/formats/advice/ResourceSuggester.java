@@ -63,6 +63,48 @@ record ResourceSuggester(
         return resourceByColumn;
     }
 
+    /**
+     * Suggests a time series for each run of numbered columns that names a resource without a column, and removes those columns
+     * from {@code columns}.
+     */
+    void suggestTimeSeries(List<Undeclared.Column> columns, boolean needsCapacity) {
+        List<NumberedColumns> runs = NumberedColumns.findRuns(columns, fields.listHeaders(TableKind.VMS));
+        for (String name : Declarations.listResourceNames(options)) {
+            Optional<NumberedColumns> run = runs.stream()
+                    .filter(candidate -> candidate.describesResource(name))
+                    .findFirst();
+            if (run.isEmpty()
+                    || fields.hasField(TableKind.VMS, name)
+                    || findColumn(
+                                    TableKind.VMS,
+                                    name,
+                                    columns.stream()
+                                            .filter(column ->
+                                                    !run.get().columns().contains(column))
+                                            .toList())
+                            .isPresent()) {
+                continue;
+            }
+            boolean hasCapacity =
+                    OptionValues.containsName(List.copyOf(options.host().keySet()), name)
+                            || fields.hasField(TableKind.HOSTS, name)
+                            || findColumn(TableKind.HOSTS, name, columns).isPresent();
+            if (hasCapacity || !needsCapacity) {
+                List<Undeclared.Column> samples = run.get().columns();
+                runs.remove(run.get());
+                columns.removeAll(samples);
+                fields.addField(TableKind.VMS, name, samples.get(0).header());
+                suggestions.addSuggestion(
+                        samples.size() + " columns " + quoteText(samples.get(0).header()) + " to "
+                                + quoteText(samples.get(samples.size() - 1).header()) + " of "
+                                + TableKind.VMS.description,
+                        samples.get(0).texts(),
+                        new InputSchema.Builder().setTimeSeries(name, run.get().pattern()),
+                        "");
+            }
+        }
+    }
+
     private List<BoundColumn> listVmColumns() {
         return undeclared
                 .findTable(TableKind.VMS)

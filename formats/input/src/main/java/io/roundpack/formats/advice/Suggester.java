@@ -70,8 +70,9 @@ public final class Suggester {
     /** Returns no suggestion if the input is completely declared. */
     public List<Suggestion> listSuggestions(boolean isDraft) {
         ResourceSuggester resources = new ResourceSuggester(options, undeclared, fields, suggestions);
-        Map<Undeclared.Column, String> resourceByColumn =
-                resources.matchResources(columns, !isDraft || !options.host().isEmpty());
+        boolean needsCapacity = !isDraft || !options.host().isEmpty();
+        resources.suggestTimeSeries(columns, needsCapacity);
+        Map<Undeclared.Column, String> resourceByColumn = resources.matchResources(columns, needsCapacity);
         // The columns that identify rows come first, because other suggestions depend on them.
         columns.stream()
                 .sorted(Comparator.comparing(

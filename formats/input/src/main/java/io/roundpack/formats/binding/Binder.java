@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Gives each column of a table its meaning. The user's declarations take precedence over the source format, and both over the canonical
@@ -36,6 +37,7 @@ public final class Binder {
     private final List<BoundColumn> columns = new ArrayList<>();
     private final BitSet declaredIndexes = new BitSet();
     private final BitSet ignoredIndexes = new BitSet();
+    private final Map<String, SamplePattern> patternsByKey = new LinkedHashMap<>();
 
     /**
      * Prepares to bind {@code table}.
@@ -59,6 +61,20 @@ public final class Binder {
         }
     }
 
+    /** Declares the pattern for the samples of each of these resources. */
+    public Binder declareTimeSeries(Map<String, String> timeSeries) {
+        timeSeries.forEach((resource, text) -> {
+            SamplePattern pattern = new SamplePattern(resource, text);
+            String key = normalizeName(resource);
+            if (fieldsByKey.containsKey(key) || patternsByKey.put(key, pattern) != null) {
+                throw pattern.createError("must name a resource that has no other time series.");
+            }
+            resourcesByKey.put(
+                    key, Field.createRepeatable(getField(resource).name()).requireDeclaration());
+        });
+        return this;
+    }
+
     /**
      * Binds the columns once, and adds each other one that has a value to {@code undeclared}.
      *
@@ -68,6 +84,7 @@ public final class Binder {
     public Binding bindColumns(
             TableSchema format, TableSchema declared, List<String> filterHeaders, Undeclared undeclared) {
         applySchema(declared, Origin.DECLARED);
+        bindSamples();
         applySchema(format, Origin.SOURCE_FORMAT);
         List<ColumnSchema> canonicalColumns = new ArrayList<>();
         for (Map<String, Field> fields : List.of(resourcesByKey, fieldsByKey)) {
@@ -99,6 +116,45 @@ public final class Binder {
         return binding;
     }
 
+    /** A declaration that names a column takes precedence over a pattern, which may claim no column that has a meaning. */
+    private void bindSamples() {
+        BitSet namedIndexes = (BitSet) declaredIndexes.clone();
+        List<String> headers = table.listHeaders();
+        for (SamplePattern pattern : patternsByKey.values()) {
+            Field field = getField(pattern.resource());
+            for (BoundColumn column : columns) {
+                if (column.field().equals(field)) {
+                    throw pattern.createError("contradicts the mapping of the column " + quoteText(column.header())
+                            + " to the same resource.");
+                }
+            }
+            int startCount = columns.size();
+            for (int index = 0; index < headers.size(); index++) {
+                String header = headers.get(index);
+                if (namedIndexes.get(index) || header.isEmpty() || !pattern.matchesHeader(header)) {
+                    continue;
+                }
+                if (declaredIndexes.get(index) || headers.indexOf(header) != index || isCanonicalHeader(header)) {
+                    throw pattern.createError(
+                            "matches the column " + quoteText(header)
+                                    + ", which is repeated or has another meaning. Narrow the pattern, or declare that column by name.");
+                }
+                declaredIndexes.set(index);
+                columns.add(new BoundColumn(index, table.getHeaderText(index), field, "", Map.of(), Origin.DECLARED));
+            }
+            if (columns.size() == startCount) {
+                throw pattern.createError("matches no column. The columns are " + formatHeaders() + ".");
+            }
+        }
+    }
+
+    private boolean isCanonicalHeader(String header) {
+        return Stream.of(header, Header.parseHeader(header).name())
+                .map(Binder::computeHeaderKey)
+                .anyMatch(key -> resourcesByKey.containsKey(key)
+                        || (fieldsByKey.containsKey(key) && getField(key).isImplicit()));
+    }
+
     /** A header also matches the text that a message advises for it. */
     private static String computeHeaderKey(String header) {
         return normalizeName(ShellArguments.sanitizeText(header));
@@ -125,8 +181,8 @@ public final class Binder {
         BitSet takenIndexes = (BitSet) declaredIndexes.clone();
         ListMultimap<Field, BoundColumn> added = ArrayListMultimap.create();
         Set<Field> takenFields = Set.copyOf(columns.stream()
+                .filter(column -> !column.field().isRepeatable() || isResource(column))
                 .map(BoundColumn::field)
-                .filter(field -> !field.isRepeatable())
                 .toList());
         for (ColumnSchema entry : schema.columns()) {
             List<Integer> indexes = findIndexes(entry.header());
@@ -188,7 +244,14 @@ public final class Binder {
 
     private void extendColumns(ColumnSchema entry) {
         List<Integer> indexes = findIndexes(entry.header());
-        columns.replaceAll(column -> indexes.contains(column.index()) ? extendColumn(column, entry) : column);
+        columns.replaceAll(column -> indexes.contains(column.index()) || hasPattern(column, entry.header())
+                ? extendColumn(column, entry)
+                : column);
+    }
+
+    private boolean hasPattern(BoundColumn column, String text) {
+        SamplePattern pattern = patternsByKey.get(normalizeName(column.field().name()));
+        return pattern != null && pattern.pattern().equals(text);
     }
 
     private static BoundColumn extendColumn(BoundColumn column, ColumnSchema entry) {

@@ -6,6 +6,7 @@ import io.roundpack.formats.table.Cell;
 import io.roundpack.formats.table.LabelChecker;
 import io.roundpack.formats.table.Table;
 import io.roundpack.model.ReadOptions;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -15,7 +16,7 @@ import java.util.function.BiPredicate;
  * The meanings of a table's columns.
  *
  * @param columns those of the fields, without the resources
- * @param resourceColumns one for each resource that the table has
+ * @param resourceColumns one for each resource that the table has, or for each of its samples
  * @param ignoredHeaders the columns with a value that the user's schema or options ignore
  */
 public record Binding(
@@ -31,14 +32,30 @@ public record Binding(
         return listColumns(field).stream().findFirst();
     }
 
-    public Optional<BoundColumn> findResourceColumn(String resource) {
+    /** Returns the column of a resource, or those of its samples. */
+    public List<BoundColumn> listResourceColumns(String resource) {
+        String key = normalizeName(resource);
         return resourceColumns.stream()
-                .filter(column -> normalizeName(column.field().name()).equals(normalizeName(resource)))
-                .findFirst();
+                .filter(column -> normalizeName(column.field().name()).equals(key))
+                .toList();
     }
 
-    public BoundColumn getResourceColumn(String resource) {
-        return findResourceColumn(resource).orElseThrow();
+    /** Returns the column of each dimension of {@code resources}. */
+    public List<BoundColumn> listResourceColumns(Collection<String> resources) {
+        return resources.stream()
+                .flatMap(resource -> listResourceColumns(resource).stream())
+                .toList();
+    }
+
+    public boolean hasResource(String resource) {
+        return !listResourceColumns(resource).isEmpty();
+    }
+
+    /** Returns the column of a resource that is no time series. */
+    public Optional<BoundColumn> findResourceColumn(String resource) {
+        return listResourceColumns(resource).stream()
+                .filter(column -> !column.isSample())
+                .findFirst();
     }
 
     /** Returns the index of a field's column, or -1. */
@@ -68,7 +85,10 @@ public record Binding(
     }
 
     public List<String> listResourceNames() {
-        return resourceColumns.stream().map(column -> column.field().name()).toList();
+        return resourceColumns.stream()
+                .map(column -> column.field().name())
+                .distinct()
+                .toList();
     }
 
     /** Reports the values of the enumerations that are undeclared in the rows of {@code table}. */

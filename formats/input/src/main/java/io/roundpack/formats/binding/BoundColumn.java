@@ -18,7 +18,7 @@ import java.util.Optional;
  * A column of a table, with its meaning.
  *
  * @param header as the file spells it
- * @param field for a resource, a text field with its name
+ * @param field for a resource, a text field with its name, which is repeatable if the resource is a time series
  * @param unit the declared unit of its plain numbers, or empty
  * @param values the canonical value of each declared text, by {@link #computeValueKey}
  */
@@ -30,6 +30,11 @@ public record BoundColumn(
         SOURCE_FORMAT,
         /** The user's schema or options map it. */
         DECLARED
+    }
+
+    /** Returns whether this column of a resource is one of its samples. */
+    public boolean isSample() {
+        return field.isRepeatable();
     }
 
     /** Letter case does not distinguish values, and a value matches the text that a message advises for it. */

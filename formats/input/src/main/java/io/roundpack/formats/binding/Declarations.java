@@ -34,7 +34,11 @@ public final class Declarations {
     /** Returns the names that make a column a resource: those of --host, of the schema's resources and the canonical ones. */
     public static List<String> listResourceNames(InputOptions options) {
         Map<String, String> namesByKey = new LinkedHashMap<>();
-        Stream.of(options.host(), options.reading().schema().resources(), ResourceKind.CANONICAL_KINDS)
+        Stream.of(
+                        options.host(),
+                        options.reading().schema().resources(),
+                        ResourceKind.CANONICAL_KINDS,
+                        options.reading().schema().timeSeries())
                 .flatMap(names -> names.keySet().stream())
                 .forEach(name -> namesByKey.putIfAbsent(normalizeName(name), name));
         return List.copyOf(namesByKey.values());

@@ -88,7 +88,9 @@ public final class TableReader {
     public List<Workload> readWorkloads(String sha256, InputOptions typedOptions, BooleanSupplier hostsRequireMark) {
         vmTable.checkResourceColumns(options, binding);
         SizeLimits.checkWorkloadSize(
-                /* row= */ 1, /* vmCount= */ 0, options.host().size());
+                /* row= */ 1,
+                /* vmCount= */ 0,
+                binding.listResourceColumns(options.host().keySet()).size());
         new RowsAboveHeader(table, binding).checkRows(vmTable.match().source());
         RowRoles roles = assignRoles();
         Table allRows = table.selectRows(row -> true);
@@ -110,7 +112,7 @@ public final class TableReader {
         List<RuleReader.RowRules> rules = nameCells.stream()
                 .map(name -> unplannedRows.getRules(name.row()))
                 .toList();
-        List<Long> counts = parseCounts(nameCells);
+        List<Long> counts = parseCounts(nameCells, columns.size());
         List<String> names = VmNames.assignNames(nameCells, clusters.getRowClusters(), table, binding, errors);
         checkRows(allRows, nameCells, columns, roles);
         checkHosts(unplannedRows, clusters);
@@ -158,6 +160,7 @@ public final class TableReader {
             }
         }
         vmsByCluster.values().forEach(SizeLimits::checkGroupMemberships);
+        vmsByCluster.values().forEach(SizeLimits::checkDemandLengths);
         InputSource source = new InputSource(
                 sha256,
                 typedOptions,
@@ -168,6 +171,7 @@ public final class TableReader {
                 columns.stream()
                         .filter(ResourceColumn::isRounded)
                         .map(column -> column.resource().name())
+                        .distinct()
                         .toList(),
                 null,
                 1,
@@ -237,9 +241,10 @@ public final class TableReader {
                 Stream.concat(
                                 binding.findColumn(VmFields.NAME).stream(),
                                 columns.stream()
-                                        .map(column -> column.resource().name())
-                                        .filter(name -> !OptionValues.containsName(reading.blankAsZero(), name))
-                                        .map(binding::getResourceColumn))
+                                        .filter(column -> !OptionValues.containsName(
+                                                reading.blankAsZero(),
+                                                column.resource().name()))
+                                        .map(ResourceColumn::source))
                         .map(BoundColumn::header)
                         .toList(),
                 errors);
@@ -334,15 +339,14 @@ public final class TableReader {
         }
     }
 
-    private List<Long> parseCounts(List<Cell> names) {
+    private List<Long> parseCounts(List<Cell> names, int dimensionCount) {
         List<Long> counts = binding.readCells(table, VmFields.COUNT)
                 .map(cells -> errors.parseCells(cells, TableReader::parseCount, 0L))
                 .orElse(Collections.nCopies(names.size(), 1L));
         long vmCount = 0;
         for (int index = 0; index < names.size(); index++) {
             vmCount = LongMath.saturatedAdd(vmCount, counts.get(index));
-            SizeLimits.checkWorkloadSize(
-                    names.get(index).row(), vmCount, options.host().size());
+            SizeLimits.checkWorkloadSize(names.get(index).row(), vmCount, dimensionCount);
         }
         return counts;
     }

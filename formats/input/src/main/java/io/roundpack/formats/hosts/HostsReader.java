@@ -132,6 +132,7 @@ final class HostsReader {
                         table.binding().ignoredHeaders().stream()
                                 .filter(header -> !OptionValues.containsName(canonicalHeaders, header)))
                 .toList();
+        List<HostCapacities> dimensions = resources.listDimensions();
         for (Row row : table.table().getRows()) {
             int index = entries.size();
             String name = names.get(index).orElseThrow();
@@ -142,7 +143,7 @@ final class HostsReader {
                             name,
                             states.get(index),
                             Lists.transform(
-                                    resources.listResources(),
+                                    dimensions,
                                     resource -> resource.capacities().get(index)),
                             labels.get(index),
                             keepOn.get(index)),
@@ -159,9 +160,7 @@ final class HostsReader {
                     name,
                     states.get(index),
                     List.of(),
-                    Lists.transform(
-                            resources.listResources(),
-                            resource -> resource.cells().get(index)),
+                    Lists.transform(dimensions, resource -> resource.cells().get(index)),
                     count.count() > 0 ? Integer.toString(count.count()) : "",
                     copyCells(table, row, siteHeaders),
                     systemVmSizes.get(index),

@@ -21,6 +21,7 @@ import io.roundpack.model.InputOptions;
 import io.roundpack.model.InputSource;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Resource;
+import io.roundpack.model.ResourceSamples;
 import io.roundpack.model.SkippedCluster;
 import io.roundpack.model.Workload;
 import io.roundpack.model.schema.TableSchema;
@@ -28,6 +29,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -181,6 +183,11 @@ public final class NextHostsCsv {
                                     findMinCapacity(ownRecords, dimension).orElse(capacity))
                             : capacity);
         }
+        // With agents, the largest host may differ between the samples of a resource, which has one column.
+        for (ResourceSamples samples : ResourceSamples.groupDimensions(workload.getResources())) {
+            List<BigDecimal> values = capacities.subList(samples.firstDimension(), samples.endDimension());
+            Collections.fill(values, Collections.max(values));
+        }
         Map<String, String> platformCells = new HashMap<>();
         for (HostRecord record : ownRecords) {
             record.platformCells().forEach((header, text) -> {
@@ -277,7 +284,8 @@ public final class NextHostsCsv {
             }
         }
         List<Resource> resources = workload.getResources();
-        for (int dimension = 0; dimension < resources.size(); dimension++) {
+        for (ResourceSamples samples : ResourceSamples.groupDimensions(resources)) {
+            int dimension = samples.firstDimension();
             String name = resources.get(dimension).name();
             Column column = new Column(
                     findHeader.apply(name),

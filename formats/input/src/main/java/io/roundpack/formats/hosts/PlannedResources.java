@@ -16,6 +16,7 @@ import io.roundpack.model.InputOptions;
 import io.roundpack.model.Unit;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,8 +43,19 @@ final class PlannedResources {
         vmResources = new ArrayList<>(vmBinding.resourceColumns());
     }
 
-    List<HostCapacities> listResources() {
-        return resources;
+    /** Returns the capacities of each dimension. The samples of a resource share them. */
+    List<HostCapacities> listDimensions() {
+        Binding binding = completeBinding();
+        return resources.stream()
+                .flatMap(resource ->
+                        Collections.nCopies(
+                                Math.max(
+                                        1,
+                                        binding.listResourceColumns(resource.name())
+                                                .size()),
+                                resource)
+                                .stream())
+                .toList();
     }
 
     /** Returns the options with a --host capacity for each resource. */
@@ -71,8 +83,7 @@ final class PlannedResources {
         List<String> hostResources = Stream.concat(Stream.of(rows.getTable()), rows.findExportedTable().stream())
                 .flatMap(table -> table.binding().listResourceNames().stream())
                 .toList();
-        if (OptionValues.containsName(hostResources, PODS)
-                && vmBinding.findResourceColumn(PODS).isEmpty()) {
+        if (OptionValues.containsName(hostResources, PODS) && !vmBinding.hasResource(PODS)) {
             addVmColumn(PODS, "", row -> "1");
         }
         List<String> names = new ArrayList<>(options.host().keySet());
@@ -99,7 +110,9 @@ final class PlannedResources {
                     && !options.host().containsKey(name)
                     && resource.parseLargest().unit().equals(Unit.CORES)) {
                 vmResources.replaceAll(
-                        column -> column.equals(findVmColumn(name).orElse(null))
+                        column -> normalizeName(column.field().name()).equals(normalizeName(name))
+                                        && column.unit().isEmpty()
+                                        && Header.findUnit(column.header()).isNone()
                                 ? new BoundColumn(
                                         column.index(),
                                         column.header(),

@@ -105,9 +105,7 @@ public final class UnlabelledTotals {
                 rowNumbers);
         if (allRows.getRows().size() > table.getRows().size()) {
             List<List<Long>> demands = resources.stream()
-                    .map(resource -> resource.extendDemands(
-                            binding.getResourceColumn(resource.resource().name())
-                                    .readCells(allRows)))
+                    .map(resource -> resource.extendDemands(resource.source().readCells(allRows)))
                     .toList();
             addRows(allRows.getRows(), nameColumn, resources, demands, rowNumbers);
         }

@@ -57,6 +57,8 @@ public final class SuggestionOptions {
         List<String> options = new ArrayList<>();
         addColumns("--", schema.vms(), options);
         addColumns("--hosts-", schema.hosts(), options);
+        schema.timeSeries()
+                .forEach((name, pattern) -> options.add(formatOption("--time-series", name + "=" + pattern)));
         schema.ignoredSheets().forEach(sheet -> options.add(formatOption("--ignore-sheet", sheet)));
         schema.ignoredComments().forEach(target -> options.add(formatOption("--ignore-comments", target)));
         schema.ignoredLabels().forEach(key -> options.add(formatOption("--ignore-label", key)));

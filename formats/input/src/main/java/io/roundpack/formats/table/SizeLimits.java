@@ -2,10 +2,12 @@ package io.roundpack.formats.table;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.math.LongMath;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.Vm;
 import io.roundpack.model.schema.ClusterPolicy;
+import java.math.RoundingMode;
 import java.util.Iterator;
 import java.util.List;
 
@@ -24,8 +26,13 @@ public final class SizeLimits {
     /** Allows an export of a spreadsheet's whole grid of mostly empty rows. */
     public static final int MAX_LINE_COUNT = 2_000_000;
 
-    /** The limit on VMs times resources, which keeps the problem definition within one RPC message. */
-    public static final int MAX_DEMAND_COUNT = 1_000_000;
+    /** The limit on VMs times resources, where each sample counts as a resource. */
+    public static final int MAX_DEMAND_COUNT = 4_200_000;
+
+    /**
+     * The limit on the scaled demands of a cluster as decimal text. instance.json has them twice, and must fit one RPC message.
+     */
+    public static final int MAX_DEMAND_CHARACTER_COUNT = 25_000_000;
 
     /** The limit on the sum of all anti-affinity groups' sizes, to which every process's memory is proportional. */
     public static final int MAX_GROUP_MEMBERSHIP_COUNT = 4_000_000;
@@ -70,6 +77,20 @@ public final class SizeLimits {
             throw new BadInputException("the sizes of the anti-affinity groups sum to " + count
                     + ", which exceeds the limit of " + MAX_GROUP_MEMBERSHIP_COUNT
                     + ". Give VMs that must all be apart one group instead of a group per pair.");
+        }
+    }
+
+    public static void checkDemandLengths(List<Vm> vms) {
+        long length = 0;
+        for (Vm vm : vms) {
+            for (long demand : vm.demands()) {
+                length += 2 + LongMath.log10(Math.max(1, demand), RoundingMode.FLOOR);
+            }
+        }
+        if (length > MAX_DEMAND_CHARACTER_COUNT) {
+            throw new BadInputException(
+                    "the demands of one cluster take " + length + " characters as integers, which exceeds the limit of "
+                            + MAX_DEMAND_CHARACTER_COUNT + ". Round them up to fewer digits, or use fewer samples.");
         }
     }
 

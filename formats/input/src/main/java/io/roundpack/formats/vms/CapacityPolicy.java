@@ -47,7 +47,8 @@ public final class CapacityPolicy {
                                     resource.name(),
                                     requireNonNull(Unit.findUnit(resource.unit())),
                                     resource.hostCapacity())
-                            .withScale(resource.scale()));
+                            .withScale(resource.scale())
+                            .withSample(resource.sample()));
                 })
                 .toList();
         clusterPolicy.checkResources(Lists.transform(result, ResourceColumn::resource));
@@ -129,7 +130,7 @@ public final class CapacityPolicy {
 
     /** Checks that the policy names only these resources and leaves each a capacity that the solver can represent. */
     public void checkResources(List<Resource> resources) {
-        List<String> names = resources.stream().map(Resource::name).toList();
+        List<String> names = resources.stream().map(Resource::name).distinct().toList();
         overcommit.checkNames(names);
         headroom.checkNames(names);
         for (Resource resource : resources) {

@@ -71,10 +71,10 @@ public final class RepeatedRows {
         }
         List<Cell> names = binding.readNames(table);
         List<Cell> namespaces = VmNames.readQualifiers(table, binding).orElse(names);
-        Map<Boolean, List<BoundColumn>> resourcesByStorage = options.host().keySet().stream()
-                .map(binding::getResourceColumn)
-                .collect(partitioningBy(
-                        column -> Declarations.isStorage(column.field().name(), options.reading())));
+        Map<Boolean, List<BoundColumn>> resourcesByStorage =
+                binding.listResourceColumns(options.host().keySet()).stream()
+                        .collect(partitioningBy(
+                                column -> Declarations.isStorage(column.field().name(), options.reading())));
         Map<Identity, Integer> selectedIndexes = new HashMap<>();
         Map<Integer, Identity> candidates = new HashMap<>();
         for (int index = 0; index < names.size(); index++) {

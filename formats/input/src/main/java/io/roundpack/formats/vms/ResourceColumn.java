@@ -2,6 +2,7 @@ package io.roundpack.formats.vms;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import io.roundpack.formats.binding.BoundColumn;
 import io.roundpack.formats.table.Cell;
 import io.roundpack.formats.table.InputErrors;
 import io.roundpack.formats.table.RowException;
@@ -23,13 +24,19 @@ import java.util.Map;
  * @param isRounded whether that scale would exceed 63 bits, so that the demands are rounded up instead
  */
 public record ResourceColumn(
-        Resource resource, List<Long> demands, boolean isRounded, List<Cell> cells, DemandParser parser) {
+        Resource resource,
+        List<Long> demands,
+        boolean isRounded,
+        List<Cell> cells,
+        DemandParser parser,
+        BoundColumn source) {
     /** A rounded resource's capacity has this many digits. It fits 31 bits, and a demand grows by under 1e-8 of it. */
     private static final int ROUNDED_CAPACITY_DIGITS = 9;
 
     private static final BigDecimal MAX_DEMAND = BigDecimal.valueOf(Long.MAX_VALUE);
 
-    static ResourceColumn parseColumn(Resource unscaled, List<Cell> cells, DemandParser parser, InputErrors errors) {
+    static ResourceColumn parseColumn(
+            Resource unscaled, BoundColumn source, List<Cell> cells, DemandParser parser, InputErrors errors) {
         // Sizes come from catalogs, so each distinct text is parsed once.
         Map<String, BigDecimal> textQuantities = new HashMap<>();
         Map<String, BigDecimal> numericQuantities = new HashMap<>();
@@ -60,11 +67,11 @@ public record ResourceColumn(
             }
             demands.add(demand.longValue());
         }
-        return new ResourceColumn(resource, demands, isRounded, cells, parser);
+        return new ResourceColumn(resource, demands, isRounded, cells, parser, source);
     }
 
     ResourceColumn withResource(Resource newResource) {
-        return new ResourceColumn(newResource, demands, isRounded, cells, parser);
+        return new ResourceColumn(newResource, demands, isRounded, cells, parser, source);
     }
 
     /** Reports the demands that fit no host of any cluster. */

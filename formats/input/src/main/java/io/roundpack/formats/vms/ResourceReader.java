@@ -57,8 +57,7 @@ public final class ResourceReader {
     /** Reads the rows to place, which {@code table} has. All rows may show the notation of the file. */
     public List<ResourceColumn> readColumns(
             Table table, Table allRows, UnplannedRows unplannedRows, BooleanSupplier hostsRequireMark) {
-        List<BoundColumn> boundColumns =
-                resourceNames.stream().map(binding::getResourceColumn).toList();
+        List<BoundColumn> boundColumns = binding.listResourceColumns(resourceNames);
         List<List<Cell>> cells =
                 boundColumns.stream().map(column -> column.readCells(table)).toList();
         List<Cell> textCells = selectTextCells(cells.stream());
@@ -78,14 +77,15 @@ public final class ResourceReader {
         NumberParser numbers = new NumberParser(mark);
         List<ResourceColumn> columns = new ArrayList<>();
         for (String name : resourceNames) {
-            BoundColumn column = boundColumns.get(columns.size());
-            FormatUnits.checkColumn(
-                    table,
-                    column.index(),
-                    findDeclaredUnit(name, column)
-                            .orElse(Header.parseHeader(column.header()).unit()),
-                    errors);
-            columns.add(readColumn(name, column, cells.get(columns.size()), numbers, lists));
+            for (BoundColumn column : binding.listResourceColumns(name)) {
+                FormatUnits.checkColumn(
+                        table,
+                        column.index(),
+                        findDeclaredUnit(name, column)
+                                .orElse(Header.parseHeader(column.header()).unit()),
+                        errors);
+                columns.add(readColumn(name, column, cells.get(columns.size()), numbers, lists));
+            }
         }
         if (assumesMark) {
             boolean hasFractions = columns.stream()
@@ -94,7 +94,8 @@ public final class ResourceReader {
                 checkSeparators(
                         columns.get(index),
                         allCells.get(index),
-                        unplannedRows.createDemandTest(resourceNames.get(index)),
+                        unplannedRows.createDemandTest(
+                                columns.get(index).resource().name()),
                         shownMark != null,
                         hasFractions);
             }
@@ -211,9 +212,10 @@ public final class ResourceReader {
                     + ", which means no request, in every row. Check the export's field path, or remove " + name
                     + " from --host.");
         }
-        Resource resource = policy.createResource(name, hostUnit, capacity.amount());
+        Resource resource = policy.createResource(name, hostUnit, capacity.amount())
+                .withSample(column.isSample() ? headerText : "");
         DemandParser parser = new DemandParser(resource, hostUnit, columnUnit, numbers, lists, options.reading());
         parser.checkPercentages(cells, errors);
-        return ResourceColumn.parseColumn(resource, cells, parser, errors);
+        return ResourceColumn.parseColumn(resource, column, cells, parser, errors);
     }
 }

@@ -8,6 +8,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import com.google.common.primitives.Ints;
 import io.roundpack.formats.binding.Binding;
+import io.roundpack.formats.binding.BoundColumn;
 import io.roundpack.formats.binding.Declarations;
 import io.roundpack.formats.binding.VmFields;
 import io.roundpack.formats.fleet.Clusters;
@@ -180,10 +181,10 @@ public final class UnplannedRows {
         vms.keySet().removeAll(rows);
         removedRows.removeAll(rows);
         rows.forEach(row -> roles.markRow(row, Role.PINNED));
-        for (String resource : resourceNames) {
-            boolean isStorage = Declarations.isStorage(resource, options);
+        for (BoundColumn column : binding.listResourceColumns(resourceNames)) {
+            boolean isStorage = Declarations.isStorage(column.field().name(), options);
             table.replaceCells(
-                    binding.getResourceColumn(resource).index(),
+                    column.index(),
                     cell -> rows.contains(cell.row()) && (!isStorage || isMissing(cell.text())),
                     LabelChecker.KUBERNETES_NONE);
         }
@@ -299,7 +300,7 @@ public final class UnplannedRows {
         for (ResourceColumn column : columns) {
             String name = column.resource().name();
             boolean isStorage = Declarations.isStorage(name, options);
-            List<Cell> cells = binding.getResourceColumn(name).readCells(rows);
+            List<Cell> cells = column.source().readCells(rows);
             List<BigDecimal> demands = new InputErrors()
                     .parseCells(
                             cells,
@@ -331,7 +332,7 @@ public final class UnplannedRows {
             ResourceColumn column = columns.get(dimension);
             String name = column.resource().name();
             IntPredicate hasDemand = createDemandTest(name);
-            List<Cell> cells = binding.getResourceColumn(name).readCells(rows);
+            List<Cell> cells = column.source().readCells(rows);
             for (int index = 0; index < cells.size(); index++) {
                 Kind kind = rowVms.get(index).kind();
                 try {

@@ -68,6 +68,7 @@ public record VmTable(HeaderMatch match, Table table, Binding binding, List<RowE
                 .addAll(hostResources)
                 .build();
         Binding binding = new Binder(table, TableKind.VMS, fields, resourceNames)
+                .declareTimeSeries(reading.schema().timeSeries())
                 .bindColumns(
                         format,
                         declared,
@@ -103,6 +104,11 @@ public record VmTable(HeaderMatch match, Table table, Binding binding, List<RowE
             InputFile file, InputOptions options, TableSchema format, TableSchema declared, List<RowFilter> filters) {
         List<List<String>> columns = new ArrayList<>();
         Stream.concat(Stream.of(VmFields.NAME.name()), options.host().keySet().stream())
+                .filter(field -> field.equals(VmFields.NAME.name())
+                        || !OptionValues.containsName(
+                                List.copyOf(
+                                        options.reading().schema().timeSeries().keySet()),
+                                field))
                 .map(field -> Stream.of(declared.listHeaders(field), format.listHeaders(field), List.of(field))
                         .filter(headers -> !headers.isEmpty())
                         .findFirst()
@@ -134,13 +140,11 @@ public record VmTable(HeaderMatch match, Table table, Binding binding, List<RowE
     /** Refuses the table if a resource of --host has no column and no suggestion, since ignoring its column would not help. */
     public void checkHeader(InputOptions options, List<Suggestion> suggestions) {
         checkMissingColumns(options.host().keySet().stream()
-                .filter(name -> binding.findResourceColumn(name).isEmpty() && !name.equals("pods"))
+                .filter(name -> !binding.hasResource(name) && !name.equals("pods"))
                 .filter(name -> suggestions.stream()
-                        .allMatch(suggestion -> suggestion
-                                .declarations()
-                                .vms()
-                                .listHeaders(name)
-                                .isEmpty())));
+                        .map(Suggestion::declarations)
+                        .allMatch(schema -> schema.vms().listHeaders(name).isEmpty()
+                                && !schema.timeSeries().containsKey(name))));
     }
 
     private void checkMissingColumns(Stream<String> resources) {
@@ -158,8 +162,7 @@ public record VmTable(HeaderMatch match, Table table, Binding binding, List<RowE
                     "a CSV or .xlsx file requires --host with each resource's capacity, as in --host"
                             + " cpu=64,memory=512, or --hosts with a column for each.");
         }
-        checkMissingColumns(options.host().keySet().stream()
-                .filter(name -> completedBinding.findResourceColumn(name).isEmpty()));
+        checkMissingColumns(options.host().keySet().stream().filter(name -> !completedBinding.hasResource(name)));
         for (BoundColumn column : binding.resourceColumns()) {
             String name = column.field().name();
             if (column.origin() == BoundColumn.Origin.DECLARED

@@ -4,6 +4,7 @@ import static io.roundpack.formats.output.SourceJson.putUnlessDefault;
 
 import com.fasterxml.jackson.jr.ob.JSON;
 import com.google.common.base.Ascii;
+import com.google.common.base.Strings;
 import com.google.common.collect.ImmutableMap;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Host;
@@ -139,7 +140,8 @@ public final class InstanceJson {
         boolean hasOwnSizes = workload.describeHostSizes().isEmpty()
                 && IntStream.range(0, hosts.size())
                         .anyMatch(host -> !workload.getHostResources(host).equals(workload.getResources()));
-        return hasRules || hasOwnSizes ? HOST_TYPES_VERSION : ONE_SIZE_VERSION;
+        boolean hasSamples = workload.getResources().stream().anyMatch(Resource::isSample);
+        return hasRules || hasOwnSizes || hasSamples ? HOST_TYPES_VERSION : ONE_SIZE_VERSION;
     }
 
     private static Map<String, Object> formatItem(Instance instance, int item) {
@@ -191,6 +193,7 @@ public final class InstanceJson {
     private static Map<String, Object> formatResource(Resource resource) {
         Map<String, Object> fields = new LinkedHashMap<>();
         fields.put("name", resource.name());
+        putUnlessDefault(fields, "sample", Strings.emptyToNull(resource.sample()));
         fields.put("unit", resource.unit());
         fields.put("scale", resource.scale());
         fields.put("host_capacity", resource.hostCapacity());
@@ -210,7 +213,8 @@ public final class InstanceJson {
                 fields.getNumber("overcommit"),
                 fields.getNumber("headroom"),
                 fields.hasField("reserved") ? fields.getNumber("reserved") : BigDecimal.ZERO,
-                fields.hasField("agent_demand") ? fields.getNumber("agent_demand") : BigDecimal.ZERO);
+                fields.hasField("agent_demand") ? fields.getNumber("agent_demand") : BigDecimal.ZERO,
+                Strings.nullToEmpty(fields.findText("sample")));
     }
 
     private static Map<String, @Nullable Object> formatVm(Vm vm) {

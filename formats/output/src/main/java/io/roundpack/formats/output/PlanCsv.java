@@ -11,11 +11,11 @@ import io.roundpack.model.BadInputException;
 import io.roundpack.model.HostAction;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Resource;
+import io.roundpack.model.ResourceSamples;
 import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -57,7 +57,7 @@ public final class PlanCsv {
                         .toList());
     }
 
-    /** Lists every move with its VM's demands. */
+    /** Lists every move with its VM's demands, and with the peak of a time series. */
     public static byte[] formatMigrations(Plan plan) {
         return formatMigrations(plan, plan.isOrdered() ? plan.getWorkload().getResources() : List.of());
     }
@@ -70,18 +70,21 @@ public final class PlanCsv {
     public static byte[] formatMigrations(Plan plan, List<Resource> resources) {
         int columnCount = MIGRATIONS_HEADER.size() - (plan.isOrdered() ? 0 : 1);
         List<String> header = new ArrayList<>(MIGRATIONS_HEADER.subList(0, columnCount));
-        resources.forEach(resource ->
-                header.add(resource.name() + (resource.unit().isEmpty() ? "" : " (" + resource.unit() + ")")));
+        List<ResourceSamples> columns = ResourceSamples.groupDimensions(resources);
+        for (ResourceSamples samples : columns) {
+            Resource resource = resources.get(samples.firstDimension());
+            header.add(resource.name()
+                    + (resource.isSample() ? " peak" : "")
+                    + (resource.unit().isEmpty() ? "" : " (" + resource.unit() + ")"));
+        }
         List<Vm> vms = plan.listMovingVms();
         List<List<String>> rows = new ArrayList<>();
         for (Plan.Migration move : plan.listMigrations()) {
             List<String> row = new ArrayList<>(
                     List.of(move.vmName(), move.fromHost(), move.toHost(), Integer.toString(move.step()))
                             .subList(0, columnCount));
-            List<Long> demands = vms.get(rows.size()).demands();
-            for (int dimension = 0; dimension < resources.size(); dimension++) {
-                row.add(Resource.formatNumber(
-                        resources.get(dimension).toQuantity(BigInteger.valueOf(demands.get(dimension)))));
+            for (ResourceSamples samples : columns) {
+                row.add(Resource.formatNumber(samples.computePeak(vms.get(rows.size()), resources)));
             }
             rows.add(row);
         }

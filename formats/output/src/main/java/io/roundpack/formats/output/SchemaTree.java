@@ -34,6 +34,7 @@ public final class SchemaTree {
         putUnlessDefault(tree, "ignored_comments", schema.ignoredComments());
         putUnlessDefault(tree, "ignored_labels", schema.ignoredLabels());
         putUnlessDefault(tree, "resources", Maps.transformValues(schema.resources(), ResourceKind::formatName));
+        putUnlessDefault(tree, "time_series", schema.timeSeries());
         putUnlessDefault(tree, "clusters", Maps.transformValues(schema.clusters(), SchemaTree::formatPolicy));
         return tree;
     }
@@ -79,6 +80,7 @@ public final class SchemaTree {
                         "ignored_comments",
                         "ignored_labels",
                         "resources",
+                        "time_series",
                         "clusters");
         return new InputSchema(
                 parseTable(root.getChild("vms")),
@@ -88,6 +90,7 @@ public final class SchemaTree {
                 root.getChild("ignored_comments").getTexts(),
                 root.getChild("ignored_labels").getTexts(),
                 Maps.transformValues(root.getChild("resources").getTextMap(), ResourceKind::parseKind),
+                root.getChild("time_series").getTextMap(),
                 Maps.transformValues(root.getChild("clusters").getChildren(), SchemaTree::parsePolicy));
     }
 

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
  * @param sheets the columns of further sheets that a source format reads, by sheet name
  * @param ignoredComments the headers of the columns, or the cells as SHEET!A1, whose comments are ignored
  * @param ignoredLabels the label keys in which hosts may differ although no VM requires them
+ * @param timeSeries the pattern for the headers of each resource whose demand has several samples
  * @param clusters the policy of each cluster that differs from the options
  */
 public record InputSchema(
@@ -26,6 +27,7 @@ public record InputSchema(
         List<String> ignoredComments,
         List<String> ignoredLabels,
         Map<String, ResourceKind> resources,
+        Map<String, String> timeSeries,
         Map<String, ClusterPolicy> clusters) {
     public static final InputSchema EMPTY = new Builder().build();
 
@@ -35,6 +37,7 @@ public record InputSchema(
         ignoredComments = List.copyOf(ignoredComments);
         ignoredLabels = List.copyOf(ignoredLabels);
         resources = ImmutableMap.copyOf(resources);
+        timeSeries = ImmutableMap.copyOf(timeSeries);
         clusters = ImmutableMap.copyOf(clusters);
     }
 
@@ -58,6 +61,7 @@ public record InputSchema(
         private final List<String> ignoredComments = new ArrayList<>();
         private final List<String> ignoredLabels = new ArrayList<>();
         private final Map<String, ResourceKind> resources = new LinkedHashMap<>();
+        private final Map<String, String> timeSeries = new LinkedHashMap<>();
         private final Map<String, ClusterPolicy> clusters = new LinkedHashMap<>();
 
         public Builder addSchema(InputSchema schema) {
@@ -68,6 +72,7 @@ public record InputSchema(
             ignoredComments.addAll(schema.ignoredComments);
             ignoredLabels.addAll(schema.ignoredLabels);
             resources.putAll(schema.resources);
+            timeSeries.putAll(schema.timeSeries);
             clusters.putAll(schema.clusters);
             return this;
         }
@@ -107,6 +112,12 @@ public record InputSchema(
             return this;
         }
 
+        /** Declares the columns that match {@code pattern}, such as {@code cpu_h*}, as the samples of {@code resource}. */
+        public Builder setTimeSeries(String resource, String pattern) {
+            timeSeries.put(resource, pattern);
+            return this;
+        }
+
         public Builder setClusterPolicy(String cluster, ClusterPolicy policy) {
             clusters.put(cluster, policy);
             return this;
@@ -121,6 +132,7 @@ public record InputSchema(
                     ignoredComments,
                     ignoredLabels,
                     resources,
+                    timeSeries,
                     clusters);
         }
     }

@@ -120,7 +120,7 @@ final class HostSupplyAudit {
                     HostRules.computeUsableLoad(resource).compareTo(BigInteger.valueOf(capacities[dimension])) <= 0,
                     "%s has more usable %s than its type %d",
                     description,
-                    resource.name(),
+                    resource.formatName(),
                     type);
         }
     }

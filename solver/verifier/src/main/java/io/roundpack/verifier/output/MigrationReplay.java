@@ -212,7 +212,7 @@ public final class MigrationReplay {
                     || exactLoad[dimension].compareTo(limits.maxExactLoad()) > 0) {
                 throw new VerificationException(
                         "VM %s takes the %s of host %s above capacity x overcommit",
-                        quoteText(vm.name()), resource.name(), quoteText(host));
+                        quoteText(vm.name()), resource.formatName(), quoteText(host));
             }
             usesHeadroom |= load[dimension].compareTo(limits.usableLoad()) > 0;
         }

@@ -93,7 +93,7 @@ public final class PlacementAudit {
                     load.compareTo(HostRules.computeUsableLoad(resource)) <= 0
                             && (exactLoad.signum() == 0 || exactLoad.compareTo(resource.computeUsableQuantity()) <= 0),
                     "its VMs exceed its usable %s",
-                    resource.name());
+                    resource.formatName());
         }
         Set<String> groups = new HashSet<>();
         for (Vm vm : vms) {

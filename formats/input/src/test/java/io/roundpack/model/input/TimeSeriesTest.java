@@ -1,0 +1,155 @@
+package io.roundpack.model.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.roundpack.formats.binding.SamplePattern;
+import io.roundpack.formats.hosts.NextHostsCsv;
+import io.roundpack.formats.output.InstanceJson;
+import io.roundpack.formats.schema.SchemaYaml;
+import io.roundpack.model.BadInputException;
+import io.roundpack.model.InputOptions;
+import io.roundpack.model.Plan;
+import io.roundpack.model.ReadOptions;
+import io.roundpack.model.Resource;
+import io.roundpack.model.Workload;
+import io.roundpack.model.schema.InputSchema;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TimeSeriesTest {
+    @TempDir
+    Path directory;
+
+    private Path writeFile(String name, String text) throws IOException {
+        return Files.writeString(directory.resolve(name), text.replace('|', '\n') + "\n");
+    }
+
+    private static ReadOptions.Builder declareSeries(String pattern) {
+        return new ReadOptions.Builder()
+                .setSchema(
+                        new InputSchema.Builder().setTimeSeries("cpu", pattern).build());
+    }
+
+    private Workload readVms(String text, ReadOptions.Builder reading) throws IOException {
+        return WorkloadReader.readWorkload(
+                writeFile("vms.csv", text),
+                InputOptions.forHost(Map.of("cpu", "10")).withReading(reading.build()));
+    }
+
+    @Test
+    void appliesThePolicyToEachSample() throws IOException {
+        InputOptions options = InputOptions.forHost(Map.of("cpu", "10"))
+                .withOvercommit(Map.of("cpu", "2"))
+                .withHeadroom(Map.of("cpu", "10%"))
+                .withReading(declareSeries("CPU_h*").build());
+        Workload workload =
+                WorkloadReader.readWorkload(writeFile("vms.csv", "name,cpu_h0,cpu_h1|a,1,2.5|b,3,1"), options);
+
+        assertThat(workload.getResources()).extracting(Resource::sample).containsExactly("cpu_h0", "cpu_h1");
+        assertThat(workload.getInstance().copyCapacities()).containsExactly(18, 36);
+        assertThat(workload.getInstance().copyDemands(0)).containsExactly(1, 5);
+        assertThat(InstanceJson.parseWorkload(InstanceJson.formatWorkload(workload)))
+                .isEqualTo(workload);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            value = {
+                "name,cpu_h0,cpu_h1|a,1,x; cpu_h*; cpu_h1",
+                "name,cpu_h0,cpu_h1|a,1,; cpu_h*; is missing",
+                "name,cpu_h0,cpu_h1|a,1,11; cpu_h*; fits no host",
+                "name,cpu_h0,cpu_x|a,1,1; cpu_h*; without a declared meaning",
+                "name,cpu_h0,cpu|a,1,1; cpu_h*; --ignore-column cpu",
+                "name,cpu_h0,cpu|a,1,1; cpu*; has another meaning",
+                "name,cpu_h0,count|a,1,1; c*; has another meaning",
+                "name,cpu_h0,cpu_h0|a,1,1; cpu_h*; is repeated",
+                "name,cpu_h0|a,1; cpu_t*; matches no column"
+            })
+    void refusesBadInput(String text, String pattern, String expectedMessage) {
+        assertThatThrownBy(() -> readVms(text, declareSeries(pattern)))
+                .isInstanceOf(BadInputException.class)
+                .hasMessageContaining(expectedMessage);
+    }
+
+    @Test
+    void prefersADeclarationByName() throws IOException {
+        Workload workload = readVms(
+                "name,cpu_h0,cpu_hot_add|a,1,yes", declareSeries("cpu_h*").setIgnoredColumns(List.of("cpu_hot_add")));
+
+        assertThat(workload.getResources()).extracting(Resource::sample).containsExactly("cpu_h0");
+    }
+
+    @Test
+    void sharesOneCapacityColumnAndRestrictsByThePeak() throws IOException {
+        Path vms = writeFile(
+                "vms.csv", "name,current_host,state,cpu_h0,cpu_h1|a,h2,running,1,12|b,h1,running,2,2|c,h1,agent,1,3");
+        Path hosts = writeFile("hosts.csv", "name,cpu|h1,8|h2,16");
+        InputOptions options = InputOptions.NONE
+                .withOvercommit(Map.of("cpu", "4"))
+                .withReading(
+                        declareSeries("cpu_h?").setHostsFile(hosts.toString()).build());
+        Workload workload = WorkloadReader.readWorkload(vms, options);
+
+        assertThat(workload.getHostResources("h1"))
+                .extracting(Resource::computeUsableCapacity)
+                .containsExactly(31L, 29L);
+        assertThat(workload.acceptsVm(workload.findHostIndex("h1"), 0)).isFalse();
+        assertThat(workload.acceptsVm(workload.findHostIndex("h1"), 1)).isTrue();
+        byte[] nextHosts = NextHostsCsv.formatHosts(List.of(new Plan(workload, List.of("h2", "h1"))));
+        assertThat(new String(nextHosts, UTF_8).lines())
+                .containsExactlyInAnyOrder("name,state,cpu,plan_action", "h1,on,8,keep", "h2,on,16,keep");
+    }
+
+    @Test
+    void suggestsAndDraftsATimeSeries() throws IOException {
+        String text = "name,CPU 00:00,CPU 08:00,CPU 16:00|a,1,2,3|b,3,2,1";
+        assertThatThrownBy(() -> readVms(text, new ReadOptions.Builder()))
+                .hasMessageContaining("--time-series 'cpu=CPU *'");
+
+        String draft = WorkloadReader.draftSchema(writeFile("vms.csv", text), InputOptions.NONE);
+        InputSchema schema = SchemaYaml.readSchema(
+                Files.writeString(directory.resolve("schema.yaml"), draft.replace("!unresolved ", "")));
+        assertThat(readVms(text, new ReadOptions.Builder().setSchema(schema)).getResources())
+                .hasSize(3);
+    }
+
+    @Test
+    void suggestsNoTimeSeriesForNumberedDisks() throws IOException {
+        Path vms = writeFile("vms.csv", "name,cpu,disk1,disk2,disk3|a,1,2,3,4");
+
+        assertThat(WorkloadReader.draftSchema(vms, InputOptions.NONE)).doesNotContain("time_series");
+    }
+
+    @Test
+    void matchesAsARegularExpressionDoes() {
+        Random random = new Random(1);
+        for (int trial = 0; trial < 5000; trial++) {
+            String pattern = drawText(random, "01.*?");
+            String header = drawText(random, "01.");
+            boolean expected =
+                    header.matches(pattern.replace(".", "\\.").replace("?", ".").replace("*", ".*"));
+
+            assertThat(new SamplePattern("cpu", pattern).matchesHeader(header))
+                    .as("%s and %s", pattern, header)
+                    .isEqualTo(expected);
+        }
+    }
+
+    private static String drawText(Random random, String alphabet) {
+        return random.ints(random.nextInt(7), 0, alphabet.length())
+                .mapToObj(index -> alphabet.substring(index, index + 1))
+                .collect(Collectors.joining());
+    }
+}
