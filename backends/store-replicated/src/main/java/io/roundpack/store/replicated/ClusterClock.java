@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * The time in which deadlines are stored. It advances with the monotonic clock and passes from master to master in
  * probes and Raft requests, so it ignores wall clocks as long as one master stays up. A master receives it no later than
  * the first log entry that depends on it. After a restart of all masters it resumes from the time that
- * a majority of their machines' clocks has reached (journal/cluster-clock.md, journal/bug-one-fast-clock-deletes-runs.md).
+ * a majority of their machines' clocks has reached (journal/cluster-clock.md).
  */
 final class ClusterClock {
     /** A slower probe, such as one that spans a pause of this process, says too little about the peer's clocks. */

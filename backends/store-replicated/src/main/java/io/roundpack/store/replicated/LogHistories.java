@@ -8,8 +8,7 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Compares the logs of masters with one cluster id, which a cluster that is started from copies of their directories keeps. See
- * journal/bug-directory-of-a-restored-copy.md.
+ * Compares the logs of masters with one cluster id, which a cluster that is started from copies of their directories keeps.
  */
 final class LogHistories {
     /** What it says about a log if a majority of the masters holds the history that it is compared with. */

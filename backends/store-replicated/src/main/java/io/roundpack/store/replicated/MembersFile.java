@@ -14,7 +14,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferExce
 
 /**
  * The file in which Ratis keeps the last applied configuration, without a checksum. Ratis ignores an error in reading or
- * writing it. See journal/bug-damaged-members-file.md.
+ * writing it.
  */
 record MembersFile(Path file, int masterCount) {
     /** Fails unless the file names a configuration that the cluster can have. */

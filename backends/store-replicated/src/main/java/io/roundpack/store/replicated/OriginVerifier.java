@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Verifies that a starting master's data directory belongs to the same cluster as those of the other masters of a
  * majority. The evidence is the cluster id and the log. If one of the two has none, as after an upgrade, it is a run that both know.
- * One thread calls {@link #verifyOrigin}. See journal/bug-directory-of-another-cluster.md.
+ * One thread calls {@link #verifyOrigin}.
  */
 final class OriginVerifier {
     private static final Logger LOGGER = LoggerFactory.getLogger(OriginVerifier.class);

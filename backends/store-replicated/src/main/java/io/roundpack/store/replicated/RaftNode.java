@@ -84,8 +84,7 @@ final class RaftNode implements Closeable {
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
     private final Object snapshotTransferLock = new Object();
     /**
-     * Passes the requests of leaders to Ratis one at a time, in the order of their arrival. See
-     * journal/bug-slow-follower-acknowledges-unwritten-entries.md.
+     * Passes the requests of leaders to Ratis one at a time, in the order of their arrival.
      */
     private final Lock leaderRequestLock = new ReentrantLock(/* fair= */ true);
 
@@ -459,8 +458,7 @@ final class RaftNode implements Closeable {
 
     /**
      * Ratis refuses every vote for a candidate outside its configuration, although one with a newer log may have been
-     * readmitted. So Ratis is asked to vote for this master, in a term in which this master is no candidate. See
-     * journal/bug-intact-log-discarded.md.
+     * readmitted. So Ratis is asked to vote for this master, in a term in which this master is no candidate.
      */
     private RequestVoteRequestProto delegateVote(RequestVoteRequestProto request) throws IOException {
         if (TermIndex.valueOf(request.getCandidateLastEntry()).compareTo(getLastEntry()) <= 0
@@ -515,7 +513,7 @@ final class RaftNode implements Closeable {
 
     /**
      * Ratis keeps a segment that extends beyond a received snapshot even if it conflicts with it, and would replicate its
-     * entries as the leader. See journal/bug-snapshot-keeps-conflicting-entries.md.
+     * entries as the leader.
      */
     private void truncateConflictingEntries(TermIndex committedEntry) throws IOException {
         // After a failed truncation only the files hold the conflicting entries.
@@ -632,7 +630,7 @@ final class RaftNode implements Closeable {
 
     /**
      * Waits for as long as a write to the log is stalled. After 3 s {@link #close} would free that write's buffer and
-     * release the files. See journal/bug-stalled-write-outlives-its-log.md.
+     * release the files.
      */
     void stopLogWriter() throws IOException {
         Waiting.awaitResult(internals.stopLogWriter());

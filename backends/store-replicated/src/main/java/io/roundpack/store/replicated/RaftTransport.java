@@ -151,7 +151,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         }
     }
 
-    /** See journal/bug-slow-votes-miss-the-election.md. */
+    /** Ratis discards a vote that arrives after the election timeout, so a slow reply of a responsive peer extends it. */
     private RequestVoteReplyProto callVoter(RequestVoteRequestProto request) throws IOException {
         Peer peer = getPeer(request.getServerRequest());
         Stopwatch stopwatch = Stopwatch.createStarted();

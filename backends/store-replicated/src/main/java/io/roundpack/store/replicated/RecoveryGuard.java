@@ -29,15 +29,14 @@ import org.jspecify.annotations.Nullable;
  * <p>In a cluster of five, {@link PartialRecovery} finds the bounds without one of the peers.
  *
  * <p>A process that reloads its log has not forgotten what it did before, so each guard passes its bounds on to the next.
- * See journal/bug-reload-waits-for-a-lost-master.md.
  */
 final class RecoveryGuard {
     static final TermIndex EMPTY_LOG = TermIndex.valueOf(0, -1);
 
-    /** The vote requests of several elections. See journal/bug-stalled-follower-stops-the-cluster.md. */
+    /** The vote requests of several elections. */
     private static final int MAX_ABSTENTION_COUNT = 6;
 
-    /** Two requests per election, so about 12 s. See journal/bug-restoring-leader-blocks-the-cluster.md. */
+    /** Two requests per election, so about 12 s. */
     private static final int MAX_WITHHELD_REQUEST_COUNT = 24;
 
     /** At least the term of each vote of this master, and each entry whose commit has counted its log. */

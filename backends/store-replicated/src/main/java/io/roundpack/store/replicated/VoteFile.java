@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The file in which Ratis keeps its term and vote, and which it replaces by an empty one if the disk is full. A power
  * loss can undo a replacement. A second file, whose updates are durable and need no space, holds an upper bound of the
- * term. Thread-safe. See journal/bug-empty-vote-file.md and journal/bug-slow-disks-elect-no-leader.md.
+ * term. Thread-safe.
  */
 final class VoteFile {
     private static final Logger LOGGER = LoggerFactory.getLogger(VoteFile.class);
