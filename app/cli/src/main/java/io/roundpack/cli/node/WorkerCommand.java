@@ -14,7 +14,6 @@ import io.roundpack.runtime.WorkerHeap;
 import io.roundpack.runtime.WorkerTaskFunction;
 import io.roundpack.service.client.ClusterClient;
 import io.roundpack.service.client.MasterDiscovery;
-import io.roundpack.store.replicated.Quorum;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
@@ -37,6 +36,9 @@ import picocli.CommandLine.Option;
         description = "Run one worker of a cluster. It stores nothing, and its log goes to stderr.",
         footer = {"  roundpack worker", "  roundpack worker --cluster m1:7400,m2:7400,m3:7400 --slots 16"})
 public final class WorkerCommand implements Callable<Integer> {
+    /** A list of this size is probably complete, so the start waits for no master. {@link MasterDiscovery} adds the rest. */
+    private static final int MIN_REPLICATED_MASTER_COUNT = 3;
+
     @Mixin
     private ClusterOptions clusterOptions;
 
@@ -102,7 +104,7 @@ public final class WorkerCommand implements Callable<Integer> {
 
     /** A worker that lacks the address of a master would be idle while that one leads. */
     private static List<HostAndPort> findAllMasters(Backend.Cluster cluster) throws IOException {
-        if (cluster.masters().size() >= Quorum.MAX_MASTER_COUNT) {
+        if (cluster.masters().size() >= MIN_REPLICATED_MASTER_COUNT) {
             return cluster.masters();
         }
         try (ClusterClient client = cluster.openClient()) {

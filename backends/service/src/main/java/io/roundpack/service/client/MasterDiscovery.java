@@ -11,7 +11,10 @@ import java.util.concurrent.ScheduledExecutorService;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Gives a worker the new address of a master. It asks the masters only while the worker lacks a session with one. */
+/**
+ * Gives a worker the addresses that it lacks. It asks the masters until one has responded, and later only while the worker
+ * lacks a session with one.
+ */
 public final class MasterDiscovery implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(MasterDiscovery.class);
     private static final long INITIAL_DELAY_SECONDS = 2;
@@ -23,6 +26,9 @@ public final class MasterDiscovery implements AutoCloseable {
     /** Only the timer's thread uses it. */
     private List<HostAndPort> masters;
 
+    /** Until then, {@code masters} may be a part of a larger cluster. */
+    private boolean hasResponse;
+
     public MasterDiscovery(Worker worker, List<HostAndPort> masters, Credentials credentials) {
         this.worker = worker;
         this.masters = masters;
@@ -32,11 +38,14 @@ public final class MasterDiscovery implements AutoCloseable {
     }
 
     private void updateMasters() {
-        if (worker.isConnectedToAllMasters()) {
+        if (hasResponse && worker.isConnectedToAllMasters()) {
             return;
         }
         try (ClusterClient client = new ClusterClient(masters, credentials, ClusterClient.DEFAULT_TIMEOUT)) {
-            List<HostAndPort> found = List.copyOf(client.getSnapshot().masters().keySet());
+            ClusterSnapshot snapshot = client.getSnapshot();
+            hasResponse |= snapshot.masters().values().stream()
+                    .anyMatch(master -> !master.getRole().equals(ClusterSnapshot.UNREACHABLE_ROLE));
+            List<HostAndPort> found = List.copyOf(snapshot.masters().keySet());
             if (!found.equals(masters)) {
                 LOGGER.info("The masters are at {}", found);
                 worker.setMasters(found);

@@ -6,12 +6,11 @@ import java.util.Collections;
 import java.util.Set;
 
 /**
- * Every number that follows from the size of a cluster. No other class compares a count of masters with a constant.
- * docs/durability.md has the argument for each size.
+ * Every number that follows from the size of a cluster. docs/durability.md has the argument for each size.
  */
 public record Quorum(int masterCount) {
     private static final Set<Integer> MASTER_COUNTS = Set.of(1, 3, 5);
-    public static final int MAX_MASTER_COUNT = Collections.max(MASTER_COUNTS);
+    static final int MAX_MASTER_COUNT = Collections.max(MASTER_COUNTS);
     /** The supported sizes, for messages. */
     public static final String MASTER_COUNTS_TEXT = "1, 3 or 5";
 

@@ -35,4 +35,20 @@ class MasterAddressTest extends CommandTestBase {
             cluster.waitUntilHealthy(1);
         }
     }
+
+    @Test
+    void aWorkerWithThreeFollowersOfFiveMastersFindsTheLeader() throws IOException {
+        try (TestCluster cluster = new TestCluster(harness, 5)) {
+            cluster.startMasters();
+            cluster.waitUntilHealthy(0);
+            List<HostAndPort> followers = new ArrayList<>(cluster.getBackend().masters());
+            followers.remove(cluster.waitForLeader());
+            Backend.Cluster part = new Backend.Cluster(
+                    followers.subList(0, 3), cluster.getBackend().credentialsDirectory());
+
+            harness.startCommand("worker", "--cluster", part.formatMasters(), "--slots=1");
+
+            cluster.waitUntilHealthy(1);
+        }
+    }
 }
