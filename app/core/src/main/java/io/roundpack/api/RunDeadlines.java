@@ -7,6 +7,7 @@ import com.google.common.collect.Comparators;
 import com.google.common.primitives.Longs;
 import io.grpc.Deadline;
 import io.roundpack.model.Instance;
+import io.roundpack.model.ResourceSamples;
 import io.roundpack.model.UnplannedVm;
 import io.roundpack.model.Workload;
 import java.time.Duration;
@@ -33,6 +34,9 @@ record RunDeadlines(Deadline search, Deadline cutoff, Deadline result, Duration 
     private static final int ENTRIES_PER_RESERVE_MILLISECOND = 80;
     /** The same for an input whose output lasts long enough for its code to be optimized. */
     private static final int ENTRIES_PER_OPTIMIZED_MILLISECOND = 200;
+    /** A sample is checked, but has no cell in the CSV files or the report. */
+    private static final int SAMPLES_PER_ENTRY = 2;
+
     /** The output of a large input takes about as long as its start-up. */
     private static final int START_UP_FACTOR = 2;
     /** A start-up may also be long because it has waited for a cluster. */
@@ -114,8 +118,11 @@ record RunDeadlines(Deadline search, Deadline cutoff, Deadline result, Duration 
             return vmMillis;
         }
         Instance instance = workload.getInstance();
+        long resourceCount =
+                ResourceSamples.groupDimensions(workload.getResources()).size();
+        long demandCount = resourceCount + (instance.getDimensionCount() - resourceCount) / SAMPLES_PER_ENTRY;
         long entryCount = IntStream.range(0, instance.getItemCount())
-                .mapToLong(item -> instance.getDimensionCount() + instance.copyConflictGroups(item).length)
+                .mapToLong(item -> demandCount + instance.copyConflictGroups(item).length)
                 .sum();
         return Longs.max(
                         vmMillis,

@@ -39,6 +39,9 @@ public final class ExactDemands {
 
     /** Returns a scaled integer that is at most the exact demand of all VMs. */
     public static BigInteger sumMinDemands(Workload workload, int dimension) {
+        if (getMaxError(workload, dimension) == 0) {
+            return workload.getScaledTotal(dimension);
+        }
         BigInteger sum = BigInteger.ZERO;
         for (Vm vm : workload.getVms()) {
             sum = sum.add(BigInteger.valueOf(getMinDemand(workload, vm, dimension)));

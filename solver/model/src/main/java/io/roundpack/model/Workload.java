@@ -10,6 +10,7 @@ import io.roundpack.model.schema.ResourceKind;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
@@ -47,6 +48,7 @@ public final class Workload {
     private final HostTypes types;
     private final @Nullable String smallestSizeLimit;
     private final Instance instance;
+    private final List<BigInteger> scaledTotals;
 
     /** Creates a workload in which exactly the current hosts of {@code vms} exist. */
     public Workload(InputSource source, List<Resource> resources, List<Vm> vms) {
@@ -136,6 +138,7 @@ public final class Workload {
             smallestSizeLimit = null;
         }
         instance = ItemMerger.createInstance(resources, vmsByItem, types.getSupply());
+        scaledTotals = sumAllDemands(vms, resources.size());
     }
 
     private Workload(Workload workload, InputSource source) {
@@ -153,6 +156,7 @@ public final class Workload {
         types = workload.types;
         smallestSizeLimit = workload.smallestSizeLimit;
         instance = workload.instance;
+        scaledTotals = workload.scaledTotals;
     }
 
     /** Replaces the description of the input. Its options and its {@link #getMinHostCount} must be the same. */
@@ -207,7 +211,25 @@ public final class Workload {
 
     /** Returns the demand of all VMs for one resource, in its unit. */
     public BigDecimal computeTotalDemand(int dimension) {
-        return resources.get(dimension).toQuantity(sumDemands(vms, dimension));
+        return resources.get(dimension).toQuantity(getScaledTotal(dimension));
+    }
+
+    /** Returns the sum of the scaled demands of all VMs. */
+    BigInteger getScaledTotal(int dimension) {
+        return scaledTotals.get(dimension);
+    }
+
+    /** Reads the demands in the order of their memory, which matters with hundreds of samples. */
+    private static List<BigInteger> sumAllDemands(List<Vm> vms, int dimensionCount) {
+        BigInteger[] totals = new BigInteger[dimensionCount];
+        Arrays.fill(totals, BigInteger.ZERO);
+        for (Vm vm : vms) {
+            for (int dimension = 0; dimension < dimensionCount; dimension++) {
+                totals[dimension] =
+                        totals[dimension].add(BigInteger.valueOf(vm.demands().get(dimension)));
+            }
+        }
+        return List.of(totals);
     }
 
     public static BigInteger sumDemands(List<Vm> vms, int dimension) {

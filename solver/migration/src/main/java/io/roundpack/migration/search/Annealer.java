@@ -61,6 +61,8 @@ final class Annealer {
     private static final int MIN_SWEEP_LENGTH = 20;
     /** An exchange that is worse by this many temperatures is practically never drawn. */
     private static final int NOISE_RANGE = 6;
+    /** With samples, the usual temperature displaces items faster than a run can return them. See journal/time-series.md. */
+    private static final float SAMPLE_TEMPERATURE_FACTOR = 0.2f;
 
     private final Block block;
     private final Schedule schedule;
@@ -69,6 +71,7 @@ final class Annealer {
     private final Repartition repartition;
     private final SizeBias sizeBias;
     private final @Nullable SubsetExchange subsetExchange;
+    private final @Nullable BindingDimensions bindingDimensions;
     private final int[] activeEntries;
     private int @Nullable [] bestBins;
     private double bestCost = Double.POSITIVE_INFINITY;
@@ -86,6 +89,7 @@ final class Annealer {
         subsetExchange = (long) block.binCount * block.dimensionCount <= MAX_INDEXED_CONSTRAINT_COUNT
                 ? new SubsetExchange(block, penalties, random)
                 : null;
+        bindingDimensions = block.hasSamples() ? new BindingDimensions(block, penalties) : null;
         activeEntries = new int[block.entryCount];
     }
 
@@ -98,10 +102,12 @@ final class Annealer {
         long adaptationWork = block.entryCount * (10 + 5L * block.dimensionCount);
         long sweepWork = Math.max(budget.getRemaining() / MIN_SWEEP_COUNT, MIN_SWEEP_WORK_FACTOR * adaptationWork);
         float rateFactor = Math.min(MAX_RATE_FACTOR, Math.max(1, (float) sweepWork * MIN_SWEEP_COUNT / totalWork));
+        float temperatureFactor = block.hasSamples() ? SAMPLE_TEMPERATURE_FACTOR : 1;
         recordState();
         while (bestCost > sufficientMoveCount && !budget.isExhausted()) {
             float progress = (float) budget.getUsed() / totalWork;
-            if (!runSweep(schedule.temperature().computeValue(progress), budget.createSlice(sweepWork))) {
+            if (!runSweep(
+                    temperatureFactor * schedule.temperature().computeValue(progress), budget.createSlice(sweepWork))) {
                 break;
             }
             float decay = schedule.decay() * Math.max(0, 1 - progress / QUENCH_START);
@@ -234,18 +240,25 @@ final class Annealer {
         int bin = block.getBin(first);
         // An entry's own table holds the other items of its origin, and hence most of its returns.
         ExchangeTable table = penalties.getTable(random.nextInt(3) == 0 ? first : random.nextInt(block.entryCount));
-        penalties.scoreExchanges(table, first, second);
+        if (bindingDimensions == null) {
+            penalties.scoreExchanges(table, first, second);
+            unchargedWork += block.dimensionCount * 25L + table.scores.length * (block.dimensionCount + 1L) * 4 / 10;
+        } else {
+            table.resetScores();
+        }
         float limit = penalties.getPenalty(bin) - addMoveCost(table, first) - addMoveCost(table, second);
         for (int entry : block.originalEntries[bin]) {
             table.addToScore(entry, -block.searchCosts[entry]);
         }
         table.addToScores(block.getMembers(bin), block.countMembers(bin), Float.POSITIVE_INFINITY);
-        unchargedWork += 100
-                + 6L * block.countMembers(bin)
-                + block.dimensionCount * 25L
-                + table.scores.length * (block.dimensionCount + 1L) * 4 / 10;
+        unchargedWork += 100 + 6L * block.countMembers(bin);
+        float unchangedScore = limit - temperature * drawNoise();
+        if (bindingDimensions != null) {
+            unchargedWork +=
+                    bindingDimensions.addPenalties(table, first, second, unchangedScore + NOISE_RANGE * temperature);
+        }
 
-        int partner = drawPartner(table, first, second, limit, temperature);
+        int partner = drawPartner(table, first, second, unchangedScore, temperature);
         if (partner != Block.NONE) {
             int otherBin = block.getBin(partner);
             block.moveEntry(first, otherBin);
@@ -272,9 +285,9 @@ final class Annealer {
         return 0;
     }
 
-    /** Samples the Boltzmann distribution of the scores. {@code limit} scores no change. */
-    private int drawPartner(ExchangeTable table, int first, int second, float limit, float temperature) {
-        float bestScore = limit - temperature * drawNoise();
+    /** Samples the Boltzmann distribution of the scores. {@code unchangedScore} includes its noise. */
+    private int drawPartner(ExchangeTable table, int first, int second, float unchangedScore, float temperature) {
+        float bestScore = unchangedScore;
         int partner = Block.NONE;
         for (int position = table.findScoreBelow(0, bestScore + NOISE_RANGE * temperature);
                 position >= 0;

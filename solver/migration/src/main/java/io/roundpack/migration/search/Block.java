@@ -4,10 +4,13 @@ import io.roundpack.migration.fleet.Fleet;
 import io.roundpack.migration.fleet.HostTable;
 import io.roundpack.migration.fleet.Indexes;
 import io.roundpack.model.Instance;
+import io.roundpack.packing.node.DimensionSelector;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A mutable assignment of some items to some hosts, called bins here, which may exceed capacities. An entry is an item
@@ -43,6 +46,9 @@ final class Block {
     private final double[] exactDemands;
     private final double[] exactExcesses;
     private final double[] scales;
+    /** The dimension of the instance for each of the block, which has no dominated ones. */
+    private final int[] dimensions;
+
     private int moveCount;
     private double memoryCost;
     private long conflictWork;
@@ -54,7 +60,17 @@ final class Block {
         Instance instance = fleet.getInstance();
         binCount = hosts.length;
         entryCount = binCount + blockItems.length;
-        dimensionCount = instance.getDimensionCount();
+        dimensions = DimensionSelector.selectDimensions(
+                instance.getDimensionCount() < DimensionSelector.MIN_DIMENSION_COUNT
+                        ? List.of()
+                        : Arrays.stream(blockItems)
+                                .mapToObj(instance::copyDemands)
+                                .toList(),
+                Stream.concat(
+                                Stream.of(instance.copyCapacities()),
+                                Arrays.stream(hosts).mapToObj(fleet.getHosts()::getCapacities))
+                        .toList());
+        dimensionCount = dimensions.length;
         // A vacancy is written as the complement of its bin.
         items = IntStream.concat(IntStream.range(0, binCount).map(bin -> ~bin), Arrays.stream(blockItems))
                 .boxed()
@@ -78,14 +94,15 @@ final class Block {
         originalEntries = Indexes.groupIndexes(origins, binCount);
         scales = new double[dimensionCount];
         exactExcesses = new double[binCount * dimensionCount];
-        Arrays.setAll(exactExcesses, index -> -(double) getCapacities(index / dimensionCount)[index % dimensionCount]);
+        Arrays.setAll(exactExcesses, index ->
+                -(double) getCapacities(index / dimensionCount)[dimensions[index % dimensionCount]]);
         double[] meanCapacities = fleet.getHosts().computeMeanCapacities(hosts);
-        Arrays.setAll(scales, dimension -> 1 / meanCapacities[dimension]);
+        Arrays.setAll(scales, dimension -> 1 / meanCapacities[dimensions[dimension]]);
         exactDemands = new double[entryCount * dimensionCount];
         demands = new float[exactDemands.length];
         for (int index = 0; index < demands.length; index++) {
             int item = items[index / dimensionCount];
-            exactDemands[index] = item < 0 ? 0 : (double) instance.getDemand(item, index % dimensionCount);
+            exactDemands[index] = item < 0 ? 0 : (double) instance.getDemand(item, dimensions[index % dimensionCount]);
             demands[index] = (float) (exactDemands[index] * scales[index % dimensionCount]);
         }
         bins = new int[entryCount];
@@ -112,6 +129,11 @@ final class Block {
         return new Block(fleet, hosts, items, hostByItem);
     }
 
+    /** Returns whether there are so many dimensions that they must be samples of time series. */
+    boolean hasSamples() {
+        return dimensionCount >= DimensionSelector.MIN_DIMENSION_COUNT;
+    }
+
     private long[] getCapacities(int bin) {
         return fleet.getHosts().getCapacities(hosts[bin]);
     }
@@ -120,14 +142,14 @@ final class Block {
     double computeBinSize(int bin) {
         double size = 0;
         for (int dimension = 0; dimension < dimensionCount; dimension++) {
-            size += (double) getCapacities(bin)[dimension] * scales[dimension];
+            size += (double) getCapacities(bin)[dimensions[dimension]] * scales[dimension];
         }
         return size;
     }
 
     /** Returns a capacity that no bin exceeds, as a fraction of the mean bin. */
     float getMaxCapacity(int dimension) {
-        return (float) ((double) fleet.getInstance().getCapacity(dimension) * scales[dimension]);
+        return (float) ((double) fleet.getInstance().getCapacity(dimensions[dimension]) * scales[dimension]);
     }
 
     private int findSortKey(int item, int[] hostByItem) {

@@ -64,6 +64,44 @@ final class ExchangeTable {
         }
     }
 
+    /** As {@link #addTargetPenalties(int, float, float)}, for the first {@code count} of {@code positions}. */
+    void addTargetPenalties(int dimension, float demand, float weight, int[] positions, int count) {
+        addPenalties(remainingExcesses[dimension], demand, remainingWeights[dimension], weight, positions, count);
+    }
+
+    void addSourcePenalties(int dimension, float excess, float weight, int[] positions, int count) {
+        addPenalties(demands[dimension], excess, weights[dimension], weight, positions, count);
+    }
+
+    private void addPenalties(
+            float[] excesses, float excess, float[] entryWeights, float weight, int[] positions, int count) {
+        for (int index = 0; index < count; index++) {
+            int position = positions[index];
+            scores[position] += (entryWeights[position] + weight) * computePenalty(excesses[position] + excess);
+        }
+    }
+
+    /** Writes the positions whose score is below {@code limit} to {@code positions}, and returns their number. */
+    int listPositions(int[] positions, float limit) {
+        int count = 0;
+        for (int position = 0; position < scores.length; position++) {
+            positions[count] = position;
+            count += Float.floatToRawIntBits(scores[position] - limit) >>> 31;
+        }
+        return count;
+    }
+
+    /** Keeps those of the first {@code count} of {@code positions} whose score is below {@code limit}, and returns their number. */
+    int filterPositions(int[] positions, int count, float limit) {
+        int keptCount = 0;
+        for (int index = 0; index < count; index++) {
+            int position = positions[index];
+            positions[keptCount] = position;
+            keptCount += Float.floatToRawIntBits(scores[position] - limit) >>> 31;
+        }
+        return keptCount;
+    }
+
     /** Adds {@code change} to the scores of those of the first {@code count} of {@code entries} that are in this table. */
     void addToScores(int[] entries, int count, float change) {
         for (int index = 0; index < count; index++) {

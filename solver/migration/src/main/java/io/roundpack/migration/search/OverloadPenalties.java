@@ -16,12 +16,14 @@ final class OverloadPenalties {
     private static final float BIN_SHARE = 0.5f;
     private static final float MAX_WEIGHT = 1e6f;
     private static final float MIN_WEIGHT = 0.5f;
+    /** The schedules suit this many dimensions. One overload violates many samples, so they share that much weight. */
+    private static final float RESOURCE_COUNT = 5;
 
     private final Block block;
     private final int dimensionCount;
     private final ExchangeTable[] tables;
     private final int tableSize;
-    /** Converts fractions of a host to multiples of a mean item. */
+    /** Converts fractions of a host to multiples of a mean item, and scales the weights of samples. */
     private final float itemsPerBin;
     /** Indexed by {@code entry * dimensionCount + dimension}. That of a vacancy is the bin's own weight. */
     private final float[] entryWeights;
@@ -35,7 +37,8 @@ final class OverloadPenalties {
     OverloadPenalties(Block block, float initialWeight) {
         this.block = block;
         dimensionCount = block.dimensionCount;
-        itemsPerBin = (float) (block.entryCount - block.binCount) / block.binCount;
+        float weightFactor = block.hasSamples() ? RESOURCE_COUNT / dimensionCount : 1;
+        itemsPerBin = weightFactor * (block.entryCount - block.binCount) / block.binCount;
         int tableCount = IntMath.divide(block.entryCount, MAX_TABLE_SIZE, RoundingMode.CEILING);
         tableSize = IntMath.divide(block.entryCount, tableCount, RoundingMode.CEILING);
         tables = new ExchangeTable[tableCount];

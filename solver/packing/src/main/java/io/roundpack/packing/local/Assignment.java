@@ -150,11 +150,11 @@ final class Assignment {
         }
         for (int dimension = 0; dimension < items.resourceCount; dimension++) {
             // The exact excess is carryCount * 2^63 + remainder, with a non-negative remainder.
-            long capacity = node.getHostCapacity(hostTypes[host], dimension);
+            long capacity = node.getHostCapacity(hostTypes[host], items.resources[dimension]);
             long remainder = -capacity & Long.MAX_VALUE;
             long carryCount = -Long.signum(capacity);
             for (int index = 0; index < hostItems.size(); index++) {
-                remainder += node.getDemand(items.types[hostItems.get(index)], dimension);
+                remainder += node.getDemand(items.types[hostItems.get(index)], items.resources[dimension]);
                 carryCount += remainder >>> 63;
                 remainder &= Long.MAX_VALUE;
             }

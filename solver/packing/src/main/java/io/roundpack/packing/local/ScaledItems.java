@@ -24,6 +24,9 @@ final class ScaledItems {
     final PackingNode node;
     final int itemCount;
 
+    /** The dimension of the node for each resource. Dominated ones are left out. */
+    final int[] resources;
+
     final int resourceCount;
     /** The resources, and the price dimension if there is one. */
     final int dimensionCount;
@@ -67,7 +70,8 @@ final class ScaledItems {
         hasRestrictions = IntStream.range(0, node.getTypeCount()).anyMatch(node::isRestricted);
         this.node = node;
         itemCount = node.countItems();
-        resourceCount = node.getDimensionCount();
+        resources = node.selectDimensions();
+        resourceCount = resources.length;
         dimensionCount = resourceCount + (prices == null ? 0 : 1);
         types = new int[itemCount];
         firstItemByType = new int[node.getTypeCount()];
@@ -94,14 +98,14 @@ final class ScaledItems {
     }
 
     private void scaleDimension(int dimension) {
-        double scale = (double) CAPACITY / node.getCapacity(dimension);
+        double scale = (double) CAPACITY / node.getCapacity(resources[dimension]);
         scales[dimension] = scale >= 1 ? Math.floor(scale) : scale;
         for (int item = 0; item < itemCount; item++) {
-            long exactDemand = node.getDemand(types[item], dimension);
+            long exactDemand = node.getDemand(types[item], resources[dimension]);
             // A positive demand stays positive, so that removing it from an overloaded host counts as a gain.
             demands[item * dimensionCount + dimension] =
                     (int) Math.max(Long.signum(exactDemand), Math.round(exactDemand * scales[dimension]));
-            double relativeDemand = node.getRelativeDemand(types[item], dimension);
+            double relativeDemand = node.getRelativeDemand(types[item], resources[dimension]);
             squaredNorms[item] += relativeDemand * relativeDemand;
         }
     }

@@ -5,6 +5,7 @@ import static io.roundpack.model.HostSupply.UNLIMITED_TYPE;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * An immutable packing subproblem over VM types. A type may have count zero, and may conflict with itself, which
@@ -54,6 +55,17 @@ public final class PackingNode {
 
     public int getDimensionCount() {
         return capacities.length;
+    }
+
+    /** Returns the dimensions that decide whether a pattern fits a host. */
+    public int[] selectDimensions() {
+        return DimensionSelector.selectDimensions(
+                Arrays.asList(demands),
+                IntStream.range(0, capacities.length < DimensionSelector.MIN_DIMENSION_COUNT ? 1 : hosts.getTypeCount())
+                        .mapToObj(hostType -> IntStream.range(0, capacities.length)
+                                .mapToLong(dimension -> getHostCapacity(hostType, dimension))
+                                .toArray())
+                        .toList());
     }
 
     public int getCount(int type) {
