@@ -29,6 +29,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the workload of one cluster. */
@@ -56,8 +57,8 @@ final class ClusterBuilder {
         checkUnplannedGroups();
         List<Resource> resources =
                 columns.stream().map(ResourceColumn::resource).toList();
-        HostSizes sizes =
-                HostSizes.computeSizes(resources, HostInventory.listHosts(vms, inventory, unplannedVms), unplannedVms);
+        List<Host> hosts = HostInventory.listHosts(vms, inventory, unplannedVms);
+        HostSizes sizes = HostSizes.computeSizes(resources, hosts, unplannedVms);
         for (int dimension = 0; dimension < columns.size(); dimension++) {
             ResourceColumn column = columns.get(dimension);
             if (column.isRounded()) {
@@ -68,7 +69,7 @@ final class ClusterBuilder {
         if (columns.stream().anyMatch(ResourceColumn::isRounded)) {
             vms.replaceAll(vm -> vm.withExactDemands(parseQuantities(vm)));
         }
-        checkDemands(sizes.getAddedResources());
+        checkDemands(hosts, sizes);
         return new Workload(source, resources, vms, inventory, unplannedVms);
     }
 
@@ -172,17 +173,36 @@ final class ClusterBuilder {
         }
     }
 
-    /** Reports the cells that exceed {@code resources}, which no host does. */
-    private void checkDemands(List<Resource> resources) {
+    /** Returns a sentence that names the largest host that accepts VMs, or nothing if all have its size in {@code dimension}. */
+    private static String describeLargestHost(List<Host> hosts, HostSizes sizes, int dimension) {
+        long capacity =
+                HostSizes.computeUsableCapacity(sizes.getAddedResources().get(dimension));
+        List<Host> largestHosts = IntStream.range(0, hosts.size())
+                .filter(host -> hosts.get(host).acceptsVms()
+                        && HostSizes.computeUsableCapacity(
+                                        sizes.getResources(host).get(dimension))
+                                == capacity)
+                .mapToObj(hosts::get)
+                .toList();
+        return largestHosts.isEmpty() || largestHosts.size() == hosts.size()
+                ? ""
+                : " No host that accepts VMs has more than "
+                        + quoteText(largestHosts.get(0).name()) + ".";
+    }
+
+    /** Reports the cells that exceed every host that accepts VMs. */
+    private void checkDemands(List<Host> hosts, HostSizes sizes) {
+        List<Resource> resources = sizes.getAddedResources();
         InputErrors errors = new InputErrors();
         Map<Integer, Cell> oversizeNames = new HashMap<>();
         for (int dimension = 0; dimension < resources.size(); dimension++) {
             Resource resource = resources.get(dimension);
             long capacity = resource.computeUsableCapacity();
+            String detail = describeLargestHost(hosts, sizes, dimension);
             for (Vm vm : vms) {
                 if (vm.demands().get(dimension) > capacity) {
                     errors.addError(CapacityPolicy.createOversizeError(
-                            columns.get(dimension).getCell(vm.row()), resource));
+                            columns.get(dimension).getCell(vm.row()), resource, detail));
                     oversizeNames.put(vm.row(), new Cell(vm.row(), VmFields.NAME.name(), vm.name(), false));
                 }
             }

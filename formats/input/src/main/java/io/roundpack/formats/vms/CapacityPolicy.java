@@ -144,7 +144,11 @@ public final class CapacityPolicy {
     }
 
     public static RowException createOversizeError(Cell cell, Resource resource) {
+        return createOversizeError(cell, resource, "");
+    }
+
+    public static RowException createOversizeError(Cell cell, Resource resource, String detail) {
         return cell.createError("exceeds the usable host capacity ("
-                + resource.formatQuantity(resource.computeUsableQuantity()) + "), so the VM fits no host.");
+                + resource.formatQuantity(resource.computeUsableQuantity()) + "), so the VM fits no host." + detail);
     }
 }

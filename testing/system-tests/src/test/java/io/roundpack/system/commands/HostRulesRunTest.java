@@ -185,6 +185,15 @@ class HostRulesRunTest extends CommandTestBase {
     }
 
     @Test
+    void refusalOfAnOversizeVmNamesTheLargestHostThatAcceptsVms() throws IOException {
+        RoundpackProcess solve = startSolve(
+                "name,cpu,current_host/db,20,large", "name,state,cpu/large,maintenance,32/small,on,8/medium,on,16");
+
+        assertThat(solve.expectExit(2).readStderr())
+                .contains("\"db\"", "(16)", "No host that accepts VMs has more than \"medium\".");
+    }
+
+    @Test
     void contradictionRefusesOnlyItsCluster() throws IOException {
         String vms = "name,cluster,cpu,current_host,allowed_hosts/db,a,40,a1,a2";
         String hosts = "name,cluster,cpu/a1,a,64/a2,a,32/b1,b,32";
