@@ -11,11 +11,14 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 
 /**
- * The resource that a live migration copies. Of a time series, it is the sample with the greatest total.
+ * The resource that a live migration copies.
  *
+ * @param dimension that which the search weighs: of a time series, the sample with the greatest total
+ * @param dimensions those of the workload
  * @param gibibytesPerUnit empty unless the resource has a unit of size
  */
-public record MemoryResource(int dimension, Resource resource, Optional<BigDecimal> gibibytesPerUnit) {
+public record MemoryResource(
+        int dimension, Resource resource, Optional<BigDecimal> gibibytesPerUnit, List<Resource> dimensions) {
     /** Matches normalized names. */
     private static final Pattern NAME = Pattern.compile("(max|v)?(mem|memory|ram)(size)?\\(?([kmgt]i?b)?\\)?");
 
@@ -34,7 +37,8 @@ public record MemoryResource(int dimension, Resource resource, Optional<BigDecim
                         Optional.ofNullable(
                                         Unit.findUnit(resources.get(dimension).unit()))
                                 .filter(unit -> unit.kind() == Unit.Kind.SIZE)
-                                .flatMap(unit -> unit.computeFactorTo(requireNonNull(Unit.findUnit("GiB")), kilobyte))))
+                                .flatMap(unit -> unit.computeFactorTo(requireNonNull(Unit.findUnit("GiB")), kilobyte)),
+                        resources))
                 .findFirst();
     }
 
@@ -53,8 +57,18 @@ public record MemoryResource(int dimension, Resource resource, Optional<BigDecim
         return sumQuantity(plan.listMovingVms());
     }
 
+    /** Of a time series, it sums the peaks. */
     public BigDecimal sumQuantity(List<Vm> vms) {
-        return Resource.normalizeQuantity(resource.toQuantity(Workload.sumDemands(vms, dimension)));
+        ResourceSamples samples = ResourceSamples.groupDimensions(dimensions).stream()
+                .filter(group -> dimension < group.endDimension())
+                .findFirst()
+                .orElseThrow();
+        return Resource.normalizeQuantity(
+                resource.isSample()
+                        ? vms.stream()
+                                .map(vm -> samples.computePeak(vm, dimensions))
+                                .reduce(BigDecimal.ZERO, BigDecimal::add)
+                        : resource.toQuantity(Workload.sumDemands(vms, dimension)));
     }
 
     /** Formats a quantity in the resource's unit for a reader: in GiB if that unit converts. */

@@ -10,6 +10,7 @@ import io.roundpack.formats.output.InstanceJson;
 import io.roundpack.formats.schema.SchemaYaml;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.InputOptions;
+import io.roundpack.model.MemoryResource;
 import io.roundpack.model.Plan;
 import io.roundpack.model.ReadOptions;
 import io.roundpack.model.Resource;
@@ -81,6 +82,19 @@ class TimeSeriesTest {
         assertThatThrownBy(() -> readVms(text, declareSeries(pattern)))
                 .isInstanceOf(BadInputException.class)
                 .hasMessageContaining(expectedMessage);
+    }
+
+    @Test
+    void sumsThePeaksOfTheMovedMemory() throws IOException {
+        InputSchema schema =
+                new InputSchema.Builder().setTimeSeries("memory", "m*").build();
+        Workload workload = WorkloadReader.readWorkload(
+                writeFile("vms.csv", "name,m0,m1|a,1,60|b,90,1"),
+                InputOptions.forHost(Map.of("memory", "100"))
+                        .withReading(new ReadOptions.Builder().setSchema(schema).build()));
+
+        assertThat(MemoryResource.findResource(workload).orElseThrow().sumQuantity(workload.getVms()))
+                .isEqualByComparingTo("150");
     }
 
     @Test
