@@ -59,4 +59,4 @@ sample dominates another. The LP and the trees keep all dimensions.
 Half of 0.7.0's moves on equal hosts was missed: the plan has 57%. The search spends 20 s on the last host, and leaves the moves 14 s.
 
 20,000 VMs with 100 samples of two resources are read and get 725 hosts for a bound of 705 in 120 s, but the search for few moves is then cut short,
-with exit status 5. Many samples still cost far more than one at that size.
+with exit status 5. `resume --deadline 180s` ends with an executable plan of 8,854 moves, for a bound of 8,628. Many samples still cost far more than one at that size.
