@@ -9,11 +9,14 @@ import com.google.common.collect.Sets;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
 
 /** Finds the rules that no placement on the existing hosts can meet, and names their VMs and hosts. */
@@ -153,11 +156,18 @@ final class RuleConflicts {
         if (!vm.allowedHosts().isEmpty()) {
             needs.add("a name in the allowed_hosts " + quoteText(String.join(";", vm.allowedHosts())));
         }
+        List<Resource> resources = sizes.getAddedResources();
+        // The greatest sample of a time series implies the others.
+        Map<String, HostRestrictions.MinCapacity> peaksByName = new LinkedHashMap<>();
         for (HostRestrictions.MinCapacity capacity : restrictions.listMinCapacities(vm)) {
-            Resource resource = sizes.getAddedResources().get(capacity.dimension());
-            needs.add("a physical " + resource.name() + " of at least " + resource.formatQuantity(capacity.quantity())
-                    + " (--overcommit applies only to a sum of VMs)");
+            peaksByName.merge(
+                    resources.get(capacity.dimension()).name(),
+                    capacity,
+                    BinaryOperator.maxBy(Comparator.comparing(HostRestrictions.MinCapacity::quantity)));
         }
+        peaksByName.forEach((name, peak) -> needs.add("a physical " + name + " of at least "
+                + resources.get(peak.dimension()).formatQuantity(peak.quantity())
+                + " (--overcommit applies only to a sum of VMs)"));
         return String.join(" and ", needs);
     }
 

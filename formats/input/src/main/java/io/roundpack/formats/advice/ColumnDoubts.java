@@ -3,6 +3,7 @@ package io.roundpack.formats.advice;
 import static io.roundpack.model.BadInputException.quoteText;
 import static io.roundpack.model.Names.simplifyText;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Streams;
@@ -33,6 +34,8 @@ record ColumnDoubts(SuggestedFields fields) {
 
     /** The first distinct values show whether a column holds hosts or states. */
     private static final int MAX_TESTED_COUNT = 100;
+
+    private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
 
     private static final Pattern IDENTIFIER =
             Pattern.compile(".*(id|no|number|seq|item|index|year|vlan|price|cost|version|rack|ip|ipv4|mask|date)");
@@ -68,7 +71,28 @@ record ColumnDoubts(SuggestedFields fields) {
         if (Aliases.isPossibleRuleHeader(column.header()) && differsWithinCluster(column)) {
             return Optional.of(RULE);
         }
-        return isQuantity ? doubt.or(() -> findHostAttributeDoubt(column)) : findVmDoubt(column);
+        return (isQuantity ? doubt.or(() -> findHostAttributeDoubt(column)) : findVmDoubt(column))
+                .or(() -> findSampleDoubt(column));
+    }
+
+    /** A sample that its pattern misses may be the one that overloads a host. */
+    private Optional<String> findSampleDoubt(Undeclared.Column column) {
+        return fields.getSamplesByResource().entrySet().stream()
+                .filter(entry -> resemblesSample(column.header(), entry.getValue())
+                        && column.texts().stream().anyMatch(QuantityText::isQuantity))
+                .findFirst()
+                .map(entry -> "it may be a sample of " + entry.getKey() + ", as " + quoteText(entry.getValue())
+                        + " is. If it is, make the pattern of --time-series match it.");
+    }
+
+    /** Returns whether {@code header} starts with the same word as {@code sample}, and is numbered if that is. */
+    private static boolean resemblesSample(String header, String sample) {
+        return getFirstWord(header).equalsIgnoreCase(getFirstWord(sample))
+                && (DIGIT.matchesAnyOf(header) || DIGIT.matchesNoneOf(sample));
+    }
+
+    private static String getFirstWord(String header) {
+        return header.replaceFirst("(?s)\\P{L}.*", "");
     }
 
     boolean differsWithinCluster(Undeclared.Column column) {

@@ -93,7 +93,7 @@ record ResourceSuggester(
                 List<Undeclared.Column> samples = run.get().columns();
                 runs.remove(run.get());
                 columns.removeAll(samples);
-                fields.addField(TableKind.VMS, name, samples.get(0).header());
+                fields.addSample(name, samples.get(0).header());
                 suggestions.addSuggestion(
                         samples.size() + " columns " + quoteText(samples.get(0).header()) + " to "
                                 + quoteText(samples.get(samples.size() - 1).header()) + " of "

@@ -5,13 +5,17 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.HashBasedTable;
+import io.roundpack.formats.binding.BoundColumn;
 import io.roundpack.formats.binding.TableKind;
 import io.roundpack.formats.binding.Undeclared;
 import io.roundpack.formats.hosts.HostNameChecks;
 import io.roundpack.formats.table.OptionValues;
 import io.roundpack.formats.table.Table;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -28,6 +32,9 @@ final class SuggestedFields {
     /** Those that have a demand and a capacity. */
     private final List<String> resources = new ArrayList<>();
 
+    /** The header of the first sample of each time series. */
+    private final Map<String, String> samplesByResource = new LinkedHashMap<>();
+
     private @Nullable Set<String> hostKeys;
 
     SuggestedFields(Undeclared undeclared) {
@@ -37,6 +44,19 @@ final class SuggestedFields {
                     .flatMap(binding -> Stream.concat(binding.columns().stream(), binding.resourceColumns().stream()))
                     .forEach(column -> addField(table, column.field().name(), column.header()));
         }
+        undeclared.findTable(TableKind.VMS).stream()
+                .flatMap(vms -> vms.binding().resourceColumns().stream())
+                .filter(BoundColumn::isSample)
+                .forEach(column -> addSample(column.field().name(), column.header()));
+    }
+
+    void addSample(String resource, String header) {
+        addField(TableKind.VMS, resource, header);
+        samplesByResource.putIfAbsent(resource, header);
+    }
+
+    Map<String, String> getSamplesByResource() {
+        return Collections.unmodifiableMap(samplesByResource);
     }
 
     void addField(TableKind table, String field, String header) {

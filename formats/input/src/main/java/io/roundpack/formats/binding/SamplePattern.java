@@ -13,7 +13,8 @@ import java.util.Locale;
  */
 public record SamplePattern(String resource, String pattern) {
     public boolean matchesHeader(String header) {
-        return matchesText(header) || matchesText(Header.parseHeader(header).name());
+        return matchesText(header)
+                || matchesText(Header.parseHeader(header).name().stripTrailing());
     }
 
     /** Only the last * is ever retried, so the time is at most the product of the two lengths. */

@@ -23,6 +23,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
+import org.assertj.core.api.InstanceOfAssertFactories;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -137,6 +139,54 @@ class TimeSeriesTest {
                 Files.writeString(directory.resolve("schema.yaml"), draft.replace("!unresolved ", "")));
         assertThat(readVms(text, new ReadOptions.Builder().setSchema(schema)).getResources())
                 .hasSize(3);
+    }
+
+    @Test
+    void matchesAHeaderWithoutItsUnit() throws IOException {
+        Workload workload = WorkloadReader.readWorkload(
+                writeFile("vms.csv", "name,cpu_h0 (MHz),cpu_h1 [GHz]|a,500,2"),
+                InputOptions.forHost(Map.of("cpu", "8GHz"))
+                        .withReading(declareSeries("cpu_h?").build()));
+
+        assertThat(workload.getResources())
+                .extracting(Resource::sample)
+                .containsExactly("cpu_h0 (MHz)", "cpu_h1 [GHz]");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            value = {
+                "cpu_h1,cpu_h2,cpu_h3,cpu_h10; cpu_h?",
+                "cpu_mon,cpu_wed,cpu_fri,cpu_tues; cpu_???",
+                "08:00,09:00,07:00,10:00; 0*",
+                "cpu_h1_avg,cpu_h2_avg,cpu_h3_avg,cpu_h1_max;"
+            })
+    void advisesToIgnoreNoPossibleSample(String headers, @Nullable String pattern) {
+        ReadOptions.Builder reading = pattern == null ? new ReadOptions.Builder() : declareSeries(pattern);
+
+        assertThatThrownBy(() -> readVms("name,vlan2," + headers + "|a,7,1,1,1,6|b,8,1,2,1,6", reading))
+                .hasMessageContaining("Needs a decision: it may be a sample of cpu")
+                .extracting(error -> error.getMessage()
+                        .lines()
+                        .filter(line -> line.startsWith("  --"))
+                        .toList())
+                .asInstanceOf(InstanceOfAssertFactories.list(String.class))
+                .singleElement(InstanceOfAssertFactories.STRING)
+                .contains("--ignore-column vlan2")
+                .containsOnlyOnce("--ignore-column");
+    }
+
+    @Test
+    void namesThePeakOnceIfNoHostIsLargeEnough() throws IOException {
+        Path vms = writeFile("vms.csv", "name,cpu_h0,cpu_h1,cpu_h2|a,11,13,12");
+        InputOptions options = InputOptions.forHost(Map.of("cpu", "10"))
+                .withOvercommit(Map.of("cpu", "4"))
+                .withReading(declareSeries("cpu_h*").build());
+
+        assertThatThrownBy(() -> WorkloadReader.readWorkload(vms, options))
+                .hasMessageContaining(
+                        "needs a host with a physical cpu of at least 13 (--overcommit applies only to a sum of VMs), but");
     }
 
     @Test
