@@ -41,6 +41,21 @@ Two of the last three losses are hosts that stay open because real sizes are now
 The last row is the price of the contract: a note such as `RAM upgraded to 256 GB`, or a rule in another language, is now shown with its
 values and advised to be ignored, where 0.7.0 had a pattern for it. These tests were written to defeat patterns, so the rates say little about real exports.
 
+## The advice for the hosts table
+
+New inputs showed that the advice repeated the old fault: it ignored whatever no pattern recognized, such as a host's `Purpose`, a note on a
+host, or `Licences` beside the VMs' `Licence`. A draft without its tags also ignored the sheets and comments that needed a decision.
+
+| Option | Result |
+|---|---|
+| More patterns for the values | Rejected, since they do not converge |
+| Every unknown column of both tables needs a decision | Not built. An ordinary export has many descriptive columns, and each would leave the line of options |
+| A column in which a cluster's hosts differ needs a decision, unless its header is a known description | Chosen. A missing alias now costs one more option from the same message, and no rule |
+
+With that, further aliases of rules and the test for names in other sheets, the inputs above that 0.7.0 refused and that are now accepted with an
+ignored column or as they are fell from 211 to 139. The decisions on inputs that 0.7.0 accepted rose from 299 to 414. A rule in a note on a VM can
+still be advised to be ignored.
+
 ## Wrong guesses
 
 - **A table of aliases alone was expected to suffice.** It advised ignoring 410 inputs that 0.7.0 refused. A few tests of the values halved
