@@ -16,6 +16,7 @@ import io.roundpack.output.proto.BoundRecord;
 import io.roundpack.output.proto.ResultRecord;
 import io.roundpack.planning.MigrationPhase;
 import io.roundpack.records.packing.ProblemRecord;
+import io.roundpack.runtime.TaskCode;
 import io.roundpack.service.proto.RunDefinition;
 import io.roundpack.store.BlobId;
 import io.roundpack.verifier.VerificationException;
@@ -340,9 +341,13 @@ public final class ResultBuilder {
             PlanCheck.checkPlans(delivered, plans);
             return new CheckedPlan(delivered, plans);
         } catch (VerificationException | BadInputException e) {
+            // An earlier release may have published this plan, and its files cannot be replaced by a verified result.
+            String remedy = TaskCode.isEarlierRelease(definition.getSpec().getCodeVersion())
+                    ? " Do not execute a plan that an earlier release has written for this run. Solve the input again."
+                    : "";
             throw new IOException(
                     "The verifier rejects the plan of round " + round + " (" + e.getMessage()
-                            + "), so it was not written.",
+                            + "), so it was not written." + remedy,
                     e);
         }
     }

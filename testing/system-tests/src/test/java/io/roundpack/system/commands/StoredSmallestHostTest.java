@@ -39,7 +39,7 @@ class StoredSmallestHostTest extends CommandTestBase {
         assertThat(harness.startStandaloneChecker(output).expectExit(1).readStderr())
                 .contains("'wide'", "physical cpu");
         assertThat(harness.startCommand("resume", output).expectExit(1).readStderr())
-                .contains("physical cpu");
+                .contains("physical cpu", "Do not execute", "Solve the input again");
 
         assertThat(readStatus(output).get("hosts").intValue()).isEqualTo(1);
         assertThat(hashFiles(output.directory())).containsAllEntriesOf(files);
