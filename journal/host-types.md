@@ -73,3 +73,10 @@ Five of the nights of seed 7 were used to test the rounding of the counts, so th
 - There is no pricing prover, repair or pool tree for host types, and a prover proposes only trees that it has finished.
 - A certificate has at most one price cut. A second one, from the LP under a split count, would close nights whose fractional counts suffice while no integer ones do.
 - With more than 128 envelopes no price cut is tried. On hosts that all differ, the LP was within 0.3 host of the volume cuts where it had settled.
+
+## Wall time on an idle machine
+
+The planned seconds above are those of the search alone. With 8 real workers, the moves and the proof check, fresh seeds gave the figures of
+[performance.md](../docs/performance.md#mixed-hosts). The guess that the bound on hosts would be the bottleneck was wrong: 31 of 32 nights up to 3,000 VMs
+were proven, but their medians were 15 s and 47 s against a target of 10 s. At 10,000 VMs, `cloud-noise-t5` ended at 1,297 hosts against a bound of 1,277,
+and three of eight nights did not get a whole migration round before the deadline.

@@ -93,6 +93,19 @@ class HostRulesRunTest extends CommandTestBase {
     }
 
     @Test
+    @ExpectedFailure("the hosts of a valid current placement")
+    void hostThatLongDecimalsFillExactlyKeepsItsVms() throws IOException {
+        startSolve(
+                        "name,cpu,current_host/web,40.1234567890123456789012345,h1/db,59.8765432109876543210987655,h1",
+                        "name,cpu/h1,100/h2,100")
+                .expectExit(0);
+
+        assertThat(output.readResult().get("hosts").intValue())
+                .as("the hosts of a valid current placement")
+                .isEqualTo(1);
+    }
+
+    @Test
     void wideVmDoesNotMoveToASmallerHostUnderOvercommit() throws IOException {
         startSolve(
                         "name,cpu,current_host/build,12,large/dns,1,small/mail,1,small",
