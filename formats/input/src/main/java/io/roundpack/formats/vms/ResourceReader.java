@@ -58,8 +58,9 @@ public final class ResourceReader {
     public List<ResourceColumn> readColumns(
             Table table, Table allRows, UnplannedRows unplannedRows, BooleanSupplier hostsRequireMark) {
         List<BoundColumn> boundColumns = binding.listResourceColumns(resourceNames);
-        List<List<Cell>> cells =
-                boundColumns.stream().map(column -> column.readCells(table)).toList();
+        List<List<Cell>> cells = boundColumns.stream()
+                .map(column -> column.readDemandCells(table))
+                .toList();
         List<Cell> textCells = selectTextCells(cells.stream());
         ContainerLists lists = ContainerLists.classifyFile(textCells, table.getDelimiter(), options);
         DecimalMark mark = selectDecimalMark(textCells, table.getDelimiter(), lists);

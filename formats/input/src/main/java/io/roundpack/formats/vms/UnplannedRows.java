@@ -300,7 +300,7 @@ public final class UnplannedRows {
         for (ResourceColumn column : columns) {
             String name = column.resource().name();
             boolean isStorage = Declarations.isStorage(name, options);
-            List<Cell> cells = column.source().readCells(rows);
+            List<Cell> cells = column.source().readDemandCells(rows);
             List<BigDecimal> demands = new InputErrors()
                     .parseCells(
                             cells,
@@ -332,7 +332,7 @@ public final class UnplannedRows {
             ResourceColumn column = columns.get(dimension);
             String name = column.resource().name();
             IntPredicate hasDemand = createDemandTest(name);
-            List<Cell> cells = column.source().readCells(rows);
+            List<Cell> cells = column.source().readDemandCells(rows);
             for (int index = 0; index < cells.size(); index++) {
                 Kind kind = rowVms.get(index).kind();
                 try {

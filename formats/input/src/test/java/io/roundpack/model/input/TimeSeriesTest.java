@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TimeSeriesTest {
     @TempDir
@@ -187,6 +188,17 @@ class TimeSeriesTest {
         assertThatThrownBy(() -> WorkloadReader.readWorkload(vms, options))
                 .hasMessageContaining(
                         "needs a host with a physical cpu of at least 13 (--overcommit applies only to a sum of VMs), but");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "n/a", "11"})
+    void reportsOneErrorForAllSamples(String text) {
+        String table = "name,cpu_h0,cpu_h1,cpu_h2|a,X,X,X|b,1,2,3|c,1,1,X".replace("X", text);
+
+        assertThatThrownBy(() -> readVms(table, declareSeries("cpu_h*")))
+                .hasMessageContaining("row 2: cpu_h0")
+                .hasMessageContaining("Affected: row 2 (\"a\"), row 4 (\"c\")")
+                .hasMessageNotContainingAny("cpu_h1", "cpu_h2");
     }
 
     @Test
