@@ -49,6 +49,11 @@ public record Quorum(int masterCount) {
         return isMajority(getPeerCount() - 1);
     }
 
+    /** Returns whether a starting master and another may both have lost their disks ({@link ProbeRounds}). */
+    boolean toleratesSeveralLostDisks() {
+        return masterCount - getMajority() > 1;
+    }
+
     /** Returns the size of the smallest Raft configuration that the cluster can have. */
     int getMinMemberCount() {
         return allowsPartialRecovery() ? masterCount : getMajority();

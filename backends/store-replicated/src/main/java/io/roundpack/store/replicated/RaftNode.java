@@ -68,6 +68,7 @@ final class RaftNode implements Closeable {
     private final Quorum quorum;
     private final RecoveryGuard guard;
     private final PartialRecovery partialRecovery;
+    private final ProbeRounds probeRounds = new ProbeRounds();
     private final boolean hasReplacedDisk;
     private final boolean mayCreateCluster;
     private final LogStorage storage;
@@ -317,7 +318,8 @@ final class RaftNode implements Closeable {
                 .flatMap(peer -> peer.findRecentReply().stream())
                 .map(ProbeReply::getLog)
                 .toList());
-        List<ProbeReply> replies = listRepliesSinceStart(peers);
+        List<Peer.Probe> probes = listProbesSinceStart(peers);
+        List<ProbeReply> replies = listRepliesWithLog(probes);
         LogState ownLog = describeLog();
         for (ProbeReply reply : replies) {
             if (reply.getOrigin() == DirectoryOrigin.ORIGIN_VERIFIED) {
@@ -330,7 +332,13 @@ final class RaftNode implements Closeable {
         }
         List<LogState> logs = new ArrayList<>(List.of(ownLog));
         replies.forEach(reply -> logs.add(reply.getLog()));
-        if (logs.size() == quorum.masterCount()) {
+        if (logs.size() == quorum.masterCount() && quorum.toleratesSeveralLostDisks()) {
+            long firstSentNanos =
+                    probes.stream().mapToLong(Peer.Probe::sentNanos).min().orElseThrow();
+            probeRounds
+                    .recordRound(logs, firstSentNanos, System.nanoTime())
+                    .ifPresent(previousLogs -> guard.observeLogs(logs, previousLogs));
+        } else if (logs.size() == quorum.masterCount()) {
             guard.observeLogs(logs);
         } else if (quorum.allowsPartialRecovery()) {
             boolean hasProbedAllPeers = peers.stream()
@@ -662,8 +670,17 @@ final class RaftNode implements Closeable {
     }
 
     private List<ProbeReply> listRepliesSinceStart(List<Peer> peers) {
+        return listRepliesWithLog(listProbesSinceStart(peers));
+    }
+
+    private List<Peer.Probe> listProbesSinceStart(List<Peer> peers) {
         return peers.stream()
                 .flatMap(peer -> findProbeSinceStart(peer).stream())
+                .toList();
+    }
+
+    private static List<ProbeReply> listRepliesWithLog(List<Peer.Probe> probes) {
+        return probes.stream()
                 .map(probe -> replaceForeignLog(probe.reply()))
                 .filter(ProbeReply::hasLog)
                 .toList();

@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -88,7 +89,12 @@ final class RecoveryGuard {
     }
 
     /** Takes the states of all masters, each observed after this master started. */
-    synchronized void observeLogs(List<LogState> logs) {
+    void observeLogs(List<LogState> logs) {
+        observeLogs(logs, List.of());
+    }
+
+    /** @param previousLogs earlier such states, which the bounds cover too */
+    synchronized void observeLogs(List<LogState> logs, List<LogState> previousLogs) {
         List<TermIndex> lastEntries =
                 logs.stream().map(RecoveryGuard::getLastEntry).toList();
         TermIndex newestEntry = Collections.max(lastEntries);
@@ -101,7 +107,8 @@ final class RecoveryGuard {
                     "Most masters have empty data directories, so commits may be lost. Check their mounts. To continue"
                             + " without them, stop all masters and run `roundpack cluster restore` on a remaining directory";
         } else {
-            lowerBounds(computeBounds(logs));
+            lowerBounds(computeBounds(
+                    Stream.concat(logs.stream(), previousLogs.stream()).toList()));
         }
     }
 

@@ -159,6 +159,38 @@ class FiveMasterTest extends ReplicaFixture {
         assertNoCommitIsLost();
     }
 
+    /**
+     * After the last probe of {@code holder}, the leader may have committed an entry with it and with a forgotten
+     * acknowledgement. None of the five states then shows that entry.
+     */
+    @Test
+    void probeFromBeforeTheLossOfTheLeadersDiskBoundsNothing() throws IOException {
+        startFiveMasters();
+        int restarted = followers.get(0);
+        int holder = followers.get(1);
+        cluster.failCalls(ReplicationGrpc.getRequestVoteMethod());
+        stopWithDisk(restarted, Disk.EMPTY);
+        // No peer receives a request for a fence.
+        cluster.isolateMaster(restarted);
+        for (int index : followers.subList(1, 4)) {
+            cluster.connectMasters(restarted, index);
+            cluster.cutCalls(index, restarted);
+        }
+        cluster.startMaster(restarted, StartMode.JOIN);
+        waitForProbeRounds();
+
+        cluster.stallCalls(holder, ReplicationGrpc.getProbeMethod());
+        stopWithDisk(leader, Disk.EMPTY);
+        cluster.startMaster(leader, StartMode.JOIN);
+        cluster.connectMasters(restarted, leader);
+        waitForProbeRounds();
+
+        assertThat(cluster.getStatus(restarted).problem()).contains("Waiting for the other masters");
+        cluster.healNetwork();
+        waitForCatchUp(restarted);
+        assertNoCommitIsLost();
+    }
+
     @ParameterizedTest
     @EnumSource(names = {"INTACT", "OLD_IMAGE"})
     void fourMastersRestartTogetherAndThreeWait(Disk disk) throws IOException {
@@ -264,6 +296,13 @@ class FiveMasterTest extends ReplicaFixture {
         for (int position = 0; position < indexes.size(); position++) {
             cluster.connectMasters(indexes.get(position), indexes.get((position + 1) % indexes.size()));
         }
+    }
+
+    private void waitForProbeRounds() {
+        int roundCount = 3;
+        int expectedCount =
+                cluster.countCalls(ReplicationGrpc.getProbeMethod()) + roundCount * MASTER_COUNT * (MASTER_COUNT - 1);
+        ReplicaCluster.waitUntil(() -> cluster.countCalls(ReplicationGrpc.getProbeMethod()) >= expectedCount);
     }
 
     private void waitForCatchUp(int index) {
