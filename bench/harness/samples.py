@@ -1,4 +1,4 @@
-"""Clusters of identical hosts whose VMs have a daily profile of CPU demand, for --time-series."""
+"""Clusters of one or two host types whose VMs have a daily profile of CPU demand, for --time-series."""
 
 from __future__ import annotations
 
@@ -12,6 +12,8 @@ from harness.mixed.cluster import write_rows
 HOST_CORES = 64
 HOST_MEMORY = 768
 HOST_OPTION = f"cpu={HOST_CORES},memory={HOST_MEMORY}"
+LARGER_HOST_FACTOR = 1.5
+LARGER_HOST_OPTION = f"cpu={HOST_CORES * LARGER_HOST_FACTOR:g},memory={HOST_MEMORY * LARGER_HOST_FACTOR:g}"
 TIME_SERIES_OPTION = "cpu=cpu_t*"
 # The total demand at the busiest time, as a share of the current hosts' capacity.
 CURRENT_LOAD = 0.8
@@ -51,9 +53,15 @@ def generate_demands(sample_count: int, rng: random.Random) -> tuple[list[int], 
     return samples, vcpu_count * rng.choice((2, 4, 4))
 
 
-def assign_hosts(vectors: list[list[int]], capacities: list[int], rng: random.Random) -> list[int]:
+def get_host_factor(host: int, larger_share: float) -> float:
+    """Returns the size of `host` relative to the smaller type. The larger hosts are evenly spaced."""
+    return LARGER_HOST_FACTOR if int((host + 1) * larger_share) > int(host * larger_share) else 1
+
+
+def assign_hosts(vectors: list[list[int]], capacities: list[int], larger_share: float, rng: random.Random) -> list[int]:
     """Returns a valid, balanced host for each VM."""
     volume = max(sum(column) / capacity for column, capacity in zip(zip(*vectors), capacities))
+    volume /= 1 + larger_share * (LARGER_HOST_FACTOR - 1)
     loads = [[0.0] * len(capacities) for _ in range(math.ceil(volume / CURRENT_LOAD))]
     hosts = [0] * len(vectors)
     for vm in sorted(range(len(vectors)), key=lambda vm: -max(vectors[vm][:-1])):
@@ -61,7 +69,10 @@ def assign_hosts(vectors: list[list[int]], capacities: list[int], rng: random.Ra
         for candidates in (rng.choices(range(len(loads)), k=CANDIDATE_COUNT), range(len(loads)), [len(loads)]):
             if candidates[0] == len(loads):
                 loads.append([0.0] * len(capacities))
-            utilization, host = min((max(map(sum, zip(loads[host], shares))), host) for host in candidates)
+            utilization, host = min(
+                (max(map(sum, zip(loads[host], shares))) / get_host_factor(host, larger_share), host)
+                for host in candidates
+            )
             if utilization < 0.999:
                 break
         loads[host] = list(map(sum, zip(loads[host], shares)))
@@ -69,12 +80,12 @@ def assign_hosts(vectors: list[list[int]], capacities: list[int], rng: random.Ra
     return hosts
 
 
-def write_night(path: Path, vm_count: int, sample_count: int, seed: int) -> int:
-    """Writes the VM table, and returns the number of current hosts."""
+def write_night(path: Path, hosts_path: Path, vm_count: int, sample_count: int, larger_share: float, seed: int) -> int:
+    """Writes the VM table and, with larger hosts, the hosts table. It returns the number of current hosts."""
     rng = random.Random(f"samples-{vm_count}-{sample_count}-{seed}")
     demands = [generate_demands(sample_count, rng) for _ in range(vm_count)]
     capacities = [100 * HOST_CORES] * sample_count + [HOST_MEMORY]
-    hosts = assign_hosts([[*samples, memory] for samples, memory in demands], capacities, rng)
+    hosts = assign_hosts([[*samples, memory] for samples, memory in demands], capacities, larger_share, rng)
     rows: list[dict[str, object]] = [
         {
             "name": f"vm-{vm:05}",
@@ -85,4 +96,13 @@ def write_night(path: Path, vm_count: int, sample_count: int, seed: int) -> int:
         for vm, (samples, memory) in enumerate(demands)
     ]
     write_rows(path, rows)
+    if larger_share:
+        factors = {f"host-{host:04}": get_host_factor(host, larger_share) for host in range(max(hosts) + 1)}
+        write_rows(
+            hosts_path,
+            [
+                {"name": name, "cpu": round(HOST_CORES * factor), "memory": round(HOST_MEMORY * factor)}
+                for name, factor in factors.items()
+            ],
+        )
     return len(set(hosts))

@@ -20,6 +20,7 @@ HOSTING_NIGHTS = (
     "vps-resident dedicated-catalog dedicated-overhead cloud-noise series-large database-replicas "
     "in-memory workers-pools game-servers analytics memory-optimized compute-optimized"
 ).split()
+REGION_NIGHTS = "dedicated-catalog series-noise cloud-noise in-memory database-replicas analytics".split()
 DISTINCT_RESOURCES = [f"r{index:02}" for index in range(1, 13)]
 DISTINCT_MEAN_CAPACITY = 1_000_000
 
@@ -27,7 +28,7 @@ ClusterFactory = Callable[[int, random.Random], Cluster]
 
 
 class HostTypes:
-    """Two to five host types. The first is the smallest in every resource, and the most common."""
+    """One to five host types. The first is the smallest in every resource, and the most common."""
 
     def __init__(self, smallest_capacities: list[int], type_count: int, rng: random.Random):
         self.rng = rng
@@ -36,7 +37,7 @@ class HostTypes:
             for factors in rng.sample(LARGER_TYPE_FACTORS, type_count - 1)
         ]
         weights = [rng.uniform(0.5, 1.5) for _ in self.capacities[1:]]
-        self.weights = [sum(weights) * (1 / rng.uniform(*LARGER_HOST_SHARE_RANGE) - 1), *weights]
+        self.weights = [sum(weights) * (1 / rng.uniform(*LARGER_HOST_SHARE_RANGE) - 1) or 1, *weights]
 
     def draw_host(self) -> Host:
         return Host(self.rng.choices(self.capacities, self.weights)[0])
@@ -51,7 +52,7 @@ def create_hosting_cluster(name: str, type_count: int, vm_count: int, rng: rando
         for row in rows
     ]
     types = HostTypes(list(capacities.values()), type_count, rng)
-    for vm in rng.sample(vms, round(OVERSIZED_VM_SHARE * vm_count)):
+    for vm in rng.sample(vms, round(OVERSIZED_VM_SHARE * vm_count) if type_count > 1 else 0):
         smallest, larger = types.capacities[0], rng.choice(types.capacities[1:])
         dimension = max(range(len(larger)), key=lambda dimension: larger[dimension] / smallest[dimension])
         vm.demands[dimension] = int(smallest[dimension] * rng.uniform(1.02, 1.2))
@@ -132,6 +133,11 @@ def list_nights(suite: str) -> Iterator[tuple[str, ClusterFactory]]:
     if suite == "distinct":
         for density in (5, 10, 25, 50):
             yield f"distinct-k{density:02}", partial(create_distinct_cluster, density)
+        return
+    if suite == "region":
+        for index, name in enumerate(REGION_NIGHTS):
+            for type_count in (1, 2 + index % 3):
+                yield f"{name}-t{type_count}", partial(create_hosting_cluster, name, type_count)
         return
     if suite == "planted":
         factories = {
