@@ -1,6 +1,8 @@
 package io.roundpack.model;
 
 import java.util.Arrays;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable vector bin packing instance. An item is one VM, or one affinity group with its summed demands. It has
@@ -16,6 +18,7 @@ public final class Instance {
     private final int[][] conflictGroups;
     private final ConflictGroups groupIndex;
     private final HostSupply hostSupply;
+    private final @Nullable FailureRules failureRules;
 
     /** Creates an instance without conflicts. */
     public Instance(long[] capacities, long[][] demands) {
@@ -54,7 +57,31 @@ public final class Instance {
         }
         groupIndex = new ConflictGroups(this.conflictGroups);
         this.hostSupply = hostSupply;
+        failureRules = null;
         validateHostSupply();
+    }
+
+    private Instance(Instance instance, @Nullable FailureRules failureRules) {
+        capacities = instance.capacities;
+        demands = instance.demands;
+        conflictGroups = instance.conflictGroups;
+        groupIndex = instance.groupIndex;
+        hostSupply = instance.hostSupply;
+        this.failureRules = failureRules;
+    }
+
+    public Instance withFailureRules(FailureRules rules) {
+        rules.validate(this);
+        return new Instance(this, rules);
+    }
+
+    /** Returns the relaxation in which a spread group is only a conflict group, and no host fails. */
+    public Instance withoutFailureRules() {
+        return failureRules == null ? this : new Instance(this, null);
+    }
+
+    public Optional<FailureRules> getFailureRules() {
+        return Optional.ofNullable(failureRules);
     }
 
     private void validateHostSupply() {

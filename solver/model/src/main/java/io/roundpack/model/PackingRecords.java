@@ -7,12 +7,16 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import io.roundpack.records.packing.FailureRulesRecord;
 import io.roundpack.records.packing.ItemRecord;
 import io.roundpack.records.packing.PlacementRecord;
 import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.records.packing.RestrictionRecord;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Converts instances and placements to and from their stored form. */
@@ -43,11 +47,41 @@ public final class PackingRecords {
             Arrays.stream(instance.copyDemands(item)).forEach(itemRecord::addDemands);
             Arrays.stream(instance.copyConflictGroups(item)).forEach(itemRecord::addConflictGroups);
         }
+        instance.getFailureRules().ifPresent(rules -> record.setFailureRules(toRecord(rules, instance.getItemCount())));
         return record.build();
     }
 
+    private static FailureRulesRecord toRecord(FailureRules rules, int itemCount) {
+        FailureRulesRecord.Builder record = FailureRulesRecord.newBuilder()
+                .addAllAddedRestartCapacities(Longs.asList(rules.copyRestartCapacities(rules.getListedCount())))
+                .addAllSpreadGroups(rules.getSpreadGroups());
+        for (FailureRules.ListedHost host : rules.getListedHosts()) {
+            record.addHostsBuilder()
+                    .setType(host.type())
+                    .setDomain(host.domain())
+                    .setIsKeptOn(host.isKeptOn())
+                    .addAllRestartCapacities(host.restartCapacities().asList());
+        }
+        IntStream.range(0, itemCount).map(rules::getPinnedHost).forEach(record::addPinnedHosts);
+        return record.build();
+    }
+
+    private static FailureRules toFailureRules(FailureRulesRecord record) {
+        return new FailureRules(
+                record.getHostsList().stream()
+                        .map(host -> new FailureRules.ListedHost(
+                                host.getType(),
+                                host.getDomain(),
+                                host.getIsKeptOn(),
+                                ImmutableLongArray.copyOf(host.getRestartCapacitiesList())))
+                        .toList(),
+                ImmutableLongArray.copyOf(record.getAddedRestartCapacitiesList()),
+                Set.copyOf(record.getSpreadGroupsList()),
+                ImmutableIntArray.copyOf(record.getPinnedHostsList()));
+    }
+
     public static Instance toInstance(ProblemRecord record) {
-        return new Instance(
+        Instance instance = new Instance(
                 Longs.toArray(record.getCapacitiesList()),
                 record.getItemsList().stream()
                         .map(item -> Longs.toArray(item.getDemandsList()))
@@ -56,6 +90,9 @@ public final class PackingRecords {
                         .map(item -> Ints.toArray(item.getConflictGroupsList()))
                         .toArray(int[][]::new),
                 toHostSupply(record));
+        return record.hasFailureRules()
+                ? instance.withFailureRules(toFailureRules(record.getFailureRules()))
+                : instance;
     }
 
     private static HostSupply toHostSupply(ProblemRecord record) {
@@ -96,6 +133,13 @@ public final class PackingRecords {
         if (Arrays.stream(types).anyMatch(type -> type != HostSupply.UNLIMITED_TYPE)) {
             record.addAllHostTypes(Ints.asList(types));
         }
+        placement
+                .getAssignment()
+                .ifPresent(assignment -> record.addAllHostIndexes(Arrays.stream(assignment.copyHosts())
+                                .distinct()
+                                .boxed()
+                                .toList())
+                        .addAllRestartHosts(Ints.asList(assignment.copyRestartHosts())));
         return record.build();
     }
 
@@ -103,6 +147,9 @@ public final class PackingRecords {
     public static Placement toPlacement(ByteString content) {
         PlacementRecord record = parseMessage(PlacementRecord.parser(), content);
         int[] hosts = Ints.toArray(record.getHostsList());
+        if (record.getHostIndexesCount() > 0 || record.getRestartHostsCount() > 0) {
+            return toAssignedPlacement(record, hosts);
+        }
         if (record.getHostTypesCount() == 0) {
             return new Placement(hosts);
         }
@@ -111,6 +158,25 @@ public final class PackingRecords {
                     + " host_types must have only hosts from 0 to " + (record.getHostTypesCount() - 1) + ".");
         }
         return new Placement(hosts, record::getHostTypes);
+    }
+
+    private static Placement toAssignedPlacement(PlacementRecord record, int[] hosts) {
+        int hostCount = record.getHostIndexesCount();
+        Map<Integer, Integer> typeByIndex = new HashMap<>();
+        for (int host = 0; host < hostCount; host++) {
+            typeByIndex.put(
+                    record.getHostIndexes(host),
+                    host < record.getHostTypesCount() ? record.getHostTypes(host) : HostSupply.UNLIMITED_TYPE);
+        }
+        if (typeByIndex.size() != hostCount || Arrays.stream(hosts).anyMatch(host -> host < 0 || host >= hostCount)) {
+            throw new IllegalArgumentException(
+                    "A placement's host_indexes (" + hostCount + " entries) must be distinct, and cover its hosts.");
+        }
+        int[] indexes = Arrays.stream(hosts).map(record::getHostIndexes).toArray();
+        return new Placement(
+                indexes,
+                index -> typeByIndex.getOrDefault(index, HostSupply.UNLIMITED_TYPE),
+                new HostAssignment(indexes, Ints.toArray(record.getRestartHostsList())));
     }
 
     /** Returns the host of each item in a serialized {@link PlacementRecord}. */

@@ -5,12 +5,14 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** An immutable assignment of items to hosts, and of hosts to types. Hosts are numbered from 0 by their first item, so none is empty. */
 public final class Placement {
     private final int[] hostByItem;
     private final int[] typeByHost;
     private final int hostCount;
+    private final @Nullable HostAssignment assignment;
 
     /** Why a placement is infeasible. */
     public sealed interface Violation {}
@@ -27,6 +29,18 @@ public final class Placement {
     /** The placement uses more hosts of a type than exist. No host of an unknown type exists. */
     public record MissingHost(int hostType) implements Violation {}
 
+    /** The placement has no {@link HostAssignment} although the instance has {@link FailureRules}, or the reverse. */
+    public record MismatchedAssignment() implements Violation {}
+
+    /** The assigned host of {@code item} accepts no items, has another type than in the placement, or is not its pinned one. */
+    public record MisassignedItem(int item) implements Violation {}
+
+    /** Two items of one spread group share a failure domain. */
+    public record SharedDomain(int firstItem, int secondItem) implements Violation {}
+
+    /** The restart host of {@code item} is absent or superfluous, bars it, holds an item of its groups or has no room. */
+    public record FailedRestart(int item) implements Violation {}
+
     /** Creates a placement on hosts of {@link HostSupply#UNLIMITED_TYPE}. */
     public Placement(int[] hostLabels) {
         this(hostLabels, label -> HostSupply.UNLIMITED_TYPE);
@@ -34,6 +48,12 @@ public final class Placement {
 
     /** Creates a placement in which items share a host if their entries in {@code hostLabels} are equal. */
     public Placement(int[] hostLabels, IntUnaryOperator typeByLabel) {
+        this(hostLabels, typeByLabel, null);
+    }
+
+    /** {@code hostLabels} must be the hosts of {@code assignment}, if there is one. */
+    Placement(int[] hostLabels, IntUnaryOperator typeByLabel, @Nullable HostAssignment assignment) {
+        this.assignment = assignment;
         Map<Integer, Integer> hostByLabel = new HashMap<>();
         hostByItem = Arrays.stream(hostLabels)
                 .map(label -> hostByLabel.computeIfAbsent(label, key -> hostByLabel.size()))
@@ -41,6 +61,18 @@ public final class Placement {
         hostCount = hostByLabel.size();
         typeByHost = new int[hostCount];
         hostByLabel.forEach((label, host) -> typeByHost[host] = typeByLabel.applyAsInt(label));
+    }
+
+    /** Creates a placement for an instance with {@link FailureRules}. It need not be feasible. */
+    public static Placement fromAssignment(Instance instance, HostAssignment assignment) {
+        FailureRules rules = instance.getFailureRules().orElseThrow();
+        return new Placement(
+                assignment.copyHosts(), host -> host < 0 ? Workload.NO_TYPE : rules.getType(host), assignment);
+    }
+
+    /** Returns the host indexes and restarts, which a placement has exactly if its instance has {@link FailureRules}. */
+    public Optional<HostAssignment> getAssignment() {
+        return Optional.ofNullable(assignment);
     }
 
     /** Returns the number of hosts that hold an item. */
@@ -60,14 +92,26 @@ public final class Placement {
         return typeByHost[host];
     }
 
-    /** Returns {@link HostSupply#computeObjective} for a placement that has no violation. */
+    /** Returns {@link HostSupply#computeObjective}, or that of its assignment, for a placement that has no violation. */
     public int computeObjective(Instance instance) {
-        int[] usedCounts = new int[instance.getHostSupply().getTypeCount()];
-        Arrays.stream(typeByHost).forEach(type -> usedCounts[type]++);
-        return instance.getHostSupply().computeObjective(usedCounts);
+        return assignment == null
+                ? instance.getHostSupply().computeObjective(countActiveHosts(instance))
+                : assignment.computeObjective(instance);
     }
 
-    /** Checks every host count, restriction, capacity and conflict in exact arithmetic, and returns a violation if there is one. */
+    /** Returns for each type the number of its hosts that hold an item, or else {@link HostAssignment#listActiveHosts}. */
+    public int[] countActiveHosts(Instance instance) {
+        int[] counts = new int[instance.getHostSupply().getTypeCount()];
+        if (assignment == null) {
+            Arrays.stream(typeByHost).forEach(type -> counts[type]++);
+        } else {
+            FailureRules rules = instance.getFailureRules().orElseThrow();
+            Arrays.stream(assignment.listActiveHosts(rules)).forEach(host -> counts[rules.getType(host)]++);
+        }
+        return counts;
+    }
+
+    /** Checks every host count, restriction, capacity, conflict and failure rule in exact arithmetic, and returns a violation if there is one. */
     public Optional<Violation> findViolation(Instance instance) {
         if (hostByItem.length != instance.getItemCount()) {
             throw new IllegalArgumentException("The placement's item count (" + hostByItem.length
@@ -75,7 +119,16 @@ public final class Placement {
         }
         return findMissingHost(instance.getHostSupply())
                 .or(() -> findMisplacedItem(instance))
-                .or(() -> findConflict(instance.getConflictGroups()));
+                .or(() -> findConflict(instance.getConflictGroups()))
+                .or(() -> findFailureRuleViolation(instance));
+    }
+
+    private Optional<Violation> findFailureRuleViolation(Instance instance) {
+        Optional<FailureRules> rules = instance.getFailureRules();
+        if (rules.isPresent() && assignment != null) {
+            return new AssignmentCheck(instance, rules.get(), this, assignment).findViolation();
+        }
+        return rules.isEmpty() && assignment == null ? Optional.empty() : Optional.of(new MismatchedAssignment());
     }
 
     private Optional<Violation> findMissingHost(HostSupply supply) {

@@ -1,0 +1,173 @@
+package io.roundpack.model;
+
+import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.primitives.ImmutableIntArray;
+import com.google.common.primitives.ImmutableLongArray;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The rules of an instance that depend on which host is which: spread groups over failure domains, and the restart of the items
+ * of a failed host. Only a {@link HostAssignment} can meet them. They split no host type, so the instance without them is a
+ * relaxation. See docs/failure-rules.md.
+ *
+ * <p>Hosts have the indexes of {@link Workload#getHosts()}. Those from {@link #getListedCount()} on must be added: each has {@link
+ * HostSupply#UNLIMITED_TYPE} and a failure domain of its own.
+ */
+public final class FailureRules {
+    private final List<ListedHost> hosts;
+    private final ImmutableLongArray addedRestartCapacities;
+    private final ImmutableSortedSet<Integer> spreadGroups;
+    private final ImmutableIntArray pinnedHosts;
+    private final int domainCount;
+    private final int existingHostCount;
+
+    /**
+     * One host of the input.
+     *
+     * @param type {@link Workload#NO_TYPE} if it accepts no items
+     * @param domain from 0, and below the number of listed hosts
+     * @param restartCapacities the load that it may have after a restart; empty unless a failure must be tolerated
+     */
+    public record ListedHost(int type, int domain, boolean isKeptOn, ImmutableLongArray restartCapacities) {}
+
+    /**
+     * Creates the rules.
+     *
+     * @param addedRestartCapacities those of an added host; empty unless a failure must be tolerated
+     * @param spreadGroups the ids of the conflict groups whose items need distinct domains, and which a restart ignores
+     * @param pinnedHosts for each item its pinned host, or {@link Workload#NO_HOST}
+     */
+    public FailureRules(
+            List<ListedHost> hosts,
+            ImmutableLongArray addedRestartCapacities,
+            Set<Integer> spreadGroups,
+            ImmutableIntArray pinnedHosts) {
+        this.hosts = List.copyOf(hosts);
+        this.addedRestartCapacities = addedRestartCapacities;
+        this.spreadGroups = ImmutableSortedSet.copyOf(spreadGroups);
+        this.pinnedHosts = pinnedHosts;
+        for (ListedHost host : hosts) {
+            if (host.domain < 0
+                    || host.domain >= hosts.size()
+                    || host.restartCapacities.length() != addedRestartCapacities.length()
+                    || (host.isKeptOn && host.type == Workload.NO_TYPE)) {
+                throw new IllegalArgumentException("A host (" + host + ") must have a domain from 0 to "
+                        + (hosts.size() - 1) + ", " + addedRestartCapacities.length()
+                        + " restartCapacities, and a type if isKeptOn.");
+            }
+        }
+        if (pinnedHosts.stream().anyMatch(host -> host < Workload.NO_HOST || host >= hosts.size())) {
+            throw new IllegalArgumentException(
+                    "pinnedHosts must hold only indexes from -1 to " + (hosts.size() - 1) + ".");
+        }
+        domainCount = hosts.stream().mapToInt(host -> host.domain + 1).max().orElse(0);
+        existingHostCount = (int)
+                hosts.stream().filter(host -> host.type != Workload.NO_TYPE).count();
+    }
+
+    /** Throws an {@link IllegalArgumentException} unless the rules refer to the items, dimensions and types of {@code instance}. */
+    void validate(Instance instance) {
+        HostSupply supply = instance.getHostSupply();
+        if (pinnedHosts.length() != instance.getItemCount()
+                || (toleratesFailure() && addedRestartCapacities.length() != instance.getDimensionCount())) {
+            throw new IllegalArgumentException("The failure rules must have " + instance.getItemCount()
+                    + " pinnedHosts, and " + instance.getDimensionCount() + " restart capacities or none.");
+        }
+        int[] hostCounts = new int[supply.getTypeCount()];
+        int minType = hostCounts.length == 1 ? HostSupply.UNLIMITED_TYPE : 1;
+        for (int host = 0; host <= hosts.size(); host++) {
+            int type = getType(host);
+            if (type == Workload.NO_TYPE) {
+                continue;
+            }
+            if (host < hosts.size() && (type < minType || type >= hostCounts.length)) {
+                throw new IllegalArgumentException("The type of host " + host + " (" + type + ") must be from "
+                        + minType + " to " + (hostCounts.length - 1) + ".");
+            }
+            hostCounts[type]++;
+            long[] capacities = instance.copyCapacities(type);
+            for (int dimension = 0; dimension < addedRestartCapacities.length(); dimension++) {
+                if (getRestartCapacity(host, dimension) < capacities[dimension]) {
+                    throw new IllegalArgumentException("The restart capacity of host " + host + " in dimension "
+                            + dimension + " must be at least that of its type (" + capacities[dimension] + ").");
+                }
+            }
+        }
+        for (int type = 1; type < hostCounts.length; type++) {
+            if (hostCounts[type] != supply.getExistingType(type).maxCount()) {
+                throw new IllegalArgumentException("The number of hosts of type " + type + " (" + hostCounts[type]
+                        + ") must equal its maxCount ("
+                        + supply.getExistingType(type).maxCount() + ").");
+            }
+        }
+    }
+
+    public List<ListedHost> getListedHosts() {
+        return hosts;
+    }
+
+    public int getListedCount() {
+        return hosts.size();
+    }
+
+    /** Returns the number of listed hosts that accept items. */
+    public int countExistingHosts() {
+        return existingHostCount;
+    }
+
+    public boolean acceptsItems(int host) {
+        return getType(host) != Workload.NO_TYPE;
+    }
+
+    /** Returns the type in the instance's {@link HostSupply}, or {@link Workload#NO_TYPE}. */
+    public int getType(int host) {
+        return host < hosts.size() ? hosts.get(host).type : HostSupply.UNLIMITED_TYPE;
+    }
+
+    /** Returns the number of domains of the listed hosts. Those of the added hosts follow. */
+    public int getDomainCount() {
+        return domainCount;
+    }
+
+    public int getDomain(int host) {
+        return host < hosts.size() ? hosts.get(host).domain : host - hosts.size() + domainCount;
+    }
+
+    /** Returns whether {@code host} is active in every assignment. */
+    public boolean isKeptOn(int host) {
+        return host < hosts.size() && hosts.get(host).isKeptOn;
+    }
+
+    /** Returns whether the unpinned items of any one host must be able to restart on the others. */
+    public boolean toleratesFailure() {
+        return !addedRestartCapacities.isEmpty();
+    }
+
+    /** Returns the load that {@code host} may have after a restart. It is at least the capacity of its type. */
+    public long getRestartCapacity(int host, int dimension) {
+        return getRestartCapacities(host).get(dimension);
+    }
+
+    public long[] copyRestartCapacities(int host) {
+        return getRestartCapacities(host).toArray();
+    }
+
+    private ImmutableLongArray getRestartCapacities(int host) {
+        return host < hosts.size() ? hosts.get(host).restartCapacities : addedRestartCapacities;
+    }
+
+    /** Returns the ids of the conflict groups that are spread groups, in ascending order. */
+    public Set<Integer> getSpreadGroups() {
+        return spreadGroups;
+    }
+
+    public boolean isSpreadGroup(int conflictGroupId) {
+        return spreadGroups.contains(conflictGroupId);
+    }
+
+    /** Returns the host on which {@code item} must be, or {@link Workload#NO_HOST}. A pinned item needs no restart. */
+    public int getPinnedHost(int item) {
+        return pinnedHosts.get(item);
+    }
+}
