@@ -20,6 +20,7 @@ import io.roundpack.engine.state.RoundState;
 import io.roundpack.records.ledger.Manifest;
 import io.roundpack.records.ledger.RefinementRecord;
 import io.roundpack.records.ledger.RunSpec;
+import io.roundpack.search.HeuristicTask;
 import io.roundpack.search.Refinement;
 import io.roundpack.search.RoundLimits;
 import io.roundpack.search.RoundRequest;
@@ -244,7 +245,10 @@ public final class RoundLoop implements Closeable {
                 planning.objectiveTarget());
         RoundRequest request = problem.planRound(state.search(), state.proof().summarizeFrontier(), limits)
                 .limitLength(FeedbackController.getBudgetLimit(planning, state.feedback()));
-        if (state.round() == 0 && refinementRounds.isPresent()) {
+        // The solution of standalone tasks exists only after the merge, so no follow-up could start from it.
+        if (state.round() == 0
+                && refinementRounds.isPresent()
+                && request.heuristics().stream().noneMatch(HeuristicTask::isStandalone)) {
             return startFirstRound(request, refinementRounds.get());
         }
         return executor.startRound(

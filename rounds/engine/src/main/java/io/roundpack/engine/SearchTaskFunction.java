@@ -23,6 +23,7 @@ import io.roundpack.search.Refinement;
 import io.roundpack.search.SearchProblem;
 import io.roundpack.search.SearchState;
 import io.roundpack.search.Solution;
+import io.roundpack.search.StandaloneFunction;
 import io.roundpack.search.WorkBudget;
 import io.roundpack.store.BlobId;
 import io.roundpack.store.BlobReader;
@@ -47,6 +48,8 @@ public final class SearchTaskFunction implements TaskFunction {
     private final Function<ByteString, SearchProblem> problemFactory;
     private final Function<ByteString, CertificateChecker> checkerFactory;
     private final Function<ByteString, Optional<Refinement>> refinementFactory;
+    private final StandaloneFunction standaloneSearch;
+    private final StandaloneFunction standaloneRefinement;
     private final Cache<ByteString, Optional<Refinement>> refinements = createCache(PROBLEM_CACHE_SIZE);
     private final Cache<ByteString, SearchProblem> problems = createCache(PROBLEM_CACHE_SIZE);
     private final Cache<ByteString, RoundContext> contexts = createCache(CONTEXT_CACHE_SIZE);
@@ -64,6 +67,24 @@ public final class SearchTaskFunction implements TaskFunction {
             Function<ByteString, SearchProblem> problemFactory,
             Function<ByteString, CertificateChecker> checkerFactory,
             Function<ByteString, Optional<Refinement>> refinementFactory) {
+        this(
+                codeVersion,
+                problemFactory,
+                checkerFactory,
+                refinementFactory,
+                StandaloneFunction.UNSUPPORTED,
+                StandaloneFunction.UNSUPPORTED);
+    }
+
+    private SearchTaskFunction(
+            String codeVersion,
+            Function<ByteString, SearchProblem> problemFactory,
+            Function<ByteString, CertificateChecker> checkerFactory,
+            Function<ByteString, Optional<Refinement>> refinementFactory,
+            StandaloneFunction standaloneSearch,
+            StandaloneFunction standaloneRefinement) {
+        this.standaloneSearch = standaloneSearch;
+        this.standaloneRefinement = standaloneRefinement;
         this.codeVersion = codeVersion;
         this.problemFactory = problemFactory;
         this.checkerFactory = checkerFactory;
@@ -83,6 +104,12 @@ public final class SearchTaskFunction implements TaskFunction {
         this(codeVersion, problemFactory, definition -> CertificateChecker.ACCEPT_ALL);
     }
 
+    /** Returns a function that also runs the standalone tasks of the search and of the refinement. */
+    public SearchTaskFunction withStandaloneFunctions(StandaloneFunction search, StandaloneFunction refinement) {
+        return new SearchTaskFunction(
+                codeVersion, problemFactory, checkerFactory, refinementFactory, search, refinement);
+    }
+
     private static <V> Cache<ByteString, V> createCache(int maxSize) {
         return CacheBuilder.newBuilder()
                 .concurrencyLevel(1)
@@ -98,6 +125,9 @@ public final class SearchTaskFunction implements TaskFunction {
     @Override
     public TaskOutput runTask(ByteString input, BlobReader sharedInputs) throws IOException {
         TaskInput task = TaskInput.parseFrom(input);
+        if (task.getStandalone()) {
+            return runStandaloneTask(task, input);
+        }
         if (task.getRefines()) {
             RoundInput shared = readRoundInput(task.getRoundInputSha256(), sharedInputs);
             return runRefinement(
@@ -133,6 +163,21 @@ public final class SearchTaskFunction implements TaskFunction {
                 result,
                 output.summary(),
                 sharedInputs);
+    }
+
+    private TaskOutput runStandaloneTask(TaskInput task, ByteString input) {
+        WorkBudget budget = new WorkBudget(task.getBudget());
+        TaskResult.Builder result = TaskResult.newBuilder();
+        if (task.getRefines()) {
+            result.setRefinement(standaloneRefinement.runTask(task.getHeuristic(), task.getSeed(), budget));
+        } else {
+            result.setTaskId(BlobId.hashContent(input).bytes())
+                    .setStandaloneOutput(standaloneSearch.runTask(task.getHeuristic(), task.getSeed(), budget));
+        }
+        return new TaskOutput(
+                result.setWorkUnits(budget.getUsed()).build().toByteString(),
+                ByteString.EMPTY,
+                Duration.ofNanos(budget.getUsed()));
     }
 
     /** Runs the refinement's {@code task}, and adds its output and its work to what the attempt has so far. */

@@ -51,7 +51,7 @@ public record RoundRequest(
         return new RoundRequest(
                 scale.applyAsLong(budget),
                 heuristics.stream()
-                        .map(task -> new HeuristicTask(task.kind(), task.input(), scale.applyAsLong(task.budget())))
+                        .map(task -> task.withBudget(scale.applyAsLong(task.budget())))
                         .toList(),
                 mainTreeSlotCount,
                 boundTreeSlotCount,

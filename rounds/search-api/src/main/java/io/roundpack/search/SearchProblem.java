@@ -28,6 +28,18 @@ public interface SearchProblem {
     ByteString combineSummaries(List<ByteString> summaries);
 
     /**
+     * Merges the outputs of a round's complete standalone tasks, of which there is at least one. Any subset of the planned
+     * tasks may be complete.
+     *
+     * @param state the best solution of the other tasks, with the bound and the hints that the round started from
+     * @param outputs in task order
+     * @return a solution that is at least as good, and the hints for {@link #concludeRound}. Its bound is ignored.
+     */
+    default SearchState mergeStandaloneOutputs(SearchState state, List<ByteString> outputs) {
+        throw new UnsupportedOperationException("The problem has no standalone tasks.");
+    }
+
+    /**
      * Finishes the merge of a round.
      *
      * @param state the merged incumbent and bound, with the hints that the round started from

@@ -62,7 +62,9 @@ public final class RoundMerger {
     private final Map<Integer, Long> workByTreeId = new HashMap<>();
     private final List<BoundTree> openedTrees = new ArrayList<>();
     private final Map<String, Long> workByKind = new HashMap<>();
+    private final List<ByteString> standaloneOutputs = new ArrayList<>();
     private Solution incumbent;
+    private ByteString hints;
     private NodeCertificate rootCertificate;
     private Optional<Estimates> estimates = Optional.empty();
     private int minClosedBound = Integer.MAX_VALUE;
@@ -86,6 +88,7 @@ public final class RoundMerger {
         this.covers = new Cover[schedule.inputs().size()];
         Arrays.fill(covers, Cover.UNSEARCHED);
         this.incumbent = previous.search().incumbent();
+        this.hints = previous.search().hints();
         this.rootCertificate = previous.rootCertificate();
     }
 
@@ -156,6 +159,7 @@ public final class RoundMerger {
                         .filter(index -> results.get(index).isPresent())
                         .mapToObj(index -> checkResult(index, results.get(index).orElseThrow())))
                 .forEach(this::recordResult);
+        mergeStandaloneOutputs();
         int objective = incumbent.objective();
         if (objective < previous.search().incumbent().objective()) {
             problem.checkSolution(incumbent);
@@ -180,6 +184,18 @@ public final class RoundMerger {
                 ledger.addAllClosedBoundSubtrees(closedBoundSubtrees.get()).build(),
                 schedule.summarizeTaskKinds(workByKind),
                 estimates);
+    }
+
+    private void mergeStandaloneOutputs() {
+        if (standaloneOutputs.isEmpty()) {
+            return;
+        }
+        SearchState merged = problem.mergeStandaloneOutputs(
+                new SearchState(incumbent, previous.search().lowerBound(), hints), standaloneOutputs);
+        hints = merged.hints();
+        if (merged.incumbent().objective() < incumbent.objective()) {
+            incumbent = merged.incumbent();
+        }
     }
 
     private RoundState concludeRound(Frontier searchedFrontier, ByteString summary) {
@@ -207,8 +223,7 @@ public final class RoundMerger {
 
         RoundConclusion conclusion = new RoundConclusion(ByteString.EMPTY, List.of(), List.of());
         if (lowerBound < objective) {
-            SearchState merged =
-                    new SearchState(incumbent, lowerBound, previous.search().hints());
+            SearchState merged = new SearchState(incumbent, lowerBound, hints);
             conclusion = problem.concludeRound(merged, proof.summarizeFrontier(), summary);
             estimates = Optional.of(conclusion.estimates());
         }
@@ -273,6 +288,9 @@ public final class RoundMerger {
         workByKind.merge(task.kind(), result.getWorkUnits(), Long::sum);
         if (result.hasImprovedSolution() && result.getImprovedSolution().getObjective() < incumbent.objective()) {
             incumbent = RoundContext.decodeSolution(result.getImprovedSolution());
+        }
+        if (result.hasStandaloneOutput()) {
+            standaloneOutputs.add(result.getStandaloneOutput());
         }
         for (int index = 0; index < checked.covers().size(); index++) {
             covers[task.inputIndexes().get(index)] = checked.covers().get(index);

@@ -95,6 +95,7 @@ public final class RoundScheduler {
         for (HeuristicTask heuristic : request.heuristics()) {
             TaskInput.Builder input = createInput(heuristic.budget())
                     .setHeuristic(heuristic.input())
+                    .setStandalone(heuristic.isStandalone())
                     .setMayCloseRoot(!refines && state.round() == 0 && request.mainTreeSlotCount() == 0);
             if (drafts.size() < followUps.size()) {
                 HeuristicTask followUp = followUps.get(drafts.size());
@@ -122,7 +123,15 @@ public final class RoundScheduler {
                 request,
                 inputs,
                 ComputePool.collectInParallel(drafts.stream().map(draft -> encodeTask(draft, shared.id()))),
-                hints.content().isEmpty() ? List.of(spec, shared) : List.of(spec, shared, hints));
+                selectSharedInputs(shared, hints));
+    }
+
+    /** A worker fetches all shared inputs before its first task of a job. */
+    private List<Blob> selectSharedInputs(Blob shared, Blob hints) {
+        if (drafts.stream().allMatch(draft -> draft.input().getStandalone())) {
+            return List.of();
+        }
+        return hints.content().isEmpty() ? List.of(spec, shared) : List.of(spec, shared, hints);
     }
 
     private TaskInput.Builder createInput(long budget) {
