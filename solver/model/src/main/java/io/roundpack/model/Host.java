@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableSortedSet;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A host that exists before the plan is carried out.
@@ -11,8 +12,15 @@ import java.util.Set;
  * @param capacities one for each resource, in its unit; empty if the host has those of the workload's resources
  * @param labels entries such as {@code licence=oracle}, which are compared exactly
  * @param keepOn whether the host is on after every plan, unless it accepts no VMs
+ * @param cost what the host costs while it is on, or null if that is not stated
  */
-public record Host(String name, State state, List<BigDecimal> capacities, Set<String> labels, boolean keepOn) {
+public record Host(
+        String name,
+        State state,
+        List<BigDecimal> capacities,
+        Set<String> labels,
+        boolean keepOn,
+        @Nullable BigDecimal cost) {
     /** In the order in which a plan prefers empty hosts. */
     public enum State {
         ON,
@@ -33,6 +41,10 @@ public record Host(String name, State state, List<BigDecimal> capacities, Set<St
         labels = ImmutableSortedSet.copyOf(labels);
     }
 
+    public Host(String name, State state, List<BigDecimal> capacities, Set<String> labels, boolean keepOn) {
+        this(name, state, capacities, labels, keepOn, null);
+    }
+
     public Host(String name, State state, List<BigDecimal> capacities) {
         this(name, state, capacities, Set.of(), false);
     }
@@ -46,19 +58,23 @@ public record Host(String name, State state, List<BigDecimal> capacities, Set<St
     }
 
     public Host withState(State newState) {
-        return new Host(name, newState, capacities, labels, keepOn);
+        return new Host(name, newState, capacities, labels, keepOn, cost);
     }
 
     public Host withCapacities(List<BigDecimal> newCapacities) {
-        return new Host(name, state, newCapacities, labels, keepOn);
+        return new Host(name, state, newCapacities, labels, keepOn, cost);
     }
 
     public Host withLabels(Set<String> newLabels) {
-        return new Host(name, state, capacities, newLabels, keepOn);
+        return new Host(name, state, capacities, newLabels, keepOn, cost);
     }
 
     public Host withKeepOn(boolean newKeepOn) {
-        return new Host(name, state, capacities, labels, newKeepOn);
+        return new Host(name, state, capacities, labels, newKeepOn, cost);
+    }
+
+    public Host withCost(@Nullable BigDecimal newCost) {
+        return new Host(name, state, capacities, labels, keepOn, newCost);
     }
 
     /** Returns whether the host counts among a plan's hosts even without VMs. */

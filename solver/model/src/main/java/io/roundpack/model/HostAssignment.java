@@ -60,7 +60,7 @@ public final class HostAssignment {
     }
 
     /**
-     * Returns the number of active hosts, or the instance's minimum. An assignment that adds hosts counts all existing ones, even
+     * Returns {@link HostSupply#computeObjective} for the active hosts. An assignment that adds hosts counts all existing ones, even
      * where hosts are identical, because an added host has a domain of its own.
      */
     public int computeObjective(Instance instance) {
@@ -69,9 +69,13 @@ public final class HostAssignment {
         int addedCount = (int) Arrays.stream(hosts)
                 .filter(host -> host >= rules.getListedCount())
                 .count();
-        return Math.max(
-                instance.getHostSupply().getMinHostCount(),
-                addedCount > 0 ? rules.countExistingHosts() + addedCount : hosts.length);
+        HostSupply supply = instance.getHostSupply();
+        int[] counts = new int[supply.getTypeCount()];
+        Arrays.stream(hosts).forEach(host -> counts[rules.getType(host)]++);
+        if (addedCount > 0 && counts.length == 1) {
+            counts[HostSupply.UNLIMITED_TYPE] = rules.countExistingHosts() + addedCount;
+        }
+        return supply.computeObjective(counts);
     }
 
     /** Checks all rules of {@code instance}, which must have failure rules, in exact arithmetic and linear time. */

@@ -1,9 +1,12 @@
 package io.roundpack.model;
 
 import com.google.common.primitives.ImmutableIntArray;
+import com.google.common.primitives.Ints;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The hosts that a placement may use, and the objective that follows from them.
@@ -11,6 +14,8 @@ import java.util.List;
  * <p>Type 0, {@link #UNLIMITED_TYPE}, has the instance's capacities, accepts every item and has no limit on its count,
  * so a placement always exists. If hosts are identical, it is the only type. Otherwise the types from 1 are the hosts
  * that exist, and a host of type 0 is one that must be added.
+ *
+ * <p>The objective is the total cost of the hosts that are on. The fewest hosts is the case in which every cost is 1.
  */
 public final class HostSupply {
     public static final int UNLIMITED_TYPE = 0;
@@ -26,6 +31,11 @@ public final class HostSupply {
     private final ImmutableIntArray restrictionByItem;
     private final int minHostCount;
     private final int existingHostCount;
+    private final int existingCost;
+    /** By type. */
+    private final int[] costs;
+    /** The existing types by ascending cost. */
+    private final int[] typesByCost;
 
     /**
      * Creates a supply.
@@ -46,6 +56,19 @@ public final class HostSupply {
         this.restrictionByItem = restrictionByItem;
         this.minHostCount = minHostCount;
         existingHostCount = existingTypes.stream().mapToInt(HostType::maxCount).reduce(0, Math::addExact);
+        costs = IntStream.concat(
+                        IntStream.of(
+                                existingTypes.stream().mapToInt(HostType::cost).reduce(1, Math::max)),
+                        existingTypes.stream().mapToInt(HostType::cost))
+                .toArray();
+        existingCost = existingTypes.stream()
+                .mapToInt(type -> Math.multiplyExact(type.cost(), type.maxCount()))
+                .reduce(0, Math::addExact);
+        typesByCost = IntStream.range(1, costs.length)
+                .boxed()
+                .sorted(Comparator.comparingInt(type -> costs[type]))
+                .mapToInt(Integer::intValue)
+                .toArray();
         if (minHostCount < 0) {
             throw new IllegalArgumentException("minHostCount (" + minHostCount + ") must not be negative.");
         }
@@ -81,6 +104,21 @@ public final class HostSupply {
         return existingHostCount;
     }
 
+    /** Returns the cost of all existing hosts. */
+    public int getExistingCost() {
+        return existingCost;
+    }
+
+    /** Returns what one host of {@code type} adds to the objective. An added host costs as much as the most expensive one. */
+    public int getCost(int type) {
+        return costs[type];
+    }
+
+    /** Returns false if every cost is 1, so that the objective is a number of hosts. */
+    public boolean hasCosts() {
+        return costs[UNLIMITED_TYPE] > 1;
+    }
+
     public int getMinHostCount() {
         return minHostCount;
     }
@@ -109,7 +147,7 @@ public final class HostSupply {
 
     /** Returns the number of hosts that stay on in every placement. */
     public int countRequiredHosts() {
-        return computeObjective(new int[getTypeCount()]);
+        return Arrays.stream(completeCounts(new int[getTypeCount()])).sum();
     }
 
     boolean matchesItemCount(int itemCount) {
@@ -117,24 +155,69 @@ public final class HostSupply {
     }
 
     /**
-     * Returns the number of hosts that are on, including the empty ones that a minimum keeps on. A placement that adds
-     * hosts counts all existing ones, so it is worse than every placement that adds none, and an objective above
-     * {@link #getExistingHostCount} means that hosts are missing.
+     * Returns the cost of the hosts of {@link #completeCounts}, which is their number unless {@link #hasCosts}. A placement
+     * that adds hosts is worse than every placement that adds none, and an objective above {@link #getExistingCost} means
+     * that hosts are missing.
      *
      * @param usedCounts for each type, the number of its hosts that hold an item
      */
     public int computeObjective(int[] usedCounts) {
+        return sumCosts(completeCounts(usedCounts));
+    }
+
+    /** Returns the cost of {@code counts} hosts of each type. */
+    public int sumCosts(int[] counts) {
+        long cost = 0;
+        for (int type = 0; type < counts.length; type++) {
+            cost += (long) costs[type] * counts[type];
+        }
+        return Math.toIntExact(cost);
+    }
+
+    /**
+     * Returns the hosts of each type that are on: the used ones, all existing ones if any is added, those of each type's
+     * {@code minCount}, and the cheapest others up to {@link #getMinHostCount}.
+     */
+    public int[] completeCounts(int[] usedCounts) {
         if (usedCounts.length != getTypeCount()) {
             throw new IllegalArgumentException("usedCounts (" + Arrays.toString(usedCounts)
                     + ") must have one entry for each of " + getTypeCount() + " types.");
         }
-        if (usedCounts[UNLIMITED_TYPE] > 0) {
-            return Math.max(minHostCount, Math.addExact(existingHostCount, usedCounts[UNLIMITED_TYPE]));
+        int[] counts = usedCounts.clone();
+        int missingCount = minHostCount - counts[UNLIMITED_TYPE];
+        for (int type = 1; type < counts.length; type++) {
+            HostType hostType = getExistingType(type);
+            counts[type] =
+                    counts[UNLIMITED_TYPE] > 0 ? hostType.maxCount() : Math.max(counts[type], hostType.minCount());
+            missingCount -= counts[type];
         }
-        int hostCount = 0;
-        for (int type = 1; type < usedCounts.length; type++) {
-            hostCount += Math.max(usedCounts[type], getExistingType(type).minCount());
+        for (int index = 0; index < typesByCost.length && missingCount > 0; index++) {
+            int type = typesByCost[index];
+            int addedCount = Ints.constrainToRange(getExistingType(type).maxCount() - counts[type], 0, missingCount);
+            counts[type] += addedCount;
+            missingCount -= addedCount;
         }
-        return Math.max(minHostCount, hostCount);
+        counts[UNLIMITED_TYPE] += Math.max(0, missingCount);
+        return counts;
+    }
+
+    /** Returns how many hosts of {@link #UNLIMITED_TYPE} a placement with at most {@code objective} may use. */
+    public int computeAddedHostLimit(int objective) {
+        return Math.max(0, objective - existingCost) / costs[UNLIMITED_TYPE];
+    }
+
+    /** Returns a number of hosts that no placement with at most {@code objective} exceeds. */
+    public int computeMaxHostCount(int objective) {
+        if (!hasCosts()) {
+            return objective;
+        }
+        int hostCount = computeAddedHostLimit(objective);
+        int remainder = objective;
+        for (int type : typesByCost) {
+            int count = Math.min(getExistingType(type).maxCount(), remainder / costs[type]);
+            hostCount += count;
+            remainder -= count * costs[type];
+        }
+        return hostCount;
     }
 }

@@ -32,7 +32,8 @@ public final class PackingRecords {
             record.addHostTypesBuilder()
                     .addAllCapacities(type.capacities().asList())
                     .setMinCount(type.minCount())
-                    .setMaxCount(type.maxCount());
+                    .setMaxCount(type.maxCount())
+                    .setExtraCost(type.cost() - 1);
         }
         for (int restriction = 1; restriction < supply.getRestrictionCount(); restriction++) {
             RestrictionRecord.Builder restrictionRecord = record.addRestrictionsBuilder();
@@ -101,7 +102,8 @@ public final class PackingRecords {
                         .map(type -> new HostType(
                                 ImmutableLongArray.copyOf(type.getCapacitiesList()),
                                 type.getMinCount(),
-                                type.getMaxCount()))
+                                type.getMaxCount(),
+                                Math.addExact(1, type.getExtraCost())))
                         .toList(),
                 record.getRestrictionsList().stream()
                         .map(restriction -> toTypeSet(restriction, record.getHostTypesCount()))

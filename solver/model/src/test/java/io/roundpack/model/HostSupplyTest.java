@@ -44,6 +44,26 @@ class HostSupplyTest {
     }
 
     @Test
+    void objectiveIsTheCostOfTheHostsThatAreOn() {
+        ImmutableLongArray capacities = ImmutableLongArray.of(1);
+        HostSupply supply = new HostSupply(
+                List.of(
+                        new HostType(capacities, 1, 2, 50),
+                        new HostType(capacities, 0, 1, 20),
+                        new HostType(capacities, 0, 3, 30)),
+                List.of(),
+                ImmutableIntArray.of(),
+                3);
+
+        assertThat(supply.computeObjective(new int[] {0, 0, 0, 0})).isEqualTo(50 + 20 + 30);
+        assertThat(supply.computeObjective(new int[] {0, 2, 0, 0})).isEqualTo(2 * 50 + 20);
+        assertThat(supply.computeObjective(new int[] {0, 0, 0, 3})).isEqualTo(50 + 3 * 30);
+        assertThat(supply.computeObjective(new int[] {2, 0, 0, 0})).isEqualTo(210 + 2 * 50);
+        assertThat(supply.computeMaxHostCount(109)).isEqualTo(3);
+        assertThat(supply.computeMaxHostCount(310)).isEqualTo(8);
+    }
+
+    @Test
     void findsTheViolationsOfHostTypes() {
         Instance instance = createInstance(0);
 

@@ -9,16 +9,15 @@ import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.certificate.HostTypeCuts.Cut;
 import java.math.BigInteger;
 import java.util.ArrayDeque;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /** Checks the tree of docs/host-types.md which shows that no host counts with an objective up to a limit satisfy all cuts. */
 final class HostCountProof {
+    private final HostSupply supply;
     private final List<Cut> cuts;
-    /** For each cut, the host types by descending threshold. */
+    /** For each cut, the host types by descending threshold per cost. */
     private final List<int[]> rankings;
 
     private final int maxObjective;
@@ -33,24 +32,31 @@ final class HostCountProof {
     private record Branch(HostCountSplit split, int lowerBound, int upperBound, boolean isLastChild) {}
 
     HostCountProof(HostSupply supply, List<Cut> cuts, int maxObjective) {
+        this.supply = supply;
         this.cuts = cuts;
         this.maxObjective = maxObjective;
         lowerBounds = new int[supply.getTypeCount()];
         upperBounds = new int[lowerBounds.length];
-        upperBounds[HostSupply.UNLIMITED_TYPE] = Math.max(0, maxObjective - supply.getExistingHostCount());
+        upperBounds[HostSupply.UNLIMITED_TYPE] =
+                Math.max(0, maxObjective - supply.getExistingCost()) / supply.getCost(HostSupply.UNLIMITED_TYPE);
         for (int hostType = 1; hostType < lowerBounds.length; hostType++) {
             lowerBounds[hostType] = supply.getExistingType(hostType).minCount();
             upperBounds[hostType] = supply.getExistingType(hostType).maxCount();
         }
-        rankings = cuts.stream().map(HostCountProof::rankHostTypes).toList();
+        rankings = cuts.stream().map(this::rankHostTypes).toList();
     }
 
-    private static int[] rankHostTypes(Cut cut) {
+    private int[] rankHostTypes(Cut cut) {
         return IntStream.range(0, cut.thresholds().size())
                 .boxed()
-                .sorted(Comparator.comparing(cut.thresholds()::get, Comparator.reverseOrder()))
+                .sorted((first, second) -> multiplyThreshold(cut, second, supply.getCost(first))
+                        .compareTo(multiplyThreshold(cut, first, supply.getCost(second))))
                 .mapToInt(Integer::intValue)
                 .toArray();
+    }
+
+    private static BigInteger multiplyThreshold(Cut cut, int hostType, long factor) {
+        return cut.thresholds().get(hostType).multiply(BigInteger.valueOf(factor));
     }
 
     /** Throws {@link VerificationException} unless {@code steps} are a complete tree whose leaves hold no such counts. */
@@ -103,24 +109,28 @@ final class HostCountProof {
         return false;
     }
 
+    /** Solves the fractional knapsack. A sum of thresholds is an integer, so the fractional host's part is rounded down. */
     private void checkLeaf(int cutIndex) {
-        long freeCount =
-                maxObjective - Arrays.stream(lowerBounds).asLongStream().sum();
-        if (freeCount < 0) {
+        long freeCost = maxObjective
+                - IntStream.range(0, lowerBounds.length)
+                        .mapToLong(hostType -> (long) lowerBounds[hostType] * supply.getCost(hostType))
+                        .reduce(0, Math::addExact);
+        if (freeCost < 0) {
             return;
         }
         checkCondition(cutIndex >= 0 && cutIndex < cuts.size(), "cut %d does not exist", cutIndex);
         Cut cut = cuts.get(cutIndex);
         BigInteger maxSum = BigInteger.ZERO;
         for (int hostType : rankings.get(cutIndex)) {
-            long addedCount = Math.min(freeCount, upperBounds[hostType] - lowerBounds[hostType]);
-            freeCount -= addedCount;
-            maxSum = maxSum.add(
-                    cut.thresholds().get(hostType).multiply(BigInteger.valueOf(lowerBounds[hostType] + addedCount)));
+            long cost = supply.getCost(hostType);
+            long addedCost = Math.min(freeCost, cost * (upperBounds[hostType] - lowerBounds[hostType]));
+            freeCost -= addedCost;
+            maxSum = maxSum.add(multiplyThreshold(cut, hostType, cost * lowerBounds[hostType] + addedCost)
+                    .divide(BigInteger.valueOf(cost)));
         }
         checkCondition(
                 maxSum.compareTo(cut.total()) < 0,
-                "bound %d does not follow from cut %d: the thresholds of %d hosts add up to %d, and the total is %d",
+                "bound %d does not follow from cut %d: the thresholds of hosts with the objective %d add up to %d, and the total is %d",
                 maxObjective + 1,
                 cutIndex,
                 maxObjective,

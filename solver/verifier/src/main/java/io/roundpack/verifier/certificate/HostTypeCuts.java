@@ -19,6 +19,7 @@ import io.roundpack.verifier.VerificationException;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -79,6 +80,11 @@ final class HostTypeCuts {
             case CONFLICT_GROUP -> readConflictGroupCut(cut.getConflictGroup());
             case PRICES -> readPriceCut(cut.getPrices());
             case SUM -> readSumCut(cut.getSum(), records, earlierCuts);
+            case MIN_HOST_COUNT ->
+                new Cut(
+                        BigInteger.valueOf(supply.getMinHostCount()),
+                        Collections.nCopies(capacities.length, BigInteger.ONE),
+                        List.of());
             case KIND_NOT_SET -> throw new VerificationException("the cut has no kind");
         };
     }

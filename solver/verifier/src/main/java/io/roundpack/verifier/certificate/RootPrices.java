@@ -125,6 +125,7 @@ public final class RootPrices {
                         cut.getSum().getCutsList(),
                         "multipliers",
                         cut.getSum().getMultipliersList());
+            case MIN_HOST_COUNT -> ImmutableMap.of("kind", "min_host_count");
             case KIND_NOT_SET -> throw new VerificationException("a cut of the root certificate has no kind");
         };
     }

@@ -16,6 +16,7 @@ import io.roundpack.records.packing.CountProofStep;
 import io.roundpack.records.packing.HostCountStep;
 import io.roundpack.records.packing.HostTypeArgument;
 import io.roundpack.records.packing.HostTypeCut;
+import io.roundpack.records.packing.MinHostCountCut;
 import io.roundpack.records.packing.PlacementRecord;
 import io.roundpack.records.packing.PriceCut;
 import io.roundpack.records.packing.ProblemRecord;
@@ -311,10 +312,11 @@ class HostTypeArgumentsTest {
             }
         }
         argument.addCuts(HostTypeCut.newBuilder().setPrices(prices));
+        argument.addCutsBuilder().setMinHostCount(MinHostCountCut.getDefaultInstance());
         argument.addCutsBuilder()
                 .getSumBuilder()
-                .addAllCuts(List.of(0, 1, 2))
-                .addAllMultipliers(random.longs(3, 0, 5).boxed().toList());
+                .addAllCuts(List.of(0, 1, 2, 3))
+                .addAllMultipliers(random.longs(4, 0, 5).boxed().toList());
         return argument.build();
     }
 

@@ -21,11 +21,13 @@ final class SmallSupplies {
     static Instance generateInstance(Random random) {
         int dimensionCount = 1 + random.nextInt(2);
         List<HostType> types = new ArrayList<>();
+        int maxCost = random.nextBoolean() ? 1 : 7;
         for (int count = random.nextInt(4); count > 0; count--) {
             types.add(new HostType(
                     ImmutableLongArray.copyOf(random.longs(dimensionCount, 0, MAX_CAPACITY + 1)),
                     random.nextInt(4) / 3,
-                    1 + random.nextInt(3)));
+                    1 + random.nextInt(3),
+                    1 + random.nextInt(maxCost)));
         }
         List<BitSet> restrictions = IntStream.range(0, types.isEmpty() ? 0 : random.nextInt(3))
                 .mapToObj(index -> BitSet.valueOf(new long[] {(long) random.nextInt(1 << types.size()) << 1}))
