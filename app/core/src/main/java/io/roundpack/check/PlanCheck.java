@@ -38,7 +38,12 @@ public final class PlanCheck {
     public static void checkFiles(DeliveredPlan delivered) {
         Plan plan = delivered.plan();
         try {
-            Plan parsed = PlanCsv.parsePlacement(PlanCsv.formatPlacement(plan), plan.getWorkload());
+            Plan parsed = PlanCsv.parsePlacement(
+                    PlanCsv.formatPlacement(plan),
+                    plan.getWorkload().toleratesFailure()
+                            ? Optional.of(PlanCsv.formatRestarts(plan))
+                            : Optional.empty(),
+                    plan.getWorkload());
             PlacementAudit.checkPlan(parsed);
             delivered
                     .moves()

@@ -38,7 +38,8 @@ public final class ResultFiles {
             PlanCsv.MIGRATIONS_FILE_NAME,
             PlanCsv.HOSTS_FILE_NAME,
             NextHostsCsv.FILE_NAME,
-            PlanCsv.UNPLANNED_FILE_NAME);
+            PlanCsv.UNPLANNED_FILE_NAME,
+            PlanCsv.RESTARTS_FILE_NAME);
 
     private final OutputDirectory directory;
     private final ReportFormatter reportFormatter;
@@ -147,6 +148,9 @@ public final class ResultFiles {
         }
         if (!plan.getWorkload().getUnplannedVms().isEmpty()) {
             tables.put(PlanCsv.UNPLANNED_FILE_NAME, PlanCsv.formatUnplannedVms(plan));
+        }
+        if (plan.getWorkload().toleratesFailure()) {
+            tables.put(PlanCsv.RESTARTS_FILE_NAME, PlanCsv.formatRestarts(plan));
         }
         return tables;
     }

@@ -19,7 +19,7 @@ public final class PlanSummary {
 
     /** Returns why the host count includes the hosts of {@link Plan#listKeptEmptyHosts}. */
     public static String labelEmptyHosts(Plan plan) {
-        return HostAction.countsAllHosts(plan.getWorkload(), plan.getHostNames())
+        return HostAction.countsAllHosts(plan.getWorkload(), plan.listActiveHosts())
                 ? "Empty hosts that are counted because the plan adds a host"
                 : "Empty hosts that a rule keeps on, included in the count";
     }

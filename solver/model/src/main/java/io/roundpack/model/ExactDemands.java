@@ -68,7 +68,10 @@ public final class ExactDemands {
                         0, instance.getDemand(item, dimension) - maxVmCount * getMaxError(workload, dimension));
             }
         }
-        return new Instance(instance.copyCapacities(), demands, groups, instance.getHostSupply());
+        Instance relaxed = new Instance(instance.copyCapacities(), demands, groups, instance.getHostSupply());
+        return instance.getFailureRules()
+                .map(rules -> relaxed.withFailureRules(FailureRuleBuilder.relaxRules(workload, rules)))
+                .orElse(relaxed);
     }
 
     /**
@@ -165,7 +168,10 @@ public final class ExactDemands {
      * #fitItems}. Only a placement keeps other demands away from them: a move or a restart may use the headroom.
      */
     public static BitSet findLoweredItems(Workload workload) {
-        Instance instance = workload.getInstance();
+        return findLoweredItems(workload, workload.getInstance());
+    }
+
+    static BitSet findLoweredItems(Workload workload, Instance instance) {
         BitSet items = new BitSet();
         int[] pinnedHosts = workload.computePinnedItemHosts();
         for (int vmIndex = 0; vmIndex < workload.getVms().size(); vmIndex++) {

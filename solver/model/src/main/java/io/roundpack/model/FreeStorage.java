@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class FreeStorage {
     private final Workload workload;
 
-    /** The least that is free when a VM arrives or in the final placement. A host that has neither is absent. */
+    /** The least that is free when a VM arrives, in the final placement or after a restart. A host with none of these is absent. */
     private final Map<String, BigDecimal[]> residuals = new HashMap<>();
 
     /** What is free before the first move, beside the stopped VMs of that time. */
@@ -48,6 +48,14 @@ final class FreeStorage {
                 .collect(groupingBy(plan::getHostOfVm))
                 .forEach((host, indexes) -> lowerResidual(
                         host, indexes.stream().map(workload.getVms()::get).toList(), true));
+        RestartLoads.computePeakLoads(plan).forEach((host, loads) -> {
+            List<Resource> resources = workload.getHostResources(host);
+            BigDecimal[] residual = new BigDecimal[loads.length];
+            Arrays.setAll(
+                    residual,
+                    dimension -> resources.get(dimension).computeLimitQuantity().subtract(loads[dimension]));
+            residuals.merge(host, residual, FreeStorage::selectLeast);
+        });
     }
 
     /**

@@ -24,6 +24,11 @@ final class GroupMembers {
     /** The anti-affinity groups of the VMs that arrive on each host. */
     private final SetMultimap<String, String> arrivedGroups = HashMultimap.create();
 
+    private final SetMultimap<String, FailureDomain> domainsBySpreadGroup = HashMultimap.create();
+
+    /** The domains that a member of each spread group enters. */
+    private final SetMultimap<String, FailureDomain> enteredDomains = HashMultimap.create();
+
     /** {@code targetHosts} are those to which a stopped VM can be relocated. */
     GroupMembers(Plan plan, Iterable<String> targetHosts) {
         workload = plan.getWorkload();
@@ -33,6 +38,13 @@ final class GroupMembers {
             Vm vm = vms.get(vmIndex);
             String host = plan.getHostOfVm(vmIndex);
             addMember(vm.affinityGroup(), vm.antiAffinityGroups(), host);
+            for (String group : vm.spreadGroups()) {
+                FailureDomain domain = workload.getFailureDomain(host);
+                domainsBySpreadGroup.put(group, domain);
+                if (vm.currentHost() == null || !domain.equals(workload.getFailureDomain(vm.currentHost()))) {
+                    enteredDomains.put(group, domain);
+                }
+            }
             if (!host.equals(vm.currentHost())) {
                 arrivedGroups.putAll(host, vm.antiAffinityGroups());
                 if (vm.currentHost() != null && vm.affinityGroup() != null) {
@@ -45,7 +57,13 @@ final class GroupMembers {
     /** Returns whether the moves violate a group of {@code vm} if it stays. */
     boolean isDisplaced(UnplannedVm vm) {
         return departedGroups.containsEntry(vm.host(), vm.affinityGroup())
-                || vm.antiAffinityGroups().stream().anyMatch(group -> arrivedGroups.containsEntry(vm.host(), group));
+                || vm.antiAffinityGroups().stream().anyMatch(group -> arrivedGroups.containsEntry(vm.host(), group))
+                || hasMemberInDomain(enteredDomains, vm, vm.host());
+    }
+
+    private boolean hasMemberInDomain(SetMultimap<String, FailureDomain> domainsByGroup, UnplannedVm vm, String host) {
+        return vm.spreadGroups().stream()
+                .anyMatch(group -> domainsByGroup.containsEntry(group, workload.getFailureDomain(host)));
     }
 
     /** Returns whether the required labels and the allowed hosts of {@code vm} admit {@code host}. */
@@ -60,12 +78,14 @@ final class GroupMembers {
         return acceptsVm(vm, host)
                 && (requiredHosts.isEmpty() || requiredHosts.contains(host))
                 && vm.antiAffinityGroups().stream()
-                        .noneMatch(group -> hostsByAntiAffinityGroup.containsEntry(group, host));
+                        .noneMatch(group -> hostsByAntiAffinityGroup.containsEntry(group, host))
+                && !hasMemberInDomain(domainsBySpreadGroup, vm, host);
     }
 
     void addVm(UnplannedVm vm, String host) {
         if (targetHosts.contains(host)) {
             addMember(vm.affinityGroup(), vm.antiAffinityGroups(), host);
+            vm.spreadGroups().forEach(group -> domainsBySpreadGroup.put(group, workload.getFailureDomain(host)));
         }
     }
 
@@ -73,6 +93,7 @@ final class GroupMembers {
     void removeVm(UnplannedVm vm, String host) {
         hostsByAffinityGroup.remove(vm.affinityGroup(), host);
         vm.antiAffinityGroups().forEach(group -> hostsByAntiAffinityGroup.remove(group, host));
+        vm.spreadGroups().forEach(group -> domainsBySpreadGroup.remove(group, workload.getFailureDomain(host)));
     }
 
     private void addMember(@Nullable String affinityGroup, List<String> antiAffinityGroups, String host) {

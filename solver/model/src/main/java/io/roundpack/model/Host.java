@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param labels entries such as {@code licence=oracle}, which are compared exactly
  * @param keepOn whether the host is on after every plan, unless it accepts no VMs
  * @param cost what the host costs while it is on, or null if that is not stated
+ * @param failureDomain the name of its rack, enclosure or room; empty if that is not stated
  */
 public record Host(
         String name,
@@ -20,7 +21,8 @@ public record Host(
         List<BigDecimal> capacities,
         Set<String> labels,
         boolean keepOn,
-        @Nullable BigDecimal cost) {
+        @Nullable BigDecimal cost,
+        String failureDomain) {
     /** In the order in which a plan prefers empty hosts. */
     public enum State {
         ON,
@@ -42,7 +44,7 @@ public record Host(
     }
 
     public Host(String name, State state, List<BigDecimal> capacities, Set<String> labels, boolean keepOn) {
-        this(name, state, capacities, labels, keepOn, null);
+        this(name, state, capacities, labels, keepOn, null, "");
     }
 
     public Host(String name, State state, List<BigDecimal> capacities) {
@@ -58,23 +60,27 @@ public record Host(
     }
 
     public Host withState(State newState) {
-        return new Host(name, newState, capacities, labels, keepOn, cost);
+        return new Host(name, newState, capacities, labels, keepOn, cost, failureDomain);
     }
 
     public Host withCapacities(List<BigDecimal> newCapacities) {
-        return new Host(name, state, newCapacities, labels, keepOn, cost);
+        return new Host(name, state, newCapacities, labels, keepOn, cost, failureDomain);
     }
 
     public Host withLabels(Set<String> newLabels) {
-        return new Host(name, state, capacities, newLabels, keepOn, cost);
+        return new Host(name, state, capacities, newLabels, keepOn, cost, failureDomain);
     }
 
     public Host withKeepOn(boolean newKeepOn) {
-        return new Host(name, state, capacities, labels, newKeepOn, cost);
+        return new Host(name, state, capacities, labels, newKeepOn, cost, failureDomain);
     }
 
     public Host withCost(@Nullable BigDecimal newCost) {
-        return new Host(name, state, capacities, labels, keepOn, newCost);
+        return new Host(name, state, capacities, labels, keepOn, newCost, failureDomain);
+    }
+
+    public Host withFailureDomain(String newFailureDomain) {
+        return new Host(name, state, capacities, labels, keepOn, cost, newFailureDomain);
     }
 
     /** Returns whether the host counts among a plan's hosts even without VMs. */

@@ -56,9 +56,9 @@ public record HostAction(String hostName, Kind kind) {
         return Math.max(names.size(), workload.getMinHostCount());
     }
 
-    /** Returns whether the hosts differ, and one of {@code usedHosts} does not exist. */
+    /** Returns whether the hosts differ or have failure rules, and one of {@code usedHosts} does not exist. */
     public static boolean countsAllHosts(Workload workload, List<String> usedHosts) {
-        return !workload.hasIdenticalHosts()
+        return (!workload.hasIdenticalHosts() || workload.hasFailureRules())
                 && usedHosts.stream().anyMatch(name -> workload.findHostIndex(name) == Workload.NO_HOST);
     }
 

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param overcommit factors such as {@code 4}
  * @param headroom fractions such as {@code 10%}, or quantities such as {@code 2GiB}
  * @param minHosts the hosts of each cluster that stay on, with or without VMs, apart from the spare ones
+ * @param toleratedFailures 1 if the VMs of any one host must be able to restart on the others, and otherwise 0
  * @param decimalMark null to derive it from the file's numbers
  */
 public record InputOptions(
@@ -24,6 +25,7 @@ public record InputOptions(
         Map<String, String> headroom,
         int spareHosts,
         int minHosts,
+        int toleratedFailures,
         @Nullable DecimalMark decimalMark,
         ReadOptions reading) {
 
@@ -48,54 +50,148 @@ public record InputOptions(
         if (minHosts < 0) {
             throw new BadInputException("--min-hosts (" + minHosts + ") must not be negative.");
         }
+        checkToleratedFailures("--tolerate-failures", toleratedFailures);
+    }
+
+    /** Throws a {@link BadInputException} that names {@code option} unless {@code failureCount} is supported. */
+    public static void checkToleratedFailures(String option, int failureCount) {
+        if (failureCount != 0 && failureCount != 1) {
+            throw new BadInputException(option + " (" + failureCount + ") must be 0 or 1.");
+        }
     }
 
     public static InputOptions forHost(Map<String, String> host) {
-        return new InputOptions(host, Map.of(), Map.of(), Map.of(), Map.of(), 0, 0, null, ReadOptions.DEFAULT);
+        return new InputOptions(host, Map.of(), Map.of(), Map.of(), Map.of(), 0, 0, 0, null, ReadOptions.DEFAULT);
     }
 
     public InputOptions withHost(Map<String, String> newHost) {
         return new InputOptions(
-                newHost, columns, units, overcommit, headroom, spareHosts, minHosts, decimalMark, reading);
+                newHost,
+                columns,
+                units,
+                overcommit,
+                headroom,
+                spareHosts,
+                minHosts,
+                toleratedFailures,
+                decimalMark,
+                reading);
     }
 
     public InputOptions withColumns(Map<String, String> newColumns) {
         return new InputOptions(
-                host, newColumns, units, overcommit, headroom, spareHosts, minHosts, decimalMark, reading);
+                host,
+                newColumns,
+                units,
+                overcommit,
+                headroom,
+                spareHosts,
+                minHosts,
+                toleratedFailures,
+                decimalMark,
+                reading);
     }
 
     public InputOptions withUnits(Map<String, String> newUnits) {
         return new InputOptions(
-                host, columns, newUnits, overcommit, headroom, spareHosts, minHosts, decimalMark, reading);
+                host,
+                columns,
+                newUnits,
+                overcommit,
+                headroom,
+                spareHosts,
+                minHosts,
+                toleratedFailures,
+                decimalMark,
+                reading);
     }
 
     public InputOptions withOvercommit(Map<String, String> newOvercommit) {
         return new InputOptions(
-                host, columns, units, newOvercommit, headroom, spareHosts, minHosts, decimalMark, reading);
+                host,
+                columns,
+                units,
+                newOvercommit,
+                headroom,
+                spareHosts,
+                minHosts,
+                toleratedFailures,
+                decimalMark,
+                reading);
     }
 
     public InputOptions withHeadroom(Map<String, String> newHeadroom) {
         return new InputOptions(
-                host, columns, units, overcommit, newHeadroom, spareHosts, minHosts, decimalMark, reading);
+                host,
+                columns,
+                units,
+                overcommit,
+                newHeadroom,
+                spareHosts,
+                minHosts,
+                toleratedFailures,
+                decimalMark,
+                reading);
     }
 
     public InputOptions withSpareHosts(int newSpareHosts) {
         return new InputOptions(
-                host, columns, units, overcommit, headroom, newSpareHosts, minHosts, decimalMark, reading);
+                host,
+                columns,
+                units,
+                overcommit,
+                headroom,
+                newSpareHosts,
+                minHosts,
+                toleratedFailures,
+                decimalMark,
+                reading);
     }
 
     public InputOptions withMinHosts(int newMinHosts) {
         return new InputOptions(
-                host, columns, units, overcommit, headroom, spareHosts, newMinHosts, decimalMark, reading);
+                host,
+                columns,
+                units,
+                overcommit,
+                headroom,
+                spareHosts,
+                newMinHosts,
+                toleratedFailures,
+                decimalMark,
+                reading);
+    }
+
+    public InputOptions withToleratedFailures(int failureCount) {
+        return new InputOptions(
+                host, columns, units, overcommit, headroom, spareHosts, minHosts, failureCount, decimalMark, reading);
     }
 
     public InputOptions withDecimalMark(@Nullable DecimalMark newDecimalMark) {
         return new InputOptions(
-                host, columns, units, overcommit, headroom, spareHosts, minHosts, newDecimalMark, reading);
+                host,
+                columns,
+                units,
+                overcommit,
+                headroom,
+                spareHosts,
+                minHosts,
+                toleratedFailures,
+                newDecimalMark,
+                reading);
     }
 
     public InputOptions withReading(ReadOptions newReading) {
         return new InputOptions(
-                host, columns, units, overcommit, headroom, spareHosts, minHosts, decimalMark, newReading);
+                host,
+                columns,
+                units,
+                overcommit,
+                headroom,
+                spareHosts,
+                minHosts,
+                toleratedFailures,
+                decimalMark,
+                newReading);
     }
 }

@@ -76,6 +76,10 @@ public record InputSource(
         return findPolicy().map(ClusterPolicy::minHosts).orElse(options.minHosts());
     }
 
+    public int getToleratedFailureCount() {
+        return findPolicy().map(ClusterPolicy::toleratedFailures).orElse(options.toleratedFailures());
+    }
+
     private Optional<ClusterPolicy> findPolicy() {
         return Optional.ofNullable(cluster).map(options.reading().schema().clusters()::get);
     }

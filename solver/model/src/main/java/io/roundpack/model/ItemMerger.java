@@ -6,10 +6,12 @@ import static io.roundpack.model.BadInputException.quoteText;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,11 @@ final class ItemMerger {
     private static final Object PINNED_ITEMS = new Object();
 
     private record PinnedHost(String name) {}
+
+    private record SpreadGroup(String name) {}
+
+    /** {@code spreadGroups} are the ids of the conflict groups that stand for a spread group of several items. */
+    record Items(Instance instance, Set<Integer> spreadGroups) {}
 
     private ItemMerger() {}
 
@@ -63,7 +70,7 @@ final class ItemMerger {
         return null;
     }
 
-    static Instance createInstance(List<Resource> resources, List<List<Vm>> vmsByItem, HostSupply supply) {
+    static Items createItems(List<Resource> resources, List<List<Vm>> vmsByItem, HostSupply supply) {
         long[] capacities =
                 resources.stream().mapToLong(Resource::computeUsableCapacity).toArray();
         long[][] demands = new long[vmsByItem.size()][capacities.length];
@@ -91,25 +98,42 @@ final class ItemMerger {
             }
         }
         BadInputException.checkNoProblems(problems);
-        return new Instance(capacities, demands, conflictGroups, supply);
+        Instance instance = new Instance(capacities, demands, conflictGroups, supply);
+        Set<Integer> spreadGroups = new HashSet<>();
+        // The ids are consecutive, so they are the indexes of the groups.
+        groupIds.forEach((group, id) -> {
+            if (group instanceof SpreadGroup && instance.getConflictGroups().getSize(id) > 1) {
+                spreadGroups.add(id);
+            }
+        });
+        return new Items(instance, spreadGroups);
     }
 
     private static List<Object> mergeConflictGroups(List<Vm> members, List<String> problems) {
         if (members.size() == 1
                 && !members.get(0).pinned()
-                && members.get(0).antiAffinityGroups().isEmpty()) {
+                && members.get(0).antiAffinityGroups().isEmpty()
+                && members.get(0).spreadGroups().isEmpty()) {
             return List.of();
         }
-        Map<String, List<Vm>> membersByGroup = new LinkedHashMap<>();
+        Map<Object, List<Vm>> membersByGroup = new LinkedHashMap<>();
         for (Vm vm : members) {
             for (String group : vm.antiAffinityGroups()) {
                 membersByGroup.computeIfAbsent(group, key -> new ArrayList<>()).add(vm);
             }
+            for (String group : vm.spreadGroups()) {
+                membersByGroup
+                        .computeIfAbsent(new SpreadGroup(group), key -> new ArrayList<>())
+                        .add(vm);
+            }
         }
         membersByGroup.forEach((group, separated) -> {
             if (separated.size() > 1) {
-                problems.add(describeCause(members, separated) + ", but anti_affinity_group " + quoteText(group)
-                        + " requires separate hosts for them.");
+                problems.add(describeCause(members, separated) + ", but "
+                        + (group instanceof SpreadGroup spread
+                                ? "spread_group " + quoteText(spread.name()) + " requires separate failure domains"
+                                : "anti_affinity_group " + quoteText(group.toString()) + " requires separate hosts")
+                        + " for them.");
             }
         });
         List<Object> groups = new ArrayList<>(membersByGroup.keySet());

@@ -12,11 +12,13 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A feasible placement in the planner's terms: a named host for each VM, and what changes from the current hosts. */
@@ -24,6 +26,11 @@ public final class Plan {
     private final Workload workload;
     private final List<String> hostByVm;
     private final List<String> hostNames;
+    /** Empty unless a failure must be tolerated. */
+    private final List<Optional<String>> restartHostByVm;
+    /** Those of {@link #hostNames}, then the hosts that are only the target of restarts. */
+    private final List<String> activeHosts;
+
     private final Placement placement;
     private final int hostCount;
 
@@ -44,6 +51,8 @@ public final class Plan {
         this.workload = plan.workload;
         this.hostByVm = plan.hostByVm;
         this.hostNames = plan.hostNames;
+        this.restartHostByVm = plan.restartHostByVm;
+        this.activeHosts = plan.activeHosts;
         this.placement = plan.placement;
         this.hostCount = plan.hostCount;
         this.orderedMigrations = orderedMigrations;
@@ -55,18 +64,39 @@ public final class Plan {
      * @throws BadInputException if the plan violates a capacity, a group, a pin, a rule on hosts or a host state
      */
     public Plan(Workload workload, List<String> hostByVm) {
+        this(workload, hostByVm, List.of());
+    }
+
+    /**
+     * As {@link #Plan(Workload, List)}, for any workload.
+     *
+     * @param restartHostByVm where each VM restarts if its host fails, which is absent for the VMs that a pin exempts; empty unless
+     *     the workload {@linkplain Workload#toleratesFailure tolerates a failure}
+     */
+    public Plan(Workload workload, List<String> hostByVm, List<Optional<String>> restartHostByVm) {
+        int restartCount = workload.toleratesFailure() ? hostByVm.size() : 0;
+        if (restartHostByVm.size() != restartCount) {
+            throw new BadInputException("the plan has restart hosts for " + restartHostByVm.size()
+                    + " VMs, but --tolerate-failures requires them for " + restartCount + ".");
+        }
         this.workload = workload;
+        this.restartHostByVm = List.copyOf(restartHostByVm);
         this.hostByVm = List.copyOf(hostByVm);
         this.hostNames = List.copyOf(new LinkedHashSet<>(hostByVm));
+        this.activeHosts = Stream.concat(
+                        hostNames.stream(), restartHostByVm.stream().flatMap(Optional::stream))
+                .distinct()
+                .toList();
         this.orderedMigrations = null;
         this.unplannedActions = Suppliers.memoize(() -> List.copyOf(UnplannedAction.listActions(this)));
         checkHostRules(workload, hostByVm);
-        this.placement = createPlacement(workload, hostByVm);
+        Placement itemPlacement = createPlacement(workload, hostByVm);
+        this.placement = workload.hasFailureRules() ? assignHosts(itemPlacement) : itemPlacement;
         placement.findViolation(workload.getInstance()).ifPresent(violation -> {
             throw new BadInputException(describeViolation(violation));
         });
         ExactDemands.checkLoads(workload, hostByVm);
-        this.hostCount = HostAction.countHosts(workload, hostNames);
+        this.hostCount = HostAction.countHosts(workload, activeHosts);
     }
 
     /** Names the hosts of a solution with {@link #createHostNames}. */
@@ -79,6 +109,21 @@ public final class Plan {
                 workload,
                 IntStream.range(0, workload.getVms().size())
                         .mapToObj(vmIndex -> hostNames.apply(hostByItem[workload.getItemOfVm(vmIndex)]))
+                        .toList());
+    }
+
+    /** Names the hosts and the restart hosts of a solution. Without restart hosts, it suits any workload. */
+    public static Plan fromAssignment(Workload workload, HostAssignment assignment, IntFunction<String> hostNames) {
+        int vmCount = workload.getVms().size();
+        List<String> hostByVm = IntStream.range(0, vmCount)
+                .mapToObj(vmIndex -> hostNames.apply(assignment.getHost(workload.getItemOfVm(vmIndex))))
+                .toList();
+        return new Plan(
+                workload,
+                hostByVm,
+                IntStream.range(0, workload.toleratesFailure() ? vmCount : 0)
+                        .map(vmIndex -> assignment.getRestartHost(workload.getItemOfVm(vmIndex)))
+                        .mapToObj(host -> host < 0 ? Optional.<String>empty() : Optional.of(hostNames.apply(host)))
                         .toList());
     }
 
@@ -138,7 +183,39 @@ public final class Plan {
         return new Placement(labelByItem, label -> workload.getTypeOfHost(workload.findHostIndex(hostByVm.get(label))));
     }
 
+    /** Gives the added hosts the indexes that follow those of {@link Workload#getHosts()}. */
+    private Placement assignHosts(Placement itemPlacement) {
+        Map<String, Integer> indexByName = new HashMap<>();
+        workload.getHosts().forEach(host -> indexByName.put(host.name(), indexByName.size()));
+        activeHosts.forEach(name -> indexByName.putIfAbsent(name, indexByName.size()));
+        int[] hostByItem = new int[itemPlacement.getItemCount()];
+        Arrays.setAll(
+                hostByItem, item -> requireNonNull(indexByName.get(hostNames.get(itemPlacement.getHostOfItem(item)))));
+        int[] restartHostByItem = new int[restartHostByVm.isEmpty() ? 0 : hostByItem.length];
+        for (int vmIndex = 0, itemCount = 0; vmIndex < restartHostByVm.size(); vmIndex++) {
+            int item = workload.getItemOfVm(vmIndex);
+            int host = restartHostByVm.get(vmIndex).map(indexByName::get).orElse(Workload.NO_HOST);
+            if (item == itemCount) {
+                restartHostByItem[itemCount++] = host;
+            } else if (restartHostByItem[item] != host) {
+                throw new BadInputException(workload.describeItem(item) + " has several restart hosts.");
+            }
+        }
+        return Placement.fromAssignment(workload.getInstance(), new HostAssignment(hostByItem, restartHostByItem));
+    }
+
     private String describeViolation(Placement.Violation violation) {
+        if (violation instanceof Placement.SharedDomain shared) {
+            return describeHostOfItem(shared.firstItem()) + " and " + describeHostOfItem(shared.secondItem())
+                    + " violate a spread_group: they have one failure_domain, and hold "
+                    + workload.describeItem(shared.firstItem()) + " and " + workload.describeItem(shared.secondItem())
+                    + ".";
+        }
+        if (violation instanceof Placement.FailedRestart restart) {
+            return "if " + describeHostOfItem(restart.item()) + " fails, " + workload.describeItem(restart.item())
+                    + " has no valid restart: a pinned VM has no restart host, and any other has one that differs"
+                    + " from its host, accepts it, holds no VM of its anti_affinity_group and has room.";
+        }
         if (violation instanceof Placement.Overload overload) {
             Resource resource = workload.getHostResources(hostNames.get(placement.getHostOfItem(overload.item())))
                     .get(overload.dimension());
@@ -148,7 +225,8 @@ public final class Plan {
         }
         // Named hosts that passed checkHostRules neither bar an item nor exceed the count of their type.
         Placement.Conflict conflict = (Placement.Conflict) violation;
-        return describeHostOfItem(conflict.firstItem()) + " violates an anti_affinity_group: it holds both "
+        return describeHostOfItem(conflict.firstItem()) + " violates an anti_affinity_group"
+                + (workload.hasFailureRules() ? " or a spread_group" : "") + ": it holds both "
                 + workload.describeItem(conflict.firstItem()) + " and " + workload.describeItem(conflict.secondItem())
                 + ".";
     }
@@ -193,6 +271,16 @@ public final class Plan {
 
     public String getHostOfVm(int vmIndex) {
         return hostByVm.get(vmIndex);
+    }
+
+    /** Returns the host on which a VM restarts if its own fails. There is none if a pin exempts it, or no failure is tolerated. */
+    public Optional<String> findRestartHost(int vmIndex) {
+        return restartHostByVm.isEmpty() ? Optional.empty() : restartHostByVm.get(vmIndex);
+    }
+
+    /** Returns the hosts that run a VM or are the target of a restart. Those of {@link #getHostNames} come first. */
+    public List<String> listActiveHosts() {
+        return activeHosts;
     }
 
     /** Returns an index of {@link #getHostNames}. */
@@ -256,7 +344,7 @@ public final class Plan {
     public List<HostAction> listHostActions() {
         return HostAction.listActions(
                 workload,
-                hostNames,
+                activeHosts,
                 listMigrations().stream().map(Migration::toHost).toList());
     }
 

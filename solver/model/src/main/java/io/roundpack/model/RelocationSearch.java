@@ -141,7 +141,9 @@ final class RelocationSearch {
                 .filter(host -> groups.allowsHost(vm, host))
                 .forEach(host -> reservations.add(new Reservation(host, /* isTarget= */ true)));
         if (!requiresTarget
-                && (vm.affinityGroup() != null || !vm.antiAffinityGroups().isEmpty())) {
+                && (vm.affinityGroup() != null
+                        || !vm.antiAffinityGroups().isEmpty()
+                        || !vm.spreadGroups().isEmpty())) {
             candidateHosts.forEach(host -> reservations.add(new Reservation(host, /* isTarget= */ false)));
         }
         return reservations;

@@ -42,6 +42,7 @@ final class RestartSearch {
     private final long[][] freeCapacities;
 
     private final int[] hostByItem;
+    private final Set<Integer> spreadGroups;
     /** The hosts of each large conflict group. */
     private final Map<Integer, BitSet> hostsByGroup = new HashMap<>();
 
@@ -53,6 +54,8 @@ final class RestartSearch {
     private RestartSearch(Plan plan, int[] pinnedHosts) {
         workload = plan.getWorkload();
         instance = workload.getInstance();
+        spreadGroups =
+                instance.getFailureRules().map(FailureRules::getSpreadGroups).orElse(Set.of());
         Set<String> hostNames = new LinkedHashSet<>(plan.getHostNames());
         Stream.of(HostAction.Kind.KEEP, HostAction.Kind.SPARE, HostAction.Kind.POWER_ON, HostAction.Kind.ADD)
                 .map(plan::listHosts)
@@ -136,6 +139,14 @@ final class RestartSearch {
 
     static HostFailures analyzeFailures(Plan plan) {
         int[] pinnedHosts = plan.getWorkload().computePinnedItemHosts();
+        int pinnedHostCount = (int) Arrays.stream(pinnedHosts)
+                .filter(host -> host != Workload.NO_HOST)
+                .distinct()
+                .count();
+        if (plan.getWorkload().toleratesFailure()) {
+            // The plan has a checked restart for every host.
+            return new HostFailures(plan.getHostCount(), List.of(), List.of(), pinnedHostCount);
+        }
         List<String> unabsorbedHosts = new ArrayList<>();
         List<String> undecidedHosts = new ArrayList<>();
         RestartSearch search = new RestartSearch(plan, pinnedHosts);
@@ -149,10 +160,7 @@ final class RestartSearch {
                 plan.getHostCount() - unabsorbedHosts.size() - undecidedHosts.size(),
                 List.copyOf(unabsorbedHosts),
                 List.copyOf(undecidedHosts),
-                (int) Arrays.stream(pinnedHosts)
-                        .filter(host -> host != Workload.NO_HOST)
-                        .distinct()
-                        .count());
+                pinnedHostCount);
     }
 
     /** The items share a host, so none of them conflicts with another. */
@@ -191,11 +199,14 @@ final class RestartSearch {
         return Arrays.copyOf(hosts, count);
     }
 
-    /** Returns the hosts that run a member of one of the groups of {@code item}. */
+    /** Returns the hosts that run a member of one of the groups of {@code item}. A restart ignores spread groups. */
     private BitSet findConflictingHosts(int item) {
         ConflictGroups groups = instance.getConflictGroups();
         BitSet hosts = new BitSet();
         for (int group : groups.copyGroups(item)) {
+            if (spreadGroups.contains(groups.getId(group))) {
+                continue;
+            }
             if (groups.getSize(group) < MIN_BITSET_GROUP_SIZE) {
                 addHosts(group, hosts);
             } else {

@@ -56,7 +56,7 @@ final class RuleConflicts {
      *
      * @throws BadInputException if they contradict each other or the hosts
      */
-    void checkRules(List<UnplannedVm> unplannedVms, int minHostCount) {
+    void checkRules(List<UnplannedVm> unplannedVms, int minHostCount, boolean toleratesFailure) {
         if (!hosts.isEmpty() && minHostCount > openHosts.cardinality()) {
             problems.add("--min-hosts (" + minHostCount + ") exceeds the number of hosts that accept VMs ("
                     + openHosts.cardinality() + (openHosts.isEmpty() ? "" : ": " + formatHosts(openHosts))
@@ -69,6 +69,12 @@ final class RuleConflicts {
         }
         throwProblems();
         checkAntiAffinityGroups();
+        throwProblems();
+        FailureRuleConflicts failureRules = new FailureRuleConflicts(this, hosts, vmsByItem);
+        problems.addAll(failureRules.checkSpreadGroups(unplannedVms));
+        if (toleratesFailure) {
+            problems.addAll(failureRules.checkRestarts(pinnedHosts));
+        }
         throwProblems();
     }
 
@@ -228,7 +234,7 @@ final class RuleConflicts {
     }
 
     /** Returns the hosts that the rules, the pin and the states leave to {@code item}. */
-    private BitSet listCandidates(int item) {
+    BitSet listCandidates(int item) {
         if (pinnedHosts[item] == Workload.NO_HOST) {
             return intersectSets(hostsByItem.get(item), openHosts);
         }
@@ -268,7 +274,8 @@ final class RuleConflicts {
         }
     }
 
-    private boolean isRestricted(int item) {
+    /** Returns whether a rule, a pin or a physical size limits the hosts of {@code item}. */
+    boolean isRestricted(int item) {
         return pinnedHosts[item] != Workload.NO_HOST
                 || !listCandidates(item).equals(openHosts)
                 || vmsByItem.get(item).stream()
@@ -285,7 +292,7 @@ final class RuleConflicts {
         return joinEntries(hosts.stream().map(host -> quoteText(host.name())).toList());
     }
 
-    private String formatHosts(BitSet hostSet) {
+    String formatHosts(BitSet hostSet) {
         return joinEntries(hostSet.stream()
                 .mapToObj(host -> quoteText(hosts.get(host).name()))
                 .toList());

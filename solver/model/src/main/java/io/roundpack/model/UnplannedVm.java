@@ -26,7 +26,8 @@ public record UnplannedVm(
         List<String> antiAffinityGroups,
         boolean pinned,
         Set<String> requiredLabels,
-        Set<String> allowedHosts) {
+        Set<String> allowedHosts,
+        Set<String> spreadGroups) {
     public enum Kind {
         /** A VM that is not running, or a template. Its only demand is storage. */
         STOPPED,
@@ -39,6 +40,7 @@ public record UnplannedVm(
     }
 
     public UnplannedVm {
+        spreadGroups = ImmutableSortedSet.copyOf(spreadGroups);
         requiredLabels = ImmutableSortedSet.copyOf(requiredLabels);
         allowedHosts = ImmutableSortedSet.copyOf(allowedHosts);
         demands = demands.stream().map(Resource::normalizeQuantity).toList();
@@ -55,7 +57,7 @@ public record UnplannedVm(
             @Nullable String affinityGroup,
             List<String> antiAffinityGroups,
             boolean pinned) {
-        this(name, row, kind, host, demands, affinityGroup, antiAffinityGroups, pinned, Set.of(), Set.of());
+        this(name, row, kind, host, demands, affinityGroup, antiAffinityGroups, pinned, Set.of(), Set.of(), Set.of());
     }
 
     /** Creates a VM without rules. */
@@ -74,7 +76,23 @@ public record UnplannedVm(
                 antiAffinityGroups,
                 pinned,
                 newRequiredLabels,
-                newAllowedHosts);
+                newAllowedHosts,
+                spreadGroups);
+    }
+
+    public UnplannedVm withSpreadGroups(Set<String> groups) {
+        return new UnplannedVm(
+                name,
+                row,
+                kind,
+                host,
+                demands,
+                affinityGroup,
+                antiAffinityGroups,
+                pinned,
+                requiredLabels,
+                allowedHosts,
+                groups);
     }
 
     /** Returns the total demand of each host's agents for one resource. */

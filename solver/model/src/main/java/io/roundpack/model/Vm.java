@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param exactDemands the input's quantities, in each resource's unit, if any of {@code demands} is rounded; else empty
  * @param requiredLabels the entries of {@link Host#labels} that its host must have
  * @param allowedHosts the names of the hosts on which it may be; empty for all
+ * @param spreadGroups VMs with a value in common must end in different failure domains
  */
 public record Vm(
         String name,
@@ -30,8 +31,10 @@ public record Vm(
         boolean pinned,
         List<BigDecimal> exactDemands,
         Set<String> requiredLabels,
-        Set<String> allowedHosts) {
+        Set<String> allowedHosts,
+        Set<String> spreadGroups) {
     public Vm {
+        spreadGroups = ImmutableSortedSet.copyOf(spreadGroups);
         requiredLabels = ImmutableSortedSet.copyOf(requiredLabels);
         allowedHosts = ImmutableSortedSet.copyOf(allowedHosts);
         exactDemands = exactDemands.stream().map(Resource::normalizeQuantity).toList();
@@ -56,7 +59,18 @@ public record Vm(
             List<String> antiAffinityGroups,
             @Nullable String currentHost,
             boolean pinned) {
-        this(name, row, demands, affinityGroup, antiAffinityGroups, currentHost, pinned, List.of(), Set.of(), Set.of());
+        this(
+                name,
+                row,
+                demands,
+                affinityGroup,
+                antiAffinityGroups,
+                currentHost,
+                pinned,
+                List.of(),
+                Set.of(),
+                Set.of(),
+                Set.of());
     }
 
     /** Creates a VM that is not pinned. */
@@ -88,7 +102,8 @@ public record Vm(
                 pinned,
                 exactDemands,
                 requiredLabels,
-                allowedHosts);
+                allowedHosts,
+                spreadGroups);
     }
 
     public Vm withHostRules(Set<String> newRequiredLabels, Set<String> newAllowedHosts) {
@@ -102,7 +117,23 @@ public record Vm(
                 pinned,
                 exactDemands,
                 newRequiredLabels,
-                newAllowedHosts);
+                newAllowedHosts,
+                spreadGroups);
+    }
+
+    public Vm withSpreadGroups(Set<String> groups) {
+        return new Vm(
+                name,
+                row,
+                demands,
+                affinityGroup,
+                antiAffinityGroups,
+                currentHost,
+                pinned,
+                exactDemands,
+                requiredLabels,
+                allowedHosts,
+                groups);
     }
 
     public Vm withPin() {
@@ -116,7 +147,8 @@ public record Vm(
                 true,
                 exactDemands,
                 requiredLabels,
-                allowedHosts);
+                allowedHosts,
+                spreadGroups);
     }
 
     public Vm withExactDemands(List<BigDecimal> quantities) {
@@ -130,6 +162,7 @@ public record Vm(
                 pinned,
                 quantities,
                 requiredLabels,
-                allowedHosts);
+                allowedHosts,
+                spreadGroups);
     }
 }

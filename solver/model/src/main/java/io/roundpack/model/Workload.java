@@ -133,11 +133,15 @@ public final class Workload {
             hostsByItem = vmsByItem.stream().map(restrictions::findCommonHosts).toList();
             int[] pinnedHosts = computePinnedItemHosts();
             new RuleConflicts(hosts, sizes, restrictions, vmsByItem, hostsByItem, pinnedHosts)
-                    .checkRules(unplannedVms, getMinHostCount());
+                    .checkRules(unplannedVms, getMinHostCount(), toleratesFailure());
             types = new HostTypes(hosts, sizes, vms, hostsByVm, hostsByItem, pinnedHosts, getMinHostCount());
             smallestSizeLimit = null;
         }
-        instance = ItemMerger.createInstance(resources, vmsByItem, types.getSupply());
+        ItemMerger.Items items = ItemMerger.createItems(resources, vmsByItem, types.getSupply());
+        instance = toleratesFailure() || !items.spreadGroups().isEmpty()
+                ? items.instance()
+                        .withFailureRules(FailureRuleBuilder.buildRules(this, items.instance(), items.spreadGroups()))
+                : items.instance();
         scaledTotals = sumAllDemands(vms, resources.size());
     }
 
@@ -159,7 +163,7 @@ public final class Workload {
         scaledTotals = workload.scaledTotals;
     }
 
-    /** Replaces the description of the input. Its options and its {@link #getMinHostCount} must be the same. */
+    /** Replaces the description of the input. Its options and its cluster's policy must be the same. */
     public Workload withSource(InputSource newSource) {
         return new Workload(this, newSource);
     }
@@ -326,6 +330,23 @@ public final class Workload {
     /** Returns the value of --min-hosts. */
     public int getMinHostCount() {
         return source.getMinHostCount();
+    }
+
+    /** Returns whether the unpinned VMs of any one host must be able to restart on the others. */
+    public boolean toleratesFailure() {
+        return source.getToleratedFailureCount() > 0;
+    }
+
+    /** Returns whether a failure must be tolerated, or a spread group has several VMs to place. */
+    public boolean hasFailureRules() {
+        return instance.getFailureRules().isPresent();
+    }
+
+    public FailureDomain getFailureDomain(String hostName) {
+        int host = findHostIndex(hostName);
+        return host == NO_HOST || hosts.get(host).failureDomain().isEmpty()
+                ? new FailureDomain(hostName, /* isSingleHost= */ true)
+                : new FailureDomain(hosts.get(host).failureDomain(), /* isSingleHost= */ false);
     }
 
     /**

@@ -84,6 +84,7 @@ public final class InputOptionsMixin {
                 parsePairs("--headroom", headroom),
                 spareHostCount,
                 minHostCount,
+                0,
                 decimalMark,
                 reading.toReadOptions());
     }

@@ -156,7 +156,8 @@ public final class TableReader {
                                 rule.pinned(),
                                 List.of(),
                                 rule.requiredLabels(),
-                                rule.allowedHosts()));
+                                rule.allowedHosts(),
+                                Set.of()));
             }
         }
         vmsByCluster.values().forEach(SizeLimits::checkGroupMemberships);

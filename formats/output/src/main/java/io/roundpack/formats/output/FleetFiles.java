@@ -43,7 +43,8 @@ public final class FleetFiles {
             PlanCsv.PLACEMENT_FILE_NAME,
             PlanCsv.MIGRATIONS_FILE_NAME,
             PlanCsv.HOSTS_FILE_NAME,
-            PlanCsv.UNPLANNED_FILE_NAME);
+            PlanCsv.UNPLANNED_FILE_NAME,
+            PlanCsv.RESTARTS_FILE_NAME);
 
     private static final List<String> SUMMED_FIELDS = List.of(
             "hosts",

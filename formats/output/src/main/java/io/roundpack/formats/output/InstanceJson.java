@@ -129,13 +129,18 @@ public final class InstanceJson {
     private static int selectVersion(Workload workload) {
         List<Host> hosts = workload.getHosts();
         boolean hasRules = workload.getMinHostCount() > 0
+                || workload.toleratesFailure()
                 || hosts.stream()
-                        .anyMatch(host -> host.keepOn() || !host.labels().isEmpty())
+                        .anyMatch(host -> host.keepOn()
+                                || !host.failureDomain().isEmpty()
+                                || !host.labels().isEmpty())
                 || workload.getVms().stream()
-                        .anyMatch(vm -> !vm.requiredLabels().isEmpty()
+                        .anyMatch(vm -> !vm.spreadGroups().isEmpty()
+                                || !vm.requiredLabels().isEmpty()
                                 || !vm.allowedHosts().isEmpty())
                 || workload.getUnplannedVms().stream()
-                        .anyMatch(vm -> !vm.requiredLabels().isEmpty()
+                        .anyMatch(vm -> !vm.spreadGroups().isEmpty()
+                                || !vm.requiredLabels().isEmpty()
                                 || !vm.allowedHosts().isEmpty());
         boolean hasOwnSizes = workload.describeHostSizes().isEmpty()
                 && IntStream.range(0, hosts.size())
@@ -228,6 +233,7 @@ public final class InstanceJson {
         fields.put("current_host", vm.currentHost());
         fields.put("pinned", vm.pinned() ? true : null);
         putHostRules(fields, vm.requiredLabels(), vm.allowedHosts());
+        putUnlessDefault(fields, "spread_groups", List.copyOf(vm.spreadGroups()));
         return fields;
     }
 
@@ -244,7 +250,8 @@ public final class InstanceJson {
                 fields.isTrue("pinned"),
                 fields.findNumbers("exact_demands"),
                 Set.copyOf(fields.findTexts("required_labels")),
-                Set.copyOf(fields.findTexts("allowed_hosts")));
+                Set.copyOf(fields.findTexts("allowed_hosts")),
+                Set.copyOf(fields.findTexts("spread_groups")));
     }
 
     static Map<String, Object> formatHost(Host host) {
@@ -254,16 +261,18 @@ public final class InstanceJson {
         putUnlessDefault(fields, "capacities", host.capacities());
         putUnlessDefault(fields, "labels", List.copyOf(host.labels()));
         putUnlessDefault(fields, "keep_on", host.keepOn());
+        putUnlessDefault(fields, "failure_domain", Strings.emptyToNull(host.failureDomain()));
         return fields;
     }
 
     static Host parseHost(JsonFields fields) {
         return new Host(
-                fields.getText("name"),
-                Host.State.valueOf(Ascii.toUpperCase(fields.getText("state"))),
-                fields.findNumbers("capacities"),
-                Set.copyOf(fields.findTexts("labels")),
-                fields.isTrue("keep_on"));
+                        fields.getText("name"),
+                        Host.State.valueOf(Ascii.toUpperCase(fields.getText("state"))),
+                        fields.findNumbers("capacities"),
+                        Set.copyOf(fields.findTexts("labels")),
+                        fields.isTrue("keep_on"))
+                .withFailureDomain(Strings.nullToEmpty(fields.findText("failure_domain")));
     }
 
     private static Map<String, Object> formatUnplannedVm(UnplannedVm vm) {
@@ -277,6 +286,7 @@ public final class InstanceJson {
         putUnlessDefault(fields, "anti_affinity_groups", vm.antiAffinityGroups());
         putUnlessDefault(fields, "pinned", vm.pinned());
         putHostRules(fields, vm.requiredLabels(), vm.allowedHosts());
+        putUnlessDefault(fields, "spread_groups", List.copyOf(vm.spreadGroups()));
         return fields;
     }
 
@@ -291,6 +301,7 @@ public final class InstanceJson {
                 fields.findTexts("anti_affinity_groups"),
                 fields.isTrue("pinned"),
                 Set.copyOf(fields.findTexts("required_labels")),
-                Set.copyOf(fields.findTexts("allowed_hosts")));
+                Set.copyOf(fields.findTexts("allowed_hosts")),
+                Set.copyOf(fields.findTexts("spread_groups")));
     }
 }

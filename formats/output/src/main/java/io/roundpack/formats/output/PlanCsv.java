@@ -21,6 +21,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVFormat;
@@ -37,10 +38,12 @@ public final class PlanCsv {
     public static final String MIGRATIONS_FILE_NAME = "migrations.csv";
     public static final String HOSTS_FILE_NAME = "hosts.csv";
     public static final String UNPLANNED_FILE_NAME = "unplanned.csv";
+    public static final String RESTARTS_FILE_NAME = "restarts.csv";
 
     private static final CSVFormat FORMAT =
             CSVFormat.DEFAULT.builder().setRecordSeparator('\n').get();
     private static final List<String> PLACEMENT_HEADER = List.of("name", "host");
+    private static final List<String> RESTARTS_HEADER = List.of("name", "host", "restart_host");
     private static final List<String> MIGRATIONS_HEADER = List.of("name", "from_host", "to_host", "step");
     private static final String CELL_START = "(?<![^;\\t\\r\\n])";
     private static final Pattern FORMULA_START = Pattern.compile(CELL_START + "(?=[=+\\-@'])");
@@ -54,6 +57,19 @@ public final class PlanCsv {
                 PLACEMENT_HEADER,
                 IntStream.range(0, vms.size())
                         .mapToObj(vmIndex -> List.of(vms.get(vmIndex).name(), plan.getHostOfVm(vmIndex)))
+                        .toList());
+    }
+
+    /** Lists every VM with the host on which it restarts if its own fails. That cell is empty if a pin exempts the VM. */
+    public static byte[] formatRestarts(Plan plan) {
+        List<Vm> vms = plan.getWorkload().getVms();
+        return formatTable(
+                RESTARTS_HEADER,
+                IntStream.range(0, vms.size())
+                        .mapToObj(vmIndex -> List.of(
+                                vms.get(vmIndex).name(),
+                                plan.getHostOfVm(vmIndex),
+                                plan.findRestartHost(vmIndex).orElse("")))
                         .toList());
     }
 
@@ -185,6 +201,11 @@ public final class PlanCsv {
      * @throws BadInputException unless it assigns each VM of {@code workload} exactly once and is feasible
      */
     public static Plan parsePlacement(byte[] content, Workload workload) {
+        return parsePlacement(content, Optional.empty(), workload);
+    }
+
+    /** As {@link #parsePlacement(byte[], Workload)}, with the content of restarts.csv if the workload tolerates a failure. */
+    public static Plan parsePlacement(byte[] content, Optional<byte[]> restarts, Workload workload) {
         try (CSVParser parser = CSVParser.parse(new String(content, UTF_8), FORMAT)) {
             Map<String, String> hostByName = parseAssignments(parser.getRecords());
             List<String> hostByVm = new ArrayList<>();
@@ -199,10 +220,38 @@ public final class PlanCsv {
                 throw new BadInputException(
                         "VM " + quoteText(hostByName.keySet().iterator().next()) + " is not in the instance.");
             }
-            return new Plan(workload, hostByVm);
+            return new Plan(
+                    workload,
+                    hostByVm,
+                    restarts.isEmpty() ? List.of() : parseRestarts(restarts.get(), workload, hostByVm));
         } catch (IOException | UncheckedIOException | BadInputException e) {
-            throw new BadInputException(PLACEMENT_FILE_NAME + ": " + e.getMessage(), e);
+            throw new BadInputException(
+                    PLACEMENT_FILE_NAME + (restarts.isEmpty() ? "" : " or " + RESTARTS_FILE_NAME) + ": "
+                            + e.getMessage(),
+                    e);
         }
+    }
+
+    private static List<Optional<String>> parseRestarts(byte[] content, Workload workload, List<String> hostByVm)
+            throws IOException {
+        List<List<String>> rows = parseTable(content);
+        if (rows.size() != hostByVm.size() + 1 || !rows.get(0).equals(RESTARTS_HEADER)) {
+            throw new BadInputException("the restarts must have the header "
+                    + quoteText(String.join(",", RESTARTS_HEADER)) + " and " + hostByVm.size() + " rows.");
+        }
+        List<Optional<String>> restartHosts = new ArrayList<>();
+        for (Vm vm : workload.getVms()) {
+            List<String> expected = List.of(vm.name(), hostByVm.get(restartHosts.size()));
+            List<String> row = rows.get(restartHosts.size() + 1);
+            if (row.size() != RESTARTS_HEADER.size()
+                    || !row.subList(0, expected.size()).equals(expected)) {
+                throw BadInputException.forRow(
+                        restartHosts.size() + 2,
+                        "the restart must be " + quoteText(String.join(",", expected)) + " and a restart_host.");
+            }
+            restartHosts.add(Optional.of(row.get(expected.size())).filter(host -> !host.isEmpty()));
+        }
+        return restartHosts;
     }
 
     private static Map<String, String> parseAssignments(List<CSVRecord> records) {

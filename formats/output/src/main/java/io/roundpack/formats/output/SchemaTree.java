@@ -124,7 +124,8 @@ public final class SchemaTree {
                 policy.getChild("overcommit").getTextMap(),
                 policy.getChild("headroom").getTextMap(),
                 policy.getChild("min_hosts").findCount(),
-                policy.getChild("spare_hosts").findCount());
+                policy.getChild("spare_hosts").findCount(),
+                null);
     }
 
     /** A missing node has the empty text, which is also an empty mapping and an empty list. */

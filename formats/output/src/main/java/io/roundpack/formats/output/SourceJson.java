@@ -113,6 +113,7 @@ final class SourceJson {
         fields.put("headroom", options.headroom());
         fields.put("spare_hosts", options.spareHosts());
         putUnlessDefault(fields, "min_hosts", options.minHosts());
+        putUnlessDefault(fields, "tolerate_failures", options.toleratedFailures());
         putUnlessDefault(fields, "decimal_mark", options.decimalMark());
         ReadOptions reading = options.reading();
         putUnlessDefault(fields, "sheet", reading.sheet());
@@ -175,6 +176,7 @@ final class SourceJson {
                 fields.getTextMap("headroom"),
                 fields.getNumber("spare_hosts").intValueExact(),
                 fields.findCount("min_hosts"),
+                fields.findCount("tolerate_failures"),
                 decimalMark == null ? null : InputOptions.DecimalMark.valueOf(decimalMark),
                 new ReadOptions(
                         fields.findText("sheet"),

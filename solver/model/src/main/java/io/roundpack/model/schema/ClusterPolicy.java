@@ -1,6 +1,7 @@
 package io.roundpack.model.schema;
 
 import com.google.common.collect.ImmutableMap;
+import io.roundpack.model.InputOptions;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -14,9 +15,13 @@ public record ClusterPolicy(
         Map<String, String> overcommit,
         Map<String, String> headroom,
         @Nullable Integer minHosts,
-        @Nullable Integer spareHosts) {
+        @Nullable Integer spareHosts,
+        @Nullable Integer toleratedFailures) {
     public ClusterPolicy {
         overcommit = ImmutableMap.copyOf(overcommit);
         headroom = ImmutableMap.copyOf(headroom);
+        if (toleratedFailures != null) {
+            InputOptions.checkToleratedFailures("tolerate_failures", toleratedFailures);
+        }
     }
 }

@@ -27,6 +27,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -65,7 +66,9 @@ public record AuditedOutput(Plan plan, Manifest manifest, int lowerBound) {
                 RESULT_FILE_NAME,
                 result.fields().get("cause"));
         AuditedOutput output = new AuditedOutput(
-                parsePlan(instanceJson, placementCsv), run.manifests().get(round), result.getCount("lower_bound"));
+                parsePlan(directory, instanceJson, placementCsv),
+                run.manifests().get(round),
+                result.getCount("lower_bound"));
         checkInstance(output.plan.getWorkload(), run);
         PlacementAudit.checkPlan(output.plan);
         result.checkField(
@@ -106,9 +109,18 @@ public record AuditedOutput(Plan plan, Manifest manifest, int lowerBound) {
     }
 
     /** Parsing re-derives the items from the VMs and the policy, and checks every capacity and affinity rule. */
-    private static Plan parsePlan(byte[] instanceJson, byte[] placementCsv) {
+    private static Plan parsePlan(Path directory, byte[] instanceJson, byte[] placementCsv) throws IOException {
         try {
-            return PlanCsv.parsePlacement(placementCsv, InstanceJson.parseWorkload(instanceJson));
+            Workload workload = InstanceJson.parseWorkload(instanceJson);
+            boolean hasRestarts = workload.toleratesFailure();
+            checkCondition(
+                    hasRestarts || Files.notExists(directory.resolve(PlanCsv.RESTARTS_FILE_NAME)),
+                    "%s exists, but the input tolerates no failure",
+                    PlanCsv.RESTARTS_FILE_NAME);
+            return PlanCsv.parsePlacement(
+                    placementCsv,
+                    hasRestarts ? Optional.of(readFile(directory, PlanCsv.RESTARTS_FILE_NAME)) : Optional.empty(),
+                    workload);
         } catch (BadInputException e) {
             throw new VerificationException(e, "invalid file");
         }
@@ -122,6 +134,7 @@ public record AuditedOutput(Plan plan, Manifest manifest, int lowerBound) {
                 "%s differs from the problem that the ledger solves",
                 InstanceJson.FILE_NAME);
         HostSupplyAudit.checkSupply(workload, solved);
+        FailureRulesAudit.checkRules(workload, solved);
     }
 
     private void checkResult(JsonRecord result, AuditedRun run) {

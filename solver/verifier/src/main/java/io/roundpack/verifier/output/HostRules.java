@@ -2,6 +2,7 @@ package io.roundpack.verifier.output;
 
 import static io.roundpack.model.BadInputException.quoteText;
 
+import io.roundpack.model.FailureDomain;
 import io.roundpack.model.Host;
 import io.roundpack.model.Resource;
 import io.roundpack.model.UnplannedVm;
@@ -89,6 +90,13 @@ final class HostRules {
     /** Returns the resources of a host with its own capacities and agents. Hosts of one size share one list. */
     List<Resource> getResources(String host) {
         return resourcesByHost.getOrDefault(host, workload.getResources());
+    }
+
+    /** A host without a failure_domain, such as an added one, shares its domain with no other. */
+    FailureDomain getDomain(String hostName) {
+        Host host = hostsByName.get(hostName);
+        boolean isSingleHost = host == null || host.failureDomain().isEmpty();
+        return new FailureDomain(host == null || isSingleHost ? hostName : host.failureDomain(), isSingleHost);
     }
 
     /** Returns the scaled usable capacity. A host that has none of a resource still holds the VMs that need none. */

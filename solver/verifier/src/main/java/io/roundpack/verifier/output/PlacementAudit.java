@@ -7,6 +7,7 @@ import static io.roundpack.verifier.VerificationException.checkValue;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Sets;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.roundpack.model.Host;
 import io.roundpack.model.HostAction;
 import io.roundpack.model.Plan;
@@ -16,6 +17,7 @@ import io.roundpack.model.Workload;
 import io.roundpack.verifier.VerificationException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -38,13 +40,17 @@ public final class PlacementAudit {
         List<String> hostByVm = IntStream.range(0, workload.getVms().size())
                 .mapToObj(plan::getHostOfVm)
                 .toList();
-        checkValue("the host count", plan.getHostCount(), checkPlacement(workload, hostByVm));
+        checkPlacement(workload, hostByVm);
+        Set<String> activeHosts = new HashSet<>(hostByVm);
+        activeHosts.addAll(RestartAudit.checkRestarts(plan).keySet());
+        checkValue("the host count", plan.getHostCount(), countHosts(workload, activeHosts));
         if (workload.hasCurrentHosts()) {
-            checkHostActions(workload, hostByVm, plan.getHostCount(), plan.listHostActions());
+            checkHostActions(workload, activeHosts, plan.getHostCount(), plan.listHostActions());
         }
     }
 
-    /** Checks the host of each VM, and returns the number of hosts that run a VM or that a rule keeps on. */
+    /** Checks the host of each VM, and returns the number of hosts that run a VM or that a rule other than a restart keeps on. */
+    @CanIgnoreReturnValue
     static int checkPlacement(Workload workload, List<String> hostByVm) {
         HostRules rules = new HostRules(workload);
         Set<String> closedHosts = listHosts(workload, host -> !host.acceptsVms());
@@ -75,7 +81,23 @@ public final class PlacementAudit {
                 throw new VerificationException(e, "host " + quoteText(host));
             }
         }
+        checkSpreadGroups(workload, hostByVm, rules);
         return countHosts(workload, vmsByHost.keySet());
+    }
+
+    private static void checkSpreadGroups(Workload workload, List<String> hostByVm, HostRules rules) {
+        Map<List<?>, Vm> vmByGroupAndDomain = new HashMap<>();
+        for (int vmIndex = 0; vmIndex < hostByVm.size(); vmIndex++) {
+            Vm vm = workload.getVms().get(vmIndex);
+            for (String group : vm.spreadGroups()) {
+                Vm other = vmByGroupAndDomain.put(List.of(group, rules.getDomain(hostByVm.get(vmIndex))), vm);
+                if (other != null) {
+                    throw new VerificationException(
+                            "VMs %s and %s of spread_group %s are in one failure domain",
+                            quoteText(other.name()), quoteText(vm.name()), quoteText(group));
+                }
+            }
+        }
     }
 
     private static void checkHost(List<Resource> resources, List<Vm> vms) {
@@ -105,26 +127,28 @@ public final class PlacementAudit {
         }
     }
 
-    /** Where hosts differ, a placement that adds one counts all existing hosts, as docs/host-types.md defines. */
+    /** Where hosts differ or have failure rules, a placement that adds one counts all existing hosts, as docs/host-types.md defines. */
     private static int countHosts(Workload workload, Set<String> usedHosts) {
         Set<String> existingHosts = listHosts(workload, Host::acceptsVms);
-        Set<String> keptHosts = workload.hasIdenticalHosts() || existingHosts.containsAll(usedHosts)
-                ? listKeptHosts(workload)
-                : existingHosts;
+        Set<String> keptHosts =
+                (workload.hasIdenticalHosts() && !workload.hasFailureRules()) || existingHosts.containsAll(usedHosts)
+                        ? listKeptHosts(workload)
+                        : existingHosts;
         return Math.max(
                 workload.getMinHostCount(), Sets.union(usedHosts, keptHosts).size());
     }
 
     /** Checks that the hosts that are on after the plan are {@code hostCount} and the spares, and include all that must be. */
-    static void checkHostActions(Workload workload, List<String> hostByVm, int hostCount, List<HostAction> actions) {
+    static void checkHostActions(
+            Workload workload, Collection<String> activeHosts, int hostCount, List<HostAction> actions) {
         Set<String> runningHosts = actions.stream()
                 .filter(action -> STAYING_ON.contains(action.kind()))
                 .map(HostAction::hostName)
                 .collect(Collectors.toSet());
-        for (String host : Sets.union(Set.copyOf(hostByVm), listKeptHosts(workload))) {
+        for (String host : Sets.union(Set.copyOf(activeHosts), listKeptHosts(workload))) {
             if (!runningHosts.contains(host)) {
                 throw new VerificationException(
-                        "host %s runs a VM or is keep_on, but is not on after the plan", quoteText(host));
+                        "host %s runs or restarts a VM or is keep_on, but is not on after the plan", quoteText(host));
             }
         }
         checkValue(

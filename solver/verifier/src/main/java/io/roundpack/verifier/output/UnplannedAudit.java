@@ -12,6 +12,7 @@ import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Streams;
 import io.roundpack.formats.output.PlanCsv;
+import io.roundpack.model.FailureDomain;
 import io.roundpack.model.HostAction;
 import io.roundpack.model.Outcome;
 import io.roundpack.model.Plan;
@@ -44,7 +45,7 @@ public final class UnplannedAudit {
     private final HostRules rules;
     /** The hosts that are powered off or in maintenance after the last move. */
     private final Set<String> emptiedHosts = new HashSet<>();
-    /** The least capacity that is unused when a VM arrives or in the placement, at the host's real size and in the resources' units. */
+    /** The least capacity that is unused when a VM arrives, in the placement or after a restart, at the host's real size and in the resources' units. */
     private final Map<String, BigDecimal[]> residuals = new HashMap<>();
     /** The usable capacity that is left on each spare. It limits only the VMs that are relocated there. */
     private final Map<String, BigDecimal[]> spareResiduals = new HashMap<>();
@@ -61,6 +62,11 @@ public final class UnplannedAudit {
 
     /** The hosts on which a member of each anti-affinity group arrives. */
     private final SetMultimap<String, String> arrivalHostsByGroup = HashMultimap.create();
+
+    private final SetMultimap<String, FailureDomain> domainsBySpreadGroup = HashMultimap.create();
+
+    /** The domains that a member of each spread group enters. */
+    private final SetMultimap<String, FailureDomain> arrivalDomainsByGroup = HashMultimap.create();
 
     /** The relocated VMs that keep their storage on a host that stays on. */
     private final Set<UnplannedVm> lateVms = new HashSet<>();
@@ -107,6 +113,7 @@ public final class UnplannedAudit {
             addMember(
                     vm.affinityGroup(),
                     vm.antiAffinityGroups(),
+                    vm.spreadGroups(),
                     new Member(vm.currentHost(), plan.getHostOfVm(vmIndex)));
         }
         workload.getUnplannedVms().stream()
@@ -121,6 +128,18 @@ public final class UnplannedAudit {
                 BigDecimal peakResidual = resource.computeLimitQuantity()
                         .subtract(loads[dimension].divide(new BigDecimal(resource.scale())));
                 return finalResidual == null ? peakResidual : peakResidual.min(finalResidual[dimension]);
+            });
+            residuals.put(host, residual);
+        });
+        RestartAudit.checkRestarts(plan).forEach((host, loads) -> {
+            BigDecimal[] leastResidual = residuals.get(host);
+            BigDecimal[] residual = new BigDecimal[loads.length];
+            Arrays.setAll(residual, dimension -> {
+                BigDecimal restartResidual = rules.getResources(host)
+                        .get(dimension)
+                        .computeLimitQuantity()
+                        .subtract(loads[dimension]);
+                return leastResidual == null ? restartResidual : restartResidual.min(leastResidual[dimension]);
             });
             residuals.put(host, residual);
         });
@@ -253,7 +272,9 @@ public final class UnplannedAudit {
                 .toList();
         List<String> hosts = filterByLeastDemands(initialResiduals.keySet().stream(), vms);
         for (Collection<UnplannedVm> groupVms : Multimaps.index(
-                        vms, vm -> Arrays.asList(vm.affinityGroup(), vm.antiAffinityGroups(), HostRules.getNeeds(vm)))
+                        vms,
+                        vm -> Arrays.asList(
+                                vm.affinityGroup(), vm.antiAffinityGroups(), vm.spreadGroups(), HostRules.getNeeds(vm)))
                 .asMap()
                 .values()) {
             UnplannedVm firstVm = groupVms.iterator().next();
@@ -288,7 +309,7 @@ public final class UnplannedAudit {
                     "to_host %s violates a group, the required_labels or the allowed_hosts of %s",
                     quoteText(host),
                     quoteText(vm.name()));
-            addMember(vm.affinityGroup(), vm.antiAffinityGroups(), new Member(host, host));
+            addMember(vm.affinityGroup(), vm.antiAffinityGroups(), vm.spreadGroups(), new Member(host, host));
         }
         if (vm.kind() == UnplannedVm.Kind.STOPPED) {
             if (!hasStorage(vm, host)) {
@@ -303,7 +324,15 @@ public final class UnplannedAudit {
         }
     }
 
-    private void addMember(@Nullable String affinityGroup, List<String> antiAffinityGroups, Member member) {
+    private void addMember(
+            @Nullable String affinityGroup, List<String> antiAffinityGroups, Set<String> spreadGroups, Member member) {
+        for (String group : spreadGroups) {
+            FailureDomain domain = rules.getDomain(member.host);
+            domainsBySpreadGroup.put(group, domain);
+            if (member.oldHost == null || !domain.equals(rules.getDomain(member.oldHost))) {
+                arrivalDomainsByGroup.put(group, domain);
+            }
+        }
         if (affinityGroup != null) {
             hostsByAffinityGroup.put(affinityGroup, member.host);
         }
@@ -316,11 +345,13 @@ public final class UnplannedAudit {
         }
     }
 
-    /** Returns whether a VM of its affinity group leaves its host, or one of an anti-affinity group arrives there. */
+    /** Returns whether a VM of its affinity group leaves its host, one of an anti-affinity group arrives there, or one of a spread group enters its domain. */
     private boolean isDisplaced(UnplannedVm vm) {
         return departureHostsByGroup.containsEntry(vm.affinityGroup(), vm.host())
                 || vm.antiAffinityGroups().stream()
-                        .anyMatch(group -> arrivalHostsByGroup.containsEntry(group, vm.host()));
+                        .anyMatch(group -> arrivalHostsByGroup.containsEntry(group, vm.host()))
+                || vm.spreadGroups().stream()
+                        .anyMatch(group -> arrivalDomainsByGroup.containsEntry(group, rules.getDomain(vm.host())));
     }
 
     private boolean allowsHost(UnplannedVm vm, String host) {
@@ -328,7 +359,9 @@ public final class UnplannedAudit {
                 && (!hostsByAffinityGroup.containsKey(vm.affinityGroup())
                         || hostsByAffinityGroup.containsEntry(vm.affinityGroup(), host))
                 && vm.antiAffinityGroups().stream()
-                        .noneMatch(group -> hostsByAntiAffinityGroup.containsEntry(group, host));
+                        .noneMatch(group -> hostsByAntiAffinityGroup.containsEntry(group, host))
+                && vm.spreadGroups().stream()
+                        .noneMatch(group -> domainsBySpreadGroup.containsEntry(group, rules.getDomain(host)));
     }
 
     private boolean isEvicted(UnplannedVm relocatedVm) {
