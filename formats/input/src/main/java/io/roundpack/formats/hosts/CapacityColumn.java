@@ -42,6 +42,7 @@ final class CapacityColumn {
     private final InputOptions options;
     private final List<Cell> cells;
     private final Unit columnUnit;
+    private final Unit ownUnit;
     private final boolean isUnitDeclared;
     private final @Nullable DecimalMark shownMark;
 
@@ -62,6 +63,7 @@ final class CapacityColumn {
         }
         isUnitDeclared = !declaredUnit.isNone();
         columnUnit = declaredUnit.orElse(Header.findUnit(column.header()));
+        ownUnit = findOwnUnit(cells, columnUnit);
         FormatUnits.checkColumn(hosts.table(), column.index(), columnUnit, hosts.errors());
         shownMark = NumberParser.inferDecimalMark(
                 cells.stream().filter(cell -> !cell.isNumeric()).toList(),
@@ -75,6 +77,10 @@ final class CapacityColumn {
 
     /** Returns the unit in which the column is read if --host gives none for it. */
     Unit getOwnUnit() {
+        return ownUnit;
+    }
+
+    private static Unit findOwnUnit(List<Cell> cells, Unit columnUnit) {
         Unit unit = cells.stream()
                 .filter(cell -> QuantityText.isQuantity(cell.text()))
                 .map(cell -> requireNonNullElse(
@@ -105,7 +111,6 @@ final class CapacityColumn {
         if (amount.signum() == 0) {
             return BigDecimal.ZERO;
         }
-        Unit ownUnit = getOwnUnit();
         Unit statedUnit = cellUnit.orElse(columnUnit).orElse(ownUnit.equals(Unit.CORES) ? ownUnit : Unit.NONE);
         Unit target = limit == null ? ownUnit : limit.unit().orElse(demandUnit).orElse(ownUnit);
         Unit unit = statedUnit.orElse(
