@@ -11,11 +11,12 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Empties hosts of a plan by first fit, after one resource's capacity on every host has grown by a quarter. */
@@ -32,7 +33,7 @@ final class CapacityWhatIf {
 
     private static final class Bin {
         final List<Integer> items = new ArrayList<>();
-        final BitSet groups = new BitSet();
+        final Set<Integer> groups = new HashSet<>();
         final int type;
         final long[] residuals;
         double size;
@@ -134,13 +135,13 @@ final class CapacityWhatIf {
             }
         }
         return instance.getHostSupply().acceptsItem(bin.type, item)
-                && Arrays.stream(instance.copyConflictGroups(item)).noneMatch(bin.groups::get);
+                && Arrays.stream(instance.copyConflictGroups(item)).noneMatch(bin.groups::contains);
     }
 
     private void changeLoad(Bin bin, int item, int sign) {
         Arrays.setAll(
                 bin.residuals, dimension -> bin.residuals[dimension] - sign * instance.getDemand(item, dimension));
-        Arrays.stream(instance.copyConflictGroups(item)).forEach(group -> bin.groups.set(group, sign > 0));
+        Arrays.stream(instance.copyConflictGroups(item)).forEach(sign > 0 ? bin.groups::add : bin.groups::remove);
         if (sign > 0) {
             bin.items.add(item);
         } else {

@@ -16,7 +16,7 @@ record HostRow(LoadRow after, @Nullable LoadRow before) {
             Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder());
 
     /** Returns a row for each host that runs a VM before or after the plan. */
-    static List<HostRow> createRows(Plan plan, List<ResourceRow> resources) {
+    static TableRows<HostRow> createRows(Plan plan, List<ResourceRow> resources) {
         List<Vm> vms = plan.getWorkload().getVms();
         ListMultimap<String, Vm> before =
                 MultimapBuilder.hashKeys().arrayListValues().build();
@@ -29,9 +29,11 @@ record HostRow(LoadRow after, @Nullable LoadRow before) {
                 before.put(vm.currentHost(), vm);
             }
         }
-        return Sets.union(before.keySet(), after.keySet()).stream()
-                .sorted(HOST_ORDER)
-                .map(host -> new HostRow(
+        return TableRows.createRows(
+                Sets.union(before.keySet(), after.keySet()).stream()
+                        .sorted(HOST_ORDER)
+                        .toList(),
+                host -> new HostRow(
                         LoadRow.createRow(
                                 host, after.get(host), plan.getWorkload().getHostResources(host), resources),
                         plan.getWorkload().hasCurrentHosts()
@@ -40,7 +42,6 @@ record HostRow(LoadRow after, @Nullable LoadRow before) {
                                         before.get(host),
                                         plan.getWorkload().getHostResources(host),
                                         resources)
-                                : null))
-                .toList();
+                                : null));
     }
 }

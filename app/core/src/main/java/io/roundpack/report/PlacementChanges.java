@@ -1,15 +1,16 @@
 package io.roundpack.report;
 
-import com.google.common.collect.Streams;
 import io.roundpack.migration.MoveSummary;
 import io.roundpack.model.HostAction;
 import io.roundpack.model.MemoryResource;
 import io.roundpack.model.Plan;
+import io.roundpack.model.Vm;
 import io.roundpack.planning.MoveText;
 import io.roundpack.planning.PlanRisks;
 import io.roundpack.planning.PlanSummary;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** How a plan differs from the current placement. */
@@ -31,7 +32,7 @@ record PlacementChanges(
         MoveSummary moves,
         List<TradeOffRow> tradeOffs,
         String movedMemory,
-        List<MoveRow> migrations,
+        TableRows<MoveRow> migrations,
         String failures,
         String failureHosts) {
     record TradeOffRow(MoveSummary.TradeOff plan, String option) {}
@@ -78,15 +79,15 @@ record PlacementChanges(
                 PlanRisks.describeFailureHosts(plan));
     }
 
-    private static List<MoveRow> listMoveRows(Plan plan) {
+    private static TableRows<MoveRow> listMoveRows(Plan plan) {
         Optional<MemoryResource> memory = MemoryResource.findResource(plan.getWorkload());
-        return Streams.zip(
-                        plan.listMigrations().stream(),
-                        plan.listMovingVms().stream(),
-                        (move, vm) -> new MoveRow(
-                                move,
-                                memory.map(value -> value.formatQuantity(value.sumQuantity(List.of(vm))))
-                                        .orElse("")))
-                .toList();
+        List<Plan.Migration> migrations = plan.listMigrations();
+        List<Vm> vms = plan.listMovingVms();
+        return TableRows.createRows(
+                IntStream.range(0, migrations.size()).boxed().toList(),
+                index -> new MoveRow(
+                        migrations.get(index),
+                        memory.map(value -> value.formatQuantity(value.sumQuantity(List.of(vms.get(index)))))
+                                .orElse("")));
     }
 }

@@ -39,7 +39,7 @@ public final class ReportHtml {
             @Nullable PriceProof priceProof,
             ProgressChart chart,
             @Nullable PlacementChanges changes,
-            List<HostRow> hosts,
+            TableRows<HostRow> hosts,
             List<TimelineRow> timeline,
             List<TaskKindRow> taskKinds,
             @Nullable String gapDiagnosis,
