@@ -85,7 +85,7 @@ class ResourceRowTest {
         assertThat(rows)
                 .extracting(ResourceRow::capacity, ResourceRow::requiredHosts, ResourceRow::load, ResourceRow::effect)
                 .containsExactly(tuple("10 to 20", new BigDecimal("1.40"), "80.0", expectedEffect));
-        assertThat(HostRow.createRows(plan, rows))
+        assertThat(HostRow.createRows(plan, rows).rows())
                 .flatExtracting(row -> row.after().loads())
                 .containsExactly("90.0", "60.0");
     }

@@ -35,6 +35,7 @@ public final class Plan {
     private final int hostCount;
 
     private final Supplier<HostFailures> hostFailures = Suppliers.memoize(() -> RestartSearch.analyzeFailures(this));
+    private final Supplier<List<HostAction>> hostActions = Suppliers.memoize(this::computeHostActions);
     private final Supplier<List<UnplannedAction>> unplannedActions;
 
     /** Null if the moves are not ordered. */
@@ -342,10 +343,14 @@ public final class Plan {
 
     /** Returns what happens to each existing host and to each host that must be added. */
     public List<HostAction> listHostActions() {
-        return HostAction.listActions(
+        return hostActions.get();
+    }
+
+    private List<HostAction> computeHostActions() {
+        return List.copyOf(HostAction.listActions(
                 workload,
                 activeHosts,
-                listMigrations().stream().map(Migration::toHost).toList());
+                listMigrations().stream().map(Migration::toHost).toList()));
     }
 
     /** Returns the names of the hosts with this action. */

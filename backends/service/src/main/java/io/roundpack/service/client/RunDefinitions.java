@@ -5,6 +5,7 @@ import io.roundpack.service.proto.RunDefinition;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 
@@ -14,8 +15,11 @@ public final class RunDefinitions {
 
     static RunDefinition compressAttachment(RunDefinition definition) throws IOException {
         ByteString.Output compressed = ByteString.newOutput();
-        try (OutputStream output = new DeflaterOutputStream(compressed)) {
+        Deflater deflater = new Deflater(Deflater.BEST_SPEED);
+        try (OutputStream output = new DeflaterOutputStream(compressed, deflater)) {
             definition.getAttachment().writeTo(output);
+        } finally {
+            deflater.end();
         }
         return definition.toBuilder()
                 .clearAttachment()

@@ -4,6 +4,7 @@ import static io.roundpack.model.BadInputException.quoteText;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
@@ -45,9 +46,9 @@ public final class PlanCsv {
     private static final List<String> PLACEMENT_HEADER = List.of("name", "host");
     private static final List<String> RESTARTS_HEADER = List.of("name", "host", "restart_host");
     private static final List<String> MIGRATIONS_HEADER = List.of("name", "from_host", "to_host", "step");
-    private static final String CELL_START = "(?<![^;\\t\\r\\n])";
-    private static final Pattern FORMULA_START = Pattern.compile(CELL_START + "(?=[=+\\-@'])");
-    private static final Pattern ESCAPE = Pattern.compile(CELL_START + "'");
+    private static final CharMatcher FORMULA_CHARACTERS = CharMatcher.anyOf("=+-@'");
+    private static final CharMatcher CELL_SEPARATORS = CharMatcher.anyOf(";\t\r\n");
+    private static final Pattern ESCAPE = Pattern.compile("(?<![^;\\t\\r\\n])'");
 
     private PlanCsv() {}
 
@@ -176,6 +177,19 @@ public final class PlanCsv {
         return record.stream().map(PlanCsv::unescapeField).toList();
     }
 
+    private static String escapeField(String field) {
+        StringBuilder escaped = new StringBuilder(field.length());
+        for (int index = 0; index < field.length(); index++) {
+            char character = field.charAt(index);
+            if ((index == 0 || CELL_SEPARATORS.matches(field.charAt(index - 1)))
+                    && FORMULA_CHARACTERS.matches(character)) {
+                escaped.append('\'');
+            }
+            escaped.append(character);
+        }
+        return escaped.toString();
+    }
+
     public static String unescapeField(String field) {
         return field.indexOf('\'') < 0 ? field : ESCAPE.matcher(field).replaceAll("");
     }
@@ -185,7 +199,7 @@ public final class PlanCsv {
         try (CSVPrinter printer = new CSVPrinter(text, FORMAT)) {
             for (List<String> row : Iterables.concat(List.of(header), rows)) {
                 for (String field : row) {
-                    printer.print(FORMULA_START.matcher(field).replaceAll("'"));
+                    printer.print(escapeField(field));
                 }
                 printer.println();
             }
