@@ -94,7 +94,7 @@ def list_open_hosts(instance):
 
 
 def get_policy_count(instance: dict, option: str) -> int:
-    """Returns min_hosts or spare_hosts. The schema's policy for the cluster replaces the option."""
+    """Returns min_hosts, spare_hosts or tolerate_failures. The schema's policy replaces the option."""
     source = instance["source"]
     policy = source["options"].get("schema", {}).get("clusters", {}).get(source.get("cluster"), {})
     return int(policy.get(option, source["options"].get(option, 0)))
@@ -132,11 +132,17 @@ class HostRules:
         self.instance, self.resources_by_host = instance, list_real_resources(instance)
         self.labels_by_host = {host: set() for host in list_host_states(instance)}
         self.labels_by_host |= {host["name"]: set(host.get("labels", [])) for host in instance.get("hosts", [])}
+        self.domain_by_host = {host["name"]: host.get("failure_domain") for host in instance.get("hosts", [])}
         self.physical_dimensions = [
             dimension for dimension, resource in enumerate(instance["resources"])
             if dimension in instance.get("physical_dimensions", [])
             or (resource["name"] in ("cpu", "memory") and resource["overcommit"] > 1)
         ]
+
+    def get_domain(self, host) -> tuple:
+        """A host without a failure_domain, such as an added one, shares its domain with no other."""
+        domain = self.domain_by_host.get(host)
+        return ("domain", domain) if domain else ("host", host)
 
     def list_needs(self, vm: dict) -> tuple:
         """Overcommit applies to a sum. So a host must physically have what the VM needs, or as much as its own."""
@@ -168,16 +174,21 @@ class HostRules:
         check_condition(not rule, f"VM {vm['name']!r} must not be on host {host!r}, because of {rule}")
 
 
+def count_spread_members(instance: dict) -> Counter:
+    return Counter(group for vm in instance["vms"] for group in vm.get("spread_groups", []))
+
+
 def count_hosts(instance, used_hosts):
-    """Counts the hosts that run a VM or that a rule keeps on. With host types, an added one makes all others count."""
-    open_hosts = list_open_hosts(instance)
-    counts_all = instance.get("host_types") and not used_hosts <= open_hosts
+    """Counts `used_hosts` and those that a rule keeps on. With types or failure rules, an added one makes all count."""
+    open_hosts, spread_sizes = list_open_hosts(instance), count_spread_members(instance).values()
+    has_failure_rules = get_policy_count(instance, "tolerate_failures") or max(spread_sizes, default=0) > 1
+    counts_all = (instance.get("host_types") or has_failure_rules) and not used_hosts <= open_hosts
     kept_hosts = open_hosts if counts_all else list_kept_hosts(instance)
     return max(get_policy_count(instance, "min_hosts"), len(used_hosts | kept_hosts))
 
 
 def check_placement(instance, rows):
-    """Checks every capacity, group, pin, rule on hosts and host state, and returns the host count."""
+    """Checks every capacity, group, pin, rule on hosts and host state."""
     names, rules = sorted(vm["name"] for vm in instance["vms"]), HostRules(instance)
     check_condition(sorted(name for name, _ in rows) == names, "placement.csv must list each VM exactly once")
     host_by_name, host_by_group, vms_by_host = dict(rows), {}, defaultdict(list)
@@ -201,7 +212,53 @@ def check_placement(instance, rows):
             check_condition(exact_loads[dimension] <= max(0, compute_usable_quantity(resource)), message)
         for group, count in Counter(group for vm in vms for group in vm["anti_affinity_groups"]).items():
             check_condition(count == 1, f"host {host!r} holds {count} VMs of anti-affinity group {group!r}")
-    return count_hosts(instance, set(vms_by_host))
+    members = Counter((group, rules.get_domain(host_by_name[vm["name"]]))
+                      for vm in instance["vms"] for group in vm.get("spread_groups", []))
+    for (group, (kind, name)), count in members.items():
+        check_condition(count == 1, f"{kind} {name!r} holds {count} VMs of spread group {group!r}")
+
+
+def check_restarts(directory: Path, instance: dict, result: dict, rows: list) -> dict:
+    """Checks restarts.csv, and returns the greatest loads that each restart host has after the failure of a host."""
+    path, vms = directory / "restarts.csv", instance["vms"]
+    if not get_policy_count(instance, "tolerate_failures"):
+        has_claim = path.exists() or "tolerated_failures" in result
+        check_condition(not has_claim, "the input tolerates no failure, but restarts.csv or result.json does")
+        return {}
+    restarts, host_by_name, rules = read_rows(path), dict(rows), HostRules(instance)
+    is_complete = [row[:2] for row in restarts] == [[vm["name"], host_by_name[vm["name"]]] for vm in vms]
+    check_condition(is_complete, "restarts.csv must list each VM once, with its host")
+    pinned_groups = {vm.get("affinity_group") for vm in vms if vm.get("pinned")} - {None}
+    occupied = {(group, host_by_name[vm["name"]]) for vm in vms for group in vm["anti_affinity_groups"]}
+    closed_hosts, target_by_group = list_closed_hosts(instance), {}
+    vms_by_host, vms_by_route = defaultdict(list), defaultdict(list)
+    for vm, (name, host, target) in zip(vms, restarts):
+        vms_by_host[host].append(vm)
+        group, restart = vm.get("affinity_group"), f"the restart of VM {name!r} on {target!r}"
+        if vm.get("pinned") or group in pinned_groups:
+            check_condition(not target, f"{restart} violates a pin")
+            continue
+        check_condition(target not in ("", host) and target not in closed_hosts, f"{restart} has no usable host")
+        rules.check_accepted(vm, target)
+        is_together = group is None or target_by_group.setdefault(group, target) == target
+        check_condition(is_together, f"{restart} splits an affinity group")
+        is_joined = any((each, target) in occupied for each in vm["anti_affinity_groups"])
+        check_condition(not is_joined, f"{restart} joins an anti-affinity group")
+        vms_by_route[host, target].append(vm)
+    own_loads = {host: compute_exact_loads(instance["resources"], members) for host, members in vms_by_host.items()}
+    peak_loads = {}
+    for (host, target), arriving_vms in vms_by_route.items():
+        loads = compute_exact_loads(instance["resources"], arriving_vms)
+        loads = list(map(sum, zip(loads, own_loads[target]))) if target in own_loads else loads
+        peak_loads[target] = list(map(max, loads, peak_loads.get(target, loads)))
+    for target, loads in peak_loads.items():
+        for load, resource in zip(loads, rules.resources_by_host[target]):
+            message = f"the restarts on host {target!r} exceed capacity x overcommit for {get_label(resource)}"
+            check_condition(load <= max(0, compute_limit_quantity(resource)), message)
+    exempt_count = sum(not row[2] for row in restarts)
+    check_fields(result, {"tolerated_failures": 1, "exempt_vms": exempt_count})
+    print(f"The VMs of any one host can restart on the others, apart from {exempt_count} that a pin exempts.")
+    return peak_loads
 
 
 def check_target(resources, host, vms, arriving_vm):
@@ -316,25 +373,30 @@ def check_host_actions(instance, result, host_rows, used_hosts, target_hosts):
 
 
 def list_groups(vm):
-    """Returns the groups of a VM, each with whether its members must share a host."""
-    groups = [(False, group) for group in vm.get("anti_affinity_groups", [])]
-    return groups + ([(True, vm["affinity_group"])] if vm.get("affinity_group") is not None else [])
+    """Returns the groups of a VM, each with its kind."""
+    groups = [("anti_affinity", group) for group in vm.get("anti_affinity_groups", [])]
+    groups += [("spread", group) for group in vm.get("spread_groups", [])]
+    return groups + ([("affinity", vm["affinity_group"])] if vm.get("affinity_group") is not None else [])
 
 
-def check_storage(instance, actions, host_by_name, peak_loads, stopped_rows, outcome):
+def check_storage(instance, actions, host_by_name, peak_loads, stopped_rows, result):
     """Checks the rows of stopped VMs, each with its VM and whether its host is emptied, against the plan."""
-    hosts_by_group, violations = defaultdict(set), set()
+    rules, used_hosts = HostRules(instance), set(host_by_name.values())
+    locations_by_group, violations = defaultdict(set), set()
+
+    def get_location(group, host):
+        return rules.get_domain(host) if group[0] == "spread" else host
+
     for vm in instance["vms"]:
         old_host, host = vm.get("current_host"), host_by_name[vm["name"]]
         for group in list_groups(vm):
-            hosts_by_group[group].add(host)
-            if host != old_host:
-                violations.add((group, old_host if group[0] else host))
-    rules, used_hosts = HostRules(instance), set(host_by_name.values())
+            locations_by_group[group].add(get_location(group, host))
+            if get_location(group, host) != get_location(group, old_host):
+                violations.add((group, get_location(group, old_host if group[0] == "affinity" else host)))
     real_resources = rules.resources_by_host
     residuals = {host: list(map(compute_usable_quantity, real_resources[host])) for host in used_hosts}
     # Up to release 0.3.0, no spare was a target.
-    keeps_empty_hosts = count_hosts(instance, used_hosts) > len(used_hosts)
+    keeps_empty_hosts = result["hosts"] > len(used_hosts)
     spare_actions = STAYING_ON if instance["source"].get("relocates_to_spares") or keeps_empty_hosts else ()
     spares = {host for host, action in actions.items() if action in spare_actions} - used_hosts
     spare_residuals = {host: list(map(compute_usable_quantity, real_resources[host])) for host in spares}
@@ -356,13 +418,15 @@ def check_storage(instance, actions, host_by_name, peak_loads, stopped_rows, out
         return all(demand <= max(0, left) for table in tables for demand, left in zip(demands, table.get(host, [])))
 
     def allows_host(vm, host):
-        groups = [group for group in list_groups(vm) if hosts_by_group[group]]
+        groups = [group for group in list_groups(vm) if locations_by_group[group]]
         is_barred = vm.get("pinned") or rules.find_violated_rule(rules.list_needs(vm), host)
-        return not is_barred and all((host in hosts_by_group[group]) == group[0] for group in groups)
+        return not is_barred and all(
+            (get_location(group, host) in locations_by_group[group]) == (group[0] == "affinity") for group in groups
+        )
 
     def is_displaced(vm):
-        """The moves take a VM of its affinity group away, or bring one of an anti-affinity group."""
-        return any((group, vm["host"]) in violations for group in list_groups(vm))
+        """The moves take a VM of its affinity group away, or bring one of an anti-affinity or spread group."""
+        return any((group, get_location(group, vm["host"])) in violations for group in list_groups(vm))
 
     def add_vm(entry, host):
         message = f"unplanned.csv: host {host!r} has no storage left for {entry[0][0]!r}"
@@ -374,7 +438,7 @@ def check_storage(instance, actions, host_by_name, peak_loads, stopped_rows, out
         message = f"unplanned.csv: host {host!r} violates a rule or a group of {entry[0][0]!r}"
         check_condition(entry[0][3] == "stay" or allows_host(entry[1], host), message)
         for group in list_groups(entry[1]) if host in targets else []:
-            hosts_by_group[group].add(host)
+            locations_by_group[group].add(get_location(group, host))
 
     for vm in instance["vms"]:
         demands = compute_exact_loads(instance["resources"], [vm])
@@ -413,6 +477,7 @@ def check_storage(instance, actions, host_by_name, peak_loads, stopped_rows, out
             others = targets - {entry[0][2]}
             is_full = not any(has_storage(entry, host) and allows_host(entry[1], host) for host in others)
             check_condition(is_full, f"unplanned.csv: {name!r} has no to_host, but a host has storage for it")
+    outcome = result.get("outcome")
     # Releases up to 0.5.0 chose targets that the moves free, which does no harm in a plan that is not executed.
     if outcome in ("executable", "clusters_refused", "relocation_required"):
         check_condition(not storage_errors, "; ".join(storage_errors))
@@ -439,13 +504,13 @@ def check_unplanned_vms(directory, instance, result, actions, host_by_name, peak
         check_condition(may_have_target or not target, f"unplanned.csv: to_host of {name!r} must be empty")
         if kind == "stopped":
             stopped_rows.append((row, vm, is_emptied))
-    check_storage(instance, actions, host_by_name, peak_loads, stopped_rows, result.get("outcome"))
+    check_storage(instance, actions, host_by_name, peak_loads, stopped_rows, result)
     relocation_count = sum(row[3] == "relocate" for row in rows)
     check_fields(result, {"vms_to_relocate": relocation_count})
     print(f"Of the {len(rows)} unplanned VMs, {relocation_count} must be relocated.")
 
 
-def check_plan(directory, instance, result, rows):
+def check_plan(directory, instance, result, rows, restart_loads):
     """Checks migrations.csv, hosts.csv, unplanned.csv and their fields of result.json."""
     has_unplanned_claims = (directory / "unplanned.csv").exists() or "vms_to_relocate" in result
     check_condition(
@@ -461,8 +526,11 @@ def check_plan(directory, instance, result, rows):
     is_ordered = "migration_steps" in result
     headroom_move_count, peak_loads = replay_moves(instance, result, moves, host_by_name) if is_ordered else (0, {})
     host_rows = read_rows(directory / "hosts.csv")
-    actions = check_host_actions(instance, result, host_rows, set(host_by_name.values()), {move[2] for move in moves})
+    active_hosts = {*host_by_name.values(), *restart_loads}
+    actions = check_host_actions(instance, result, host_rows, active_hosts, {move[2] for move in moves})
     if "unplanned_vms" in instance:
+        for host, loads in restart_loads.items():
+            peak_loads[host] = list(map(max, loads, peak_loads.get(host, loads)))
         check_unplanned_vms(directory, instance, result, actions, host_by_name, peak_loads)
     if not is_ordered:
         print("Not checked: the moves, which version 0.1.0 did not order.")
@@ -504,6 +572,8 @@ def check_conflict_bound(instance, certificate):
     sizes = Counter(group for vm in instance["vms"] for group in vm["anti_affinity_groups"])
     pinned_host_count = len({vm["current_host"] for vm in instance["vms"] if vm.get("pinned")})
     arguments = [(size, f"anti-affinity group {group!r} has {size} VMs") for group, size in sizes.most_common(1)]
+    for group, size in count_spread_members(instance).most_common(1):
+        arguments.append((size, f"spread group {group!r} has {size} VMs"))
     count, argument = max(arguments + [(pinned_host_count, f"{pinned_host_count} hosts have pinned VMs")])
     check_condition(certificate["bound"] <= count, f"bound {certificate['bound']} does not follow: {argument}")
     return f"At least {certificate['bound']} hosts are needed: {argument}."
@@ -611,9 +681,10 @@ class HostTypes:
                    for item in items)
 
     def check_conflict(self, items: list[int]) -> None:
-        """Checks that `items` share an anti-affinity group, or are pinned to different hosts."""
+        """Checks that `items` share an anti-affinity or spread group, or are pinned to different hosts."""
         members = [self.vms_by_item[item] for item in items]
-        sizes = Counter(group for vms in members for group in {g for vm in vms for g in vm["anti_affinity_groups"]})
+        groups = ({group for vm in vms for group in list_groups(vm) if group[0] != "affinity"} for vms in members)
+        sizes = Counter(group for item_groups in groups for group in item_groups)
         pinned_hosts = {vm["current_host"] for vms in members for vm in vms if vm.get("pinned")}
         check_condition(max([len(pinned_hosts), *sizes.values()]) == len(items), f"no rule separates the items {items}")
 
@@ -715,11 +786,13 @@ def check_run(directory):
     instance, result = read_json(directory / "instance.json"), read_json(directory / "result.json")
     check_condition(instance["format_version"] in (1, 2), "instance.json: format_version must be 1 or 2")
     rows, certificate = read_rows(directory / "placement.csv"), read_json(directory / "root-prices.json")
-    host_count = check_placement(instance, rows)
+    check_placement(instance, rows)
+    restart_loads = check_restarts(directory, instance, result, rows)
+    host_count = count_hosts(instance, {*dict(rows).values(), *restart_loads})
     check_result(result, host_count)
     check_largest_size(instance)
     print(f"The placement of {len(rows)} VMs on {host_count} hosts is feasible.")
-    check_plan(directory, instance, result, rows)
+    check_plan(directory, instance, result, rows, restart_loads)
     check_caveat(result, has_unused_room(instance) and result["lower_bound"] > compute_any_size_bound(instance))
     check_condition(result.get("proof_check") != "failed", "result.json records a failed proof check")
     if instance["source"].get("rounded_resources"):
@@ -755,7 +828,7 @@ def check_fleet(directory):
         print(f"Cluster {name!r}:")
         check_run(run_directory)
     check_condition(len(input_hashes) == 1, "the clusters' runs have different inputs")
-    for file_name in ("placement.csv", "migrations.csv", "hosts.csv", "unplanned.csv"):
+    for file_name in ("placement.csv", "migrations.csv", "hosts.csv", "unplanned.csv", "restarts.csv"):
         expected = {name: read_rows(path / file_name) for name, path in clusters.items()
                     if (path / file_name).exists()}
         if file_name == "hosts.csv" and expected:

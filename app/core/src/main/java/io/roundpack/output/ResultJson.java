@@ -48,6 +48,10 @@ final class ResultJson {
         result.maxHosts().ifPresent(hostCount -> fields.put("max_hosts", hostCount));
         result.getAnswer().ifPresent(answer -> fields.put("max_hosts_answer", Ascii.toLowerCase(answer.name())));
         fields.put("spare_hosts", workload.getSpareHostCount());
+        if (workload.toleratesFailure()) {
+            fields.put("tolerated_failures", workload.getSource().getToleratedFailureCount());
+            fields.put("exempt_vms", result.plan().listExemptVms().size());
+        }
         result.moves().ifPresent(moves -> putMoves(result.plan(), moves, fields));
         if (result.moves().isPresent()) {
             fields.put(

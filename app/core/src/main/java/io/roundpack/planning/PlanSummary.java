@@ -6,6 +6,7 @@ import io.roundpack.migration.MoveSummary;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.HostAction;
 import io.roundpack.model.Plan;
+import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,7 +31,7 @@ public final class PlanSummary {
         List<String> lines = new ArrayList<>();
         List<String> keptEmptyHosts = plan.listKeptEmptyHosts();
         if (!keptEmptyHosts.isEmpty()) {
-            lines.add(labelEmptyHosts(plan) + ": " + describeHosts(keptEmptyHosts));
+            lines.add(labelEmptyHosts(plan) + ": " + describeNames(keptEmptyHosts));
         }
         int spareCount = workload.getSpareHostCount();
         if (spareCount > 0) {
@@ -38,24 +39,27 @@ public final class PlanSummary {
                     + (keptEmptyHosts.isEmpty() ? " that run VMs (" : " of the plan (")
                     + ((long) spareCount + plan.getHostCount()) + " in all)");
         }
+        if (workload.toleratesFailure()) {
+            lines.add("Any one host may fail: " + PlanCsv.RESTARTS_FILE_NAME + " lists where its VMs restart.");
+        }
         if (!workload.hasCurrentHosts()) {
             return lines;
         }
         if (spareCount > 0) {
-            lines.add("Hosts to keep on as spares: " + describeHosts(plan.listSpareHosts()));
+            lines.add("Hosts to keep on as spares: " + describeNames(plan.listSpareHosts()));
         }
         List<String> poweredOnHosts = plan.listHosts(HostAction.Kind.POWER_ON);
         if (!poweredOnHosts.isEmpty()) {
-            lines.add("Hosts to power on: " + describeHosts(poweredOnHosts));
+            lines.add("Hosts to power on: " + describeNames(poweredOnHosts));
         }
         List<String> maintenanceHosts = plan.listHosts(HostAction.Kind.MAINTENANCE);
         if (!maintenanceHosts.isEmpty()) {
-            lines.add("Hosts in maintenance, to evacuate: " + describeHosts(maintenanceHosts));
+            lines.add("Hosts in maintenance, to evacuate: " + describeNames(maintenanceHosts));
         }
         if (!plan.listNewHosts().isEmpty()) {
-            lines.add("Hosts to add: " + describeHosts(plan.listNewHosts()));
+            lines.add("Hosts to add: " + describeNames(plan.listNewHosts()));
         }
-        lines.add("Hosts to power off: " + describeHosts(plan.listHostsToPowerOff()) + "; " + PlanCsv.HOSTS_FILE_NAME
+        lines.add("Hosts to power off: " + describeNames(plan.listHostsToPowerOff()) + "; " + PlanCsv.HOSTS_FILE_NAME
                 + " lists every host");
         lines.add(PlanRisks.describeFailures(List.of(plan)));
         moves.ifPresent(summary -> lines.addAll(MoveText.describeMoves(plan, summary)));
@@ -67,17 +71,29 @@ public final class PlanSummary {
         List<String> warnings = new ArrayList<>();
         warnings.addAll(InputSummary.listWarnings(plan));
         if (plan.getWorkload().hasCurrentHosts() && !plan.listNewHosts().isEmpty()) {
-            warnings.add(
-                    "The plan needs hosts that do not exist: " + describeHosts(plan.listNewHosts()) + ". "
-                            + PlanCsv.HOSTS_FILE_NAME + " lists them with the action add."
-                            + (plan.getWorkload().hasIdenticalHosts()
-                                    ? ""
-                                    : " Each is assumed to have the largest usable capacities and to accept every VM, and the host count includes all existing hosts. List the real ones in --hosts, and solve again."));
+            warnings.add("The plan needs hosts that do not exist: " + describeNames(plan.listNewHosts()) + ". "
+                    + PlanCsv.HOSTS_FILE_NAME + " lists them with the action add."
+                    + (plan.getWorkload().hasIdenticalHosts()
+                            ? ""
+                            : " Each is assumed to have the largest usable capacities and to accept every VM, and the host count includes all existing hosts. List the real ones in --hosts, and solve again.")
+                    + (plan.getWorkload()
+                                    .getInstance()
+                                    .getFailureRules()
+                                    .filter(rules -> !rules.getSpreadGroups().isEmpty())
+                                    .isPresent()
+                            ? " For spread groups, each is assumed to be in a failure domain of its own."
+                            : ""));
+        }
+        List<String> exemptVms = plan.listExemptVms().stream().map(Vm::name).toList();
+        if (!exemptVms.isEmpty()) {
+            warnings.add("VMs that a pin exempts from --tolerate-failures, and that stay down if their host fails: "
+                    + describeNames(exemptVms) + ". " + PlanCsv.RESTARTS_FILE_NAME
+                    + " lists them without a restart_host.");
         }
         List<String> temporaryHosts = plan.listHosts(HostAction.Kind.TEMPORARY);
         if (!temporaryHosts.isEmpty()) {
             warnings.add("While VMs move, the plan needs hosts that are off or do not exist: "
-                    + describeHosts(temporaryHosts) + ". " + PlanCsv.HOSTS_FILE_NAME
+                    + describeNames(temporaryHosts) + ". " + PlanCsv.HOSTS_FILE_NAME
                     + " lists them with the action temporary.");
         }
         moves.map(MoveSummary::headroomMoveCount)
@@ -87,8 +103,8 @@ public final class PlanSummary {
         return warnings;
     }
 
-    private static String describeHosts(List<String> hosts) {
-        return hosts.isEmpty() ? "none" : hosts.size() + " (" + BadInputException.joinEntries(quoteNames(hosts)) + ")";
+    private static String describeNames(List<String> names) {
+        return names.isEmpty() ? "none" : names.size() + " (" + BadInputException.joinEntries(quoteNames(names)) + ")";
     }
 
     private static List<String> quoteNames(List<String> names) {

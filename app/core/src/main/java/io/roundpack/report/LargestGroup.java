@@ -6,8 +6,9 @@ import java.util.LinkedHashSet;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** The largest anti-affinity group, which the pins may form. {@code size} is zero if there is none. */
+/** The largest anti-affinity or spread group, which the pins may form. {@code size} is zero if there is none. */
 record LargestGroup(String name, int size) {
     static LargestGroup findGroup(Workload workload) {
         ConflictGroups groups = workload.getInstance().getConflictGroups();
@@ -27,7 +28,7 @@ record LargestGroup(String name, int size) {
 
     private static Set<String> listGroupNames(Workload workload, int item) {
         return workload.getVmsOfItem(item).stream()
-                .flatMap(vm -> vm.antiAffinityGroups().stream())
+                .flatMap(vm -> Stream.concat(vm.antiAffinityGroups().stream(), vm.spreadGroups().stream()))
                 .collect(Collectors.toCollection(LinkedHashSet::new));
     }
 }

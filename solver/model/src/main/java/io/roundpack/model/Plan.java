@@ -279,6 +279,14 @@ public final class Plan {
         return restartHostByVm.isEmpty() ? Optional.empty() : restartHostByVm.get(vmIndex);
     }
 
+    /** Returns the VMs that stay down with their hosts although a failure must be tolerated: the pinned ones and their affinity groups. */
+    public List<Vm> listExemptVms() {
+        return IntStream.range(0, restartHostByVm.size())
+                .filter(vmIndex -> restartHostByVm.get(vmIndex).isEmpty())
+                .mapToObj(workload.getVms()::get)
+                .toList();
+    }
+
     /** Returns the hosts that run a VM or are the target of a restart. Those of {@link #getHostNames} come first. */
     public List<String> listActiveHosts() {
         return activeHosts;

@@ -75,6 +75,7 @@ public final class FleetFiles {
             "gap",
             "migrations",
             "hosts_to_add",
+            "tolerated_failures",
             "stop_reason");
     /** The most urgent first. */
     private static final List<String> RESUMABLE_STOP_REASONS = List.of(
@@ -227,6 +228,14 @@ public final class FleetFiles {
                         : "feasible");
         SUMMED_FIELDS.forEach(name -> combineField(results, name, BigDecimal::add, total));
         MAXIMIZED_FIELDS.forEach(name -> combineField(results, name, BigDecimal::max, total));
+        combineField(results, "tolerated_failures", BigDecimal::min, total);
+        if (results.stream().anyMatch(result -> result.hasField("exempt_vms"))) {
+            total.put(
+                    "exempt_vms",
+                    results.stream()
+                            .mapToInt(result -> result.findCount("exempt_vms"))
+                            .sum());
+        }
         if (total.containsKey("memory_moved")) {
             total.put("memory_unit", results.get(0).getText("memory_unit"));
         }
