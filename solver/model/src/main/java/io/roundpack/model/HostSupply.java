@@ -114,6 +114,16 @@ public final class HostSupply {
         return costs[type];
     }
 
+    /** Returns the existing type that {@code rank} others precede in the order of ascending costs. */
+    public int getTypeByCostRank(int rank) {
+        return typesByCost[rank];
+    }
+
+    /** Returns the mean cost of the existing hosts, which converts a number of hosts to an objective. It only guides searches. */
+    public double getMeanCost() {
+        return hasCosts() ? (double) existingCost / existingHostCount : 1;
+    }
+
     /** Returns false if every cost is 1, so that the objective is a number of hosts. */
     public boolean hasCosts() {
         return costs[UNLIMITED_TYPE] > 1;

@@ -32,7 +32,7 @@ import io.roundpack.search.Solution;
 import java.util.List;
 import java.util.Optional;
 
-/** Minimizes the number of hosts for one instance. */
+/** Minimizes the number or the cost of the hosts for one instance. */
 public final class PackingProblem implements SearchProblem {
     private final ProblemRecord record;
     private final Instance instance;
@@ -71,7 +71,7 @@ public final class PackingProblem implements SearchProblem {
         });
         if (placement.computeObjective(instance) != solution.objective()) {
             throw new IllegalArgumentException("objective (" + solution.objective()
-                    + ") differs from the placement's host count (" + placement.computeObjective(instance) + ").");
+                    + ") differs from the placement's objective (" + placement.computeObjective(instance) + ").");
         }
     }
 
@@ -126,7 +126,9 @@ public final class PackingProblem implements SearchProblem {
     /** Returns whether hosts of several types exist, and a placement with one host fewer would still add some. */
     private boolean addsHosts(SearchState state) {
         return addingRoot.hasHostTypes()
-                && state.incumbent().objective() - 1 > instance.getHostSupply().getExistingHostCount();
+                && instance.getHostSupply()
+                                .computeAddedHostLimit(state.incumbent().objective())
+                        > 1;
     }
 
     private PackingNode getRoot(boolean addsHosts) {

@@ -1,5 +1,6 @@
 package io.roundpack.packing.bound;
 
+import io.roundpack.model.HostSupply;
 import io.roundpack.packing.hosts.CountCutRepair;
 import io.roundpack.packing.hosts.HostCountSearch;
 import io.roundpack.packing.lp.ColumnGeneration;
@@ -29,7 +30,8 @@ final class HostTypeProver extends PriceProver {
 
     @Override
     int estimateBound(ColumnGeneration lp) {
-        return (int) Math.ceil(lp.getObjective() - MIN_EXCESS);
+        return (int) Math.ceil(
+                lp.getObjective() - MIN_EXCESS * root.getHosts().getSupply().getMeanCost());
     }
 
     /** No pricing prover follows, so the fallbacks of all provers together must also try the weakest bounds. */
@@ -46,9 +48,13 @@ final class HostTypeProver extends PriceProver {
         List<HostCut> cuts = repair.proveCut(bound + 1, pass);
         if (!cuts.isEmpty()) {
             // A cut that has not used up its slack proves more than its target. No objective exceeds this limit.
-            int maxBound = root.getHosts().getSupply().getExistingHostCount() + root.countItems();
+            HostSupply supply = root.getHosts().getSupply();
+            int addedHostCost = supply.getCost(HostSupply.UNLIMITED_TYPE);
+            int maxBound = supply.getExistingCost() + root.countItems() * addedHostCost;
+            // Whole hosts may cost more than the LP's fractions.
+            long expectedBound = (long) estimateBound(lp) + addedHostCost - 1;
             new HostCountSearch(root, cuts, pass)
-                    .findHighestBound(bound, Math.min(maxBound, estimateBound(lp)))
+                    .findHighestBound(bound, (int) Math.min(maxBound, expectedBound))
                     .ifPresent(certificate -> {
                         bound = certificate.getBound();
                         proposal = Optional.of(new Proposal(certificate, (double) pass.getUsed(), false));

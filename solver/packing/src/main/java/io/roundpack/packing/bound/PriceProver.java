@@ -48,6 +48,10 @@ public abstract sealed class PriceProver permits CountProver, HostTypeProver {
             return true;
         }
         int shortfall = Math.min(target - bound - 1, target / HOSTS_PER_SHORTFALL * SHORTFALL_FACTOR);
+        if (root.getHosts().getSupply().hasCosts()) {
+            // One unit of a cost is not worth a pass.
+            shortfall = Math.min(shortfall, (target - bound) / 2);
+        }
         int fallback = selectFallback(target, shortfall);
         boolean hasFallback = fallback < target - shortfall;
         long firstWork = hasFallback ? budget.getRemaining() * 3 / 4 : budget.getRemaining();

@@ -28,6 +28,8 @@ public final class BacktrackingDive {
 
     private static final double MAX_COARSENESS = 4;
 
+    private static final double MIN_SLACK_SHARE = 0.5;
+
     private BacktrackingDive() {}
 
     /**
@@ -54,12 +56,14 @@ public final class BacktrackingDive {
             DiveNode node = parent.fixBestColumns(FIXED_SHARE * coarseness, true, random)
                     .solveLp(MAX_STEP_SIZE, (int) Math.round(ITERATION_COUNT / coarseness), 1, random, budget);
             int itemCount = node.residual.countItems();
-            double optimisticEstimate =
-                    node.estimateHostCount() - MIN_ESTIMATE_ERROR - ESTIMATE_ERROR_PER_ITEM * itemCount;
+            double optimisticEstimate = node.estimateHostCount()
+                    - MIN_ESTIMATE_ERROR * node.getMeanCost()
+                    - ESTIMATE_ERROR_PER_ITEM * itemCount * node.getMeanCost();
             int hostCount = Math.max(target, (int) Math.ceil(optimisticEstimate));
             if (hostCount < incumbent.getHostCount()) {
                 long work = (long) (ROUNDING_WORK_RATIO * (budget.getUsed() - stepStart));
-                node.completeByRounding(hostCount, incumbent, random, budget.createSlice(work));
+                node.completeByRounding(
+                        addSlack(node, hostCount, incumbent, random), incumbent, random, budget.createSlice(work));
             }
             stepWorkPerType = coarseness * (budget.getUsed() - stepStart) / parent.residual.getTypeCount();
             if (hostCount < incumbent.getHostCount() && itemCount > 0) {
@@ -77,6 +81,15 @@ public final class BacktrackingDive {
             path.push(path.pop().solveLp(MAX_STEP_SIZE, BACKTRACK_ITERATION_COUNT, 1, random, budget));
         }
         path.getFirst().completeByFirstFit(path.getFirst().solution.roundColumns(), incumbent);
+    }
+
+    /** Rounding an LP up to whole hosts leaves room for a repair, but rounding it up to a whole cost leaves none. */
+    private static int addSlack(DiveNode node, int objective, Incumbent incumbent, SeededRandom random) {
+        if (!node.residual.getHosts().getSupply().hasCosts()) {
+            return objective;
+        }
+        double maxSlack = Math.min(node.getMeanCost(), incumbent.getHostCount() - 1 - objective);
+        return objective + (int) Math.round(maxSlack * Math.min(1, MIN_SLACK_SHARE + random.nextDouble()));
     }
 
     /**

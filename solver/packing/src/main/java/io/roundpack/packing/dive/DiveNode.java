@@ -73,23 +73,25 @@ final class DiveNode {
 
     /** Fixes {@code share} of the remaining hosts, at least one, to columns of high value. */
     DiveNode fixBestColumns(double share, boolean prefersLargeItems, SeededRandom random) {
-        int patternCount = (int) Math.max(1, share * solution.computeObjective(residual));
+        int patternCount = (int) Math.max(1, share * estimateResidualHostCount());
         return fixHosts(
                 new ColumnRounding(residual, solution, prefersLargeItems, random).selectWholeColumns(patternCount));
     }
 
-    /** Offers a placement on at most {@code hostCount} hosts, if the rounded LP solution can be repaired to one. */
-    void completeByRounding(int hostCount, Incumbent incumbent, SeededRandom random, WorkBudget budget) {
-        int freeHostCount = hostCount - fixedHosts.size();
+    /** Offers a placement with at most {@code objective}, if the rounded LP solution can be repaired to one. */
+    void completeByRounding(int objective, Incumbent incumbent, SeededRandom random, WorkBudget budget) {
+        int freeCost = objective - residual.getHosts().sumCosts(fixedHosts);
         budget.charge((long) ROUNDING_WORK_PER_TYPE * residual.getTypeCount());
-        if (freeHostCount < residual.getHosts().sumMinCounts()) {
+        if (freeCost < residual.getHosts().sumMinCosts()) {
             return;
         }
         // Which columns are disjoint says little about the mix of hosts that the items need, so the LP fixes that
         // first.
         PackingNode limited = residual;
+        int freeHostCount = freeCost;
         if (residual.hasHostTypes()) {
-            int[] hostCounts = HostSelection.roundCounts(residual, solution.computeHostCounts(), freeHostCount, budget);
+            int[] hostCounts = HostSelection.roundCounts(residual, solution, freeCost, budget);
+            freeHostCount = Arrays.stream(hostCounts).sum();
             limited = residual.withHosts(residual.getHosts().withCounts(hostCounts, hostCounts));
         }
         List<Pattern> rounded = new ColumnRounding(limited, solution, true, random).selectPartialColumns(freeHostCount);
@@ -131,25 +133,37 @@ final class DiveNode {
         return withSolution(lp.createSnapshot(COLUMNS_PER_TYPE));
     }
 
-    /** Returns the lowest host count that the LP estimate and the lower bound of {@code incumbent} allow. */
+    /** Returns the lowest objective that the LP estimate and the lower bound of {@code incumbent} allow. */
     int computeTarget(Incumbent incumbent) {
-        return Math.max(incumbent.getLowerBound(), (int) Math.ceil(estimateHostCount() - TARGET_TOLERANCE));
+        return Math.max(
+                incumbent.getLowerBound(), (int) Math.ceil(estimateHostCount() - TARGET_TOLERANCE * getMeanCost()));
     }
 
     /** Returns whether the LP needs more hosts than are left, so that fixing further ones is of no use. */
     boolean lacksHosts() {
-        return solution.computeObjective(residual) > residual.getHosts().sumMaxCounts() + MAX_ESTIMATE_ERROR;
+        return solution.computeObjective(residual)
+                > (double) residual.getHosts().sumMaxCosts() + MAX_ESTIMATE_ERROR * getMeanCost();
     }
 
     boolean mayImprove(Incumbent incumbent) {
-        return !incumbent.isOptimal() && estimateHostCount() - MAX_ESTIMATE_ERROR < incumbent.getHostCount() - 1;
+        return !incumbent.isOptimal()
+                && estimateHostCount() - MAX_ESTIMATE_ERROR * getMeanCost() < incumbent.getHostCount() - 1;
     }
 
     double estimatePatternSize() {
-        return Math.max(1, residual.countItems() / Math.max(1, solution.computeObjective(residual)));
+        return Math.max(1, residual.countItems() / Math.max(1, estimateResidualHostCount()));
     }
 
+    /** Returns the estimated objective, which is a cost if the hosts have costs. */
     double estimateHostCount() {
-        return fixedHosts.size() + solution.computeObjective(residual);
+        return residual.getHosts().sumCosts(fixedHosts) + solution.computeObjective(residual);
+    }
+
+    private double estimateResidualHostCount() {
+        return solution.computeObjective(residual) / getMeanCost();
+    }
+
+    double getMeanCost() {
+        return residual.getHosts().getSupply().getMeanCost();
     }
 }

@@ -103,7 +103,7 @@ public final class Recombination {
             PartialPlacement child = PartialPlacement.newBuilder()
                     .setIndex(index)
                     .setHosts(WarmStartRecords.toPatternList(node.fixedHosts))
-                    .setEstimate((node.estimateHostCount() + lookahead.estimateHostCount()) / 2)
+                    .setEstimate((node.estimateHostCount() + lookahead.estimateHostCount()) / 2 / root.getMeanCost())
                     .build();
             members = selectFittest(Stream.concat(members.stream(), Stream.of(child)));
             childCount++;

@@ -76,7 +76,9 @@ final class CutDraft {
         prices = Arrays.stream(solution.copyPrices())
                 .mapToLong(price -> Math.max(0, (long) (unit * price)))
                 .toArray();
-        slack = unit * (solution.computeObjective(node) - (target - 1));
+        slack = unit
+                * (solution.computeObjective(node) - (target - 1))
+                / hosts.getSupply().getMeanCost();
         BitSet admitting = PriceCuts.findAdmittingHostTypes(node, prices);
         double[] usedCounts = solution.computeHostCounts();
         for (int hostType : hostTypes) {

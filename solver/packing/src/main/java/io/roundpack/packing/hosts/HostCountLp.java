@@ -1,6 +1,7 @@
 package io.roundpack.packing.hosts;
 
 import com.google.common.primitives.Doubles;
+import io.roundpack.packing.node.AvailableHosts;
 import io.roundpack.packing.node.HostCut;
 import io.roundpack.packing.simplex.DualSimplex;
 import io.roundpack.packing.simplex.LinearProgram;
@@ -11,7 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** The LP that minimizes the number of hosts within bounds on their counts, subject to cuts. Its results are only proposals. */
+/** The LP that minimizes the cost of the hosts within bounds on their counts, subject to cuts. Its results are only proposals. */
 final class HostCountLp {
     /** The cost of violating the cuts by one host. It makes the LP feasible, and its duals finite. */
     private static final double VIOLATION_COST = 1e6;
@@ -26,7 +27,7 @@ final class HostCountLp {
     final long[] multipliers;
 
     /** The arrays are indexed by host type. */
-    HostCountLp(List<HostCut> cuts, int[] minCounts, int[] maxCounts, WorkBudget budget) {
+    HostCountLp(AvailableHosts hosts, List<HostCut> cuts, int[] minCounts, int[] maxCounts, WorkBudget budget) {
         int rowCount = cuts.size();
         double[] scales = new double[rowCount];
         double[] demands = new double[rowCount];
@@ -56,7 +57,7 @@ final class HostCountLp {
             columns.finishVector();
         }
         for (int hostType = 0; hostType < minCounts.length; hostType++) {
-            costs[rowCount + hostType] = 1;
+            costs[rowCount + hostType] = hosts.getRelativeCost(hostType);
             upperBounds[rowCount + hostType] = maxCounts[hostType] - minCounts[hostType];
             for (int row = 0; row < rowCount && minCounts[hostType] < maxCounts[hostType]; row++) {
                 if (rows[row][hostType] > 0) {

@@ -14,7 +14,6 @@ import io.roundpack.records.packing.SumCut;
 import io.roundpack.search.WorkBudget;
 import java.math.BigInteger;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,9 +29,11 @@ public final class HostCountSearch {
     private static final int MAX_TREE_SIZE = 100_000;
 
     private static final int MAX_NODE_COUNT = 200;
+    private static final double FIRST_STEP_SHARE = 0.25;
     private static final double MIN_FRACTION = 1e-6;
     private static final int THRESHOLD_WORK = 60;
 
+    private final AvailableHosts hosts;
     private final HostSupply supply;
     private final List<HostCut> cuts;
     private final WorkBudget budget;
@@ -45,27 +46,28 @@ public final class HostCountSearch {
 
     /** Uses the free cuts of {@code node} and {@code priceCuts}, which must belong to it. */
     public HostCountSearch(PackingNode node, List<HostCut> priceCuts, WorkBudget budget) {
-        supply = node.getHosts().getSupply();
+        hosts = node.getHosts();
+        supply = hosts.getSupply();
         // Free cuts come first, so that a price cut is used only where they do not suffice.
         cuts = Stream.concat(node.getHosts().getFreeCuts().stream(), priceCuts.stream())
                 .toList();
         this.budget = budget;
     }
 
-    /** Returns about the fractional number of hosts that the free cuts of {@code node} need. */
+    /** Returns about the fractional objective that the free cuts of {@code node} need. */
     public static double estimateVolume(PackingNode node) {
         AvailableHosts hosts = node.getHosts();
         int[] maxCounts = hosts.copyMaxCounts();
         maxCounts[UNLIMITED_TYPE] = Math.min(maxCounts[UNLIMITED_TYPE], node.countItems());
-        return hosts.getFreeCuts().isEmpty()
-                ? hosts.sumMinCounts()
-                : Arrays.stream(new HostCountLp(
-                                        hosts.getFreeCuts(),
-                                        hosts.copyMinCounts(),
-                                        maxCounts,
-                                        new WorkBudget(Long.MAX_VALUE))
-                                .counts)
-                        .reduce(0, Double::sum);
+        if (hosts.getFreeCuts().isEmpty()) {
+            return hosts.sumMinCosts();
+        }
+        double[] counts = new HostCountLp(
+                        hosts, hosts.getFreeCuts(), hosts.copyMinCounts(), maxCounts, new WorkBudget(Long.MAX_VALUE))
+                .counts;
+        return IntStream.range(0, counts.length)
+                .mapToDouble(hostType -> counts[hostType] * hosts.getSupply().getCost(hostType))
+                .reduce(0, Double::sum);
     }
 
     /** Returns the certificate of the highest bound found above {@code lowerBound}, at most {@code maxBound}. */
@@ -73,7 +75,7 @@ public final class HostCountSearch {
         Optional<BoundCertificate> best = Optional.empty();
         int bound = lowerBound;
         for (int limit = maxBound; bound < limit; ) {
-            int middle = (bound + limit + 1) / 2;
+            int middle = limit - (limit - bound) / 2;
             Optional<BoundCertificate> certificate = proveBound(middle, 1);
             if (certificate.isPresent()) {
                 best = certificate;
@@ -82,12 +84,18 @@ public final class HostCountSearch {
                 limit = middle - 1;
             }
         }
-        while (bound < maxBound) {
-            Optional<BoundCertificate> certificate = proveBound(++bound);
-            if (certificate.isEmpty()) {
-                break;
+        // Splits gain a fraction of a host, which is many units of a cost.
+        int step = (int) Math.ceil(FIRST_STEP_SHARE * supply.getMeanCost());
+        for (int limit = maxBound; bound < limit; ) {
+            int next = bound + Math.min(step, limit - bound);
+            Optional<BoundCertificate> certificate = proveBound(next);
+            if (certificate.isPresent()) {
+                best = certificate;
+                bound = next;
+            } else {
+                limit = next - 1;
+                step = Math.max(1, (next - bound) / 2);
             }
-            best = certificate;
         }
         return best;
     }
@@ -98,14 +106,15 @@ public final class HostCountSearch {
         return proveBound(bound, Ints.constrainToRange(MAX_TREE_SIZE / lpSize, 1, MAX_NODE_COUNT));
     }
 
+    /** Returns a certificate for {@code bound}, if the sum of the cuts times {@code multipliers} implies it. */
+    Optional<BoundCertificate> proveBySum(int bound, long[] multipliers) {
+        Tree tree = new Tree(bound - 1, 1);
+        return tree.createCertificate(tree.closeBySum(addCuts(multipliers)));
+    }
+
     private Optional<BoundCertificate> proveBound(int bound, int maxNodeCount) {
         Tree tree = new Tree(bound - 1, maxNodeCount);
-        return bound <= supply.getMinHostCount() || tree.refuteNode()
-                ? Optional.of(BoundCertificate.newBuilder()
-                        .setBound(bound)
-                        .setHostTypes(tree.argument)
-                        .build())
-                : Optional.empty();
+        return tree.createCertificate(bound <= supply.getMinHostCount() || tree.refuteNode());
     }
 
     private Sum addCuts(long[] multipliers) {
@@ -128,28 +137,37 @@ public final class HostCountSearch {
         return new Sum(positive, total, List.of(thresholds));
     }
 
-    /** The attempt to show that no counts with a sum of at most {@link #maxHostCount} satisfy all cuts. */
+    /** The attempt to show that no counts with a cost of at most {@link #maxObjective} satisfy all cuts. */
     private final class Tree {
         final HostTypeArgument.Builder argument = HostTypeArgument.newBuilder();
         private final Map<HostTypeCut, Integer> indexByCut = new HashMap<>();
-        private final int maxHostCount;
+        private final int maxObjective;
         private final int[] minCounts = new int[supply.getTypeCount()];
         private final int[] maxCounts = new int[supply.getTypeCount()];
         private int remainingNodeCount;
 
-        Tree(int maxHostCount, int maxNodeCount) {
-            this.maxHostCount = maxHostCount;
+        Tree(int maxObjective, int maxNodeCount) {
+            this.maxObjective = maxObjective;
             remainingNodeCount = maxNodeCount;
-            maxCounts[UNLIMITED_TYPE] = Math.max(0, maxHostCount - supply.getExistingHostCount());
+            maxCounts[UNLIMITED_TYPE] = supply.computeAddedHostLimit(maxObjective);
             for (int hostType = 1; hostType < minCounts.length; hostType++) {
                 minCounts[hostType] = supply.getExistingType(hostType).minCount();
                 maxCounts[hostType] = supply.getExistingType(hostType).maxCount();
             }
         }
 
+        Optional<BoundCertificate> createCertificate(boolean isRefuted) {
+            return isRefuted
+                    ? Optional.of(BoundCertificate.newBuilder()
+                            .setBound(maxObjective + 1)
+                            .setHostTypes(argument)
+                            .build())
+                    : Optional.empty();
+        }
+
         /** Appends the steps of the current node, and returns whether they close it. */
         boolean refuteNode() {
-            if (Arrays.stream(minCounts).sum() > maxHostCount) {
+            if (supply.sumCosts(minCounts) > maxObjective) {
                 return addLeaf(0);
             }
             for (HostCut cut : cuts) {
@@ -158,14 +176,14 @@ public final class HostCountSearch {
                 }
             }
             // If every host may be used, the counts at their maximum satisfy all cuts.
-            if (cuts.isEmpty() || Arrays.stream(maxCounts).sum() <= maxHostCount) {
+            if (cuts.isEmpty() || supply.sumCosts(maxCounts) <= maxObjective) {
                 return false;
             }
             boolean isRoot = argument.getStepsCount() == 0;
             if (--remainingNodeCount <= 0 && isRoot && rootSum != null) {
                 return closeBySum(rootSum);
             }
-            HostCountLp lp = new HostCountLp(cuts, minCounts, maxCounts, budget);
+            HostCountLp lp = new HostCountLp(hosts, cuts, minCounts, maxCounts, budget);
             Sum sum = addCuts(lp.multipliers);
             rootSum = isRoot ? sum : rootSum;
             return closeBySum(sum) || (remainingNodeCount > 0 && splitNode(lp.counts));
@@ -212,21 +230,35 @@ public final class HostCountSearch {
             return isRefuted;
         }
 
-        /** Returns whether even the hosts with the highest {@code thresholds} stay below {@code total}. */
+        /** Returns whether even the hosts with the highest {@code thresholds} per cost, one of them in part, stay below {@code total}. */
         private boolean isViolated(BigInteger total, List<BigInteger> thresholds) {
             budget.charge((long) THRESHOLD_WORK * minCounts.length);
-            int freeCount = maxHostCount - Arrays.stream(minCounts).sum();
+            long freeCost = maxObjective - supply.sumCosts(minCounts);
             BigInteger sum = BigInteger.ZERO;
             for (int hostType : IntStream.range(0, minCounts.length)
                     .boxed()
-                    .sorted(Comparator.comparing(thresholds::get).reversed())
+                    .sorted((first, second) -> compareRatios(thresholds, second, first))
                     .toList()) {
-                int addedCount = Math.min(freeCount, maxCounts[hostType] - minCounts[hostType]);
-                freeCount -= addedCount;
-                sum = sum.add(
-                        thresholds.get(hostType).multiply(BigInteger.valueOf((long) minCounts[hostType] + addedCount)));
+                long cost = supply.getCost(hostType);
+                long addedCost = Math.min(freeCost, cost * (maxCounts[hostType] - minCounts[hostType]));
+                freeCost -= addedCost;
+                sum = sum.add(thresholds
+                        .get(hostType)
+                        .multiply(BigInteger.valueOf(cost * minCounts[hostType] + addedCost))
+                        .divide(BigInteger.valueOf(cost)));
             }
             return sum.compareTo(total) < 0;
+        }
+
+        private int compareRatios(List<BigInteger> thresholds, int firstType, int secondType) {
+            int firstCost = supply.getCost(firstType);
+            int secondCost = supply.getCost(secondType);
+            return firstCost == secondCost
+                    ? thresholds.get(firstType).compareTo(thresholds.get(secondType))
+                    : thresholds
+                            .get(firstType)
+                            .multiply(BigInteger.valueOf(secondCost))
+                            .compareTo(thresholds.get(secondType).multiply(BigInteger.valueOf(firstCost)));
         }
 
         private int addCut(HostTypeCut definition) {

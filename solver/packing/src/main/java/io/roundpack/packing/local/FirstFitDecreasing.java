@@ -15,7 +15,7 @@ import java.util.Map;
 
 /**
  * First fit by decreasing sum of relative demands. On a huge instance it considers only the newest hosts. With host types, the
- * items with the fewest admitting hosts come first, and each new host is the largest one left, or else an added one.
+ * items with the fewest admitting hosts come first, and each new host is the one left with the greatest size per cost, or else an added one.
  */
 public final class FirstFitDecreasing {
     /** About a second. No budget applies to round 0, yet it must end well before any deadline. */
@@ -48,7 +48,7 @@ public final class FirstFitDecreasing {
         residuals = new long[maxHostCount * dimensionCount];
         freeSizes = new double[maxHostCount];
         openCounts = new int[node.getHosts().getTypeCount()];
-        hostTypesBySize = HostSelection.sortByDecreasingSize(node);
+        hostTypesBySize = HostSelection.sortByDecreasingSizePerCost(node);
     }
 
     /** Returns a feasible placement of every copy of every type. */

@@ -3,6 +3,7 @@ package io.roundpack.packing.local;
 import static io.roundpack.model.HostSupply.UNLIMITED_TYPE;
 
 import com.google.common.primitives.Ints;
+import io.roundpack.packing.lp.WarmStart;
 import io.roundpack.packing.node.AvailableHosts;
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
@@ -17,6 +18,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -31,15 +33,25 @@ public final class HostSelection {
     /** Each change of a count reads the shares of all host types in all rows, so many types leave room for fewer sets. */
     private static final int MAX_SHARE_COUNT = 30_000;
 
-    /** The cost of a row is its utilization to the power of 2 to this number. */
+    /** The penalty of a row is its utilization to the power of 2 to this number. */
     private static final int SQUARING_COUNT = 5;
 
-    /** Keeps the cost of a row without hosts finite. */
+    /** Keeps the penalty of a row without hosts finite. */
     private static final double MIN_COVERAGE = 0.01;
 
     /** The error of a count from an inexact LP. */
     private static final double COUNT_TOLERANCE = 0.2;
 
+    /** With costs, the types that an exchange starts from, and the hosts by which it changes each. */
+    private static final int MAX_EXCHANGED_TYPE_COUNT = 6;
+
+    private static final int MAX_EXCHANGED_HOST_COUNT = 3;
+    /** With costs, a rounded count may be this far below that of the LP, since few sums of costs are close to a target. */
+    private static final int MAX_COUNT_DEFICIT = 2;
+    /** A host that stays on for the minimum host count in any case changes no cost. */
+    private static final double MIN_COST_CHANGE = 0.5;
+
+    private static final int NO_TYPE = -1;
     private static final int ROW_WORK = 6;
 
     private final PackingNode node;
@@ -50,20 +62,24 @@ public final class HostSelection {
 
     private final double[] coverages;
     private final int[] counts;
-    private int hostCount;
+    /** That of {@link #counts}. */
+    private long cost;
 
     /** Starts from the hosts of {@code patterns}, raised and lowered to the ranges of {@code node}. */
     HostSelection(PackingNode node, List<Pattern> patterns) {
+        this(node, node.getHosts().countByType(patterns), node.hasHostTypes() ? createRows(node) : List.of());
+    }
+
+    private HostSelection(PackingNode node, int[] usedCounts, List<double[]> rows) {
         this.node = node;
         hosts = node.getHosts();
-        List<double[]> rows = node.hasHostTypes() ? createRows(node) : List.of();
         shares = new double[hosts.getTypeCount()][];
         Arrays.setAll(
                 shares,
                 hostType -> rows.stream().mapToDouble(row -> row[hostType]).toArray());
         coverages = new double[rows.size()];
         counts = new int[shares.length];
-        int[] usedCounts = hosts.countByType(patterns);
+
         for (int hostType = 0; hostType < counts.length; hostType++) {
             changeCount(
                     hostType,
@@ -73,10 +89,11 @@ public final class HostSelection {
     }
 
     /**
-     * Rounds the fractional {@code lpCounts} of an LP of {@code node} to {@code hostCount} hosts, or as many as there are. It
-     * keeps their integer parts and their unused types as far as that count allows, and balances the resources with the rest.
+     * Rounds the host counts of the LP {@code solution} of {@code node} to hosts with at most {@code maxObjective}. It keeps
+     * their integer parts and their unused types as far as that allows, and balances the resources with the rest.
      */
-    public static int[] roundCounts(PackingNode node, double[] lpCounts, int hostCount, WorkBudget budget) {
+    public static int[] roundCounts(PackingNode node, WarmStart solution, int maxObjective, WorkBudget budget) {
+        double[] lpCounts = solution.computeHostCounts();
         AvailableHosts hosts = node.getHosts();
         int[] minCounts = new int[lpCounts.length];
         int[] maxCounts = new int[lpCounts.length];
@@ -88,17 +105,57 @@ public final class HostSelection {
             maxCounts[hostType] =
                     lpCounts[hostType] > COUNT_TOLERANCE ? hosts.getMaxCount(hostType) : minCounts[hostType];
         }
+        if (hosts.getSupply().hasCosts()) {
+            return selectNearCounts(node, solution, minCounts, maxObjective, budget);
+        }
         AvailableHosts rounded = hosts.withCounts(minCounts, maxCounts);
-        if (rounded.sumMinCounts() > hostCount) {
+        if (rounded.sumMinCounts() > maxObjective) {
             rounded = hosts.withCounts(hosts.copyMinCounts(), minCounts);
-        } else if (rounded.sumMaxCounts() < hostCount) {
+        } else if (rounded.sumMaxCounts() < maxObjective) {
             rounded = hosts.withCounts(maxCounts, hosts.copyMaxCounts());
         }
-        return new HostSelection(node.withHosts(rounded), List.of()).selectCounts(hostCount, budget);
+        return new HostSelection(node.withHosts(rounded), List.of()).selectCounts(maxObjective, budget);
+    }
+
+    /** Starts from {@code roundedCounts}. The prices and thresholds of {@code solution} are a further row, which is the tightest. */
+    private static int[] selectNearCounts(
+            PackingNode node, WarmStart solution, int[] roundedCounts, int maxObjective, WorkBudget budget) {
+        AvailableHosts hosts = node.getHosts();
+        double[] prices = solution.copyPrices();
+        double totalPrice = IntStream.range(0, prices.length)
+                .mapToDouble(type -> prices[type] * node.getCount(type))
+                .reduce(0, Double::sum);
+        double[] thresholds = solution.copyThresholds();
+        double[] bestValues = solution.findBestDualValues();
+        double[] priceRow = new double[thresholds.length];
+        int[] minCounts = hosts.copyMinCounts();
+        for (int hostType = 0; hostType < thresholds.length; hostType++) {
+            priceRow[hostType] = Math.min(thresholds[hostType], bestValues[hostType]) / totalPrice;
+            minCounts[hostType] = Math.max(minCounts[hostType], roundedCounts[hostType] - MAX_COUNT_DEFICIT);
+        }
+        List<double[]> rows = createRows(node);
+        if (totalPrice > 0) {
+            rows.add(priceRow);
+        }
+        boolean fitsRanges =
+                hosts.getSupply().sumCosts(minCounts) + hosts.computePaddingCost(minCounts) <= maxObjective;
+        return new HostSelection(
+                        fitsRanges ? node.withHosts(hosts.withCounts(minCounts, hosts.copyMaxCounts())) : node,
+                        roundedCounts,
+                        rows)
+                .selectCounts(maxObjective, budget);
     }
 
     /** Returns the existing host types. Their capacities weigh in by the volume of their dimension. */
     static int[] sortByDecreasingSize(PackingNode node) {
+        return sortHostTypes(node, hostType -> 1);
+    }
+
+    static int[] sortByDecreasingSizePerCost(PackingNode node) {
+        return sortHostTypes(node, node.getHosts().getSupply()::getCost);
+    }
+
+    private static int[] sortHostTypes(PackingNode node, IntUnaryOperator divisors) {
         double[] volumes = node.hasHostTypes() ? node.computeVolumes() : new double[0];
         double[] sizes = new double[node.getHosts().getTypeCount()];
         for (int hostType = 1; hostType < sizes.length; hostType++) {
@@ -110,7 +167,7 @@ public final class HostSelection {
         }
         return IntStream.range(1, sizes.length)
                 .boxed()
-                .sorted(Comparator.comparingDouble(hostType -> -sizes[hostType]))
+                .sorted(Comparator.comparingDouble(hostType -> -sizes[hostType] / divisors.applyAsInt(hostType)))
                 .mapToInt(Integer::intValue)
                 .toArray();
     }
@@ -166,11 +223,11 @@ public final class HostSelection {
     }
 
     /**
-     * Returns one pattern for each of the best {@code targetCount} hosts. The smallest of {@code patterns} on a type that loses hosts
+     * Returns one pattern for each of the best hosts within {@code maxObjective}. The smallest of {@code patterns} on a type that loses hosts
      * move to the types that gain some, or else are dropped. The result may be infeasible and omit items.
      */
-    List<Pattern> assignPatterns(List<Pattern> patterns, int targetCount, WorkBudget budget) {
-        int[] freeCounts = selectCounts(targetCount, budget);
+    List<Pattern> assignPatterns(List<Pattern> patterns, int maxObjective, WorkBudget budget) {
+        int[] freeCounts = selectCounts(maxObjective, budget);
         List<Pattern> assigned = new ArrayList<>();
         Deque<Pattern> surplus = new ArrayDeque<>();
         Map<Pattern, Double> sizes = new HashMap<>();
@@ -198,37 +255,91 @@ public final class HostSelection {
         return size;
     }
 
-    /** Returns the number of hosts of each type. Their sum is {@code targetCount}, if the ranges allow it. */
-    int[] selectCounts(int targetCount, WorkBudget budget) {
-        while (hostCount != Ints.constrainToRange(targetCount, hosts.sumMinCounts(), hosts.sumMaxCounts())) {
-            int change = Integer.signum(targetCount - hostCount);
-            changeCount(findBestChange(change, budget), change);
-        }
-        while (hostCount < hosts.sumMaxCounts() && !budget.isOverrun()) {
-            double cost = computeCost(0, 0);
-            int added = findBestChange(1, budget);
-            changeCount(added, 1);
-            int removed = findBestChange(-1, budget);
-            boolean isBetter = computeCost(removed, -1) < (1 - 1e-9) * cost;
-            changeCount(isBetter ? removed : added, -1);
-            if (!isBetter) {
-                break;
-            }
+    /** Returns the number of hosts of each type. Their objective is at most {@code maxObjective}, if the ranges allow it. */
+    int[] selectCounts(int maxObjective, WorkBudget budget) {
+        removeHosts(maxObjective, NO_TYPE, budget);
+        addHosts(maxObjective, NO_TYPE, budget);
+        boolean isImproved = true;
+        while (isImproved && !budget.isOverrun()) {
+            isImproved = hosts.getSupply().hasCosts()
+                    ? exchangeSeveralHosts(maxObjective, budget)
+                    : tryExchange(findBestChange(1, Integer.MAX_VALUE, NO_TYPE, budget), 1, maxObjective, budget);
         }
         return counts.clone();
     }
 
-    /** Returns the host type at which {@code change} leaves the lowest cost. At least one must allow it. */
-    private int findBestChange(int change, WorkBudget budget) {
-        int bestType = -1;
-        double lowestCost = Double.POSITIVE_INFINITY;
+    /** Hosts of different costs do not replace each other one for one, so it tries several changes of each promising type. */
+    private boolean exchangeSeveralHosts(int maxObjective, WorkBudget budget) {
+        boolean isImproved = false;
+        for (int sign : new int[] {1, -1}) {
+            double logPenalty = computeLogPenalty(0, 0);
+            int[] hostTypes = IntStream.range(0, counts.length)
+                    .filter(hostType -> isInRange(hostType, sign))
+                    .mapToObj(hostType -> Map.entry(hostType, rateChange(hostType, sign, logPenalty, budget)))
+                    .sorted(Map.Entry.comparingByValue())
+                    .limit(MAX_EXCHANGED_TYPE_COUNT)
+                    .mapToInt(Map.Entry::getKey)
+                    .toArray();
+            for (int hostType : hostTypes) {
+                for (int count = 1; count <= MAX_EXCHANGED_HOST_COUNT; count++) {
+                    isImproved |= tryExchange(hostType, sign * count, maxObjective, budget);
+                }
+            }
+        }
+        return isImproved;
+    }
+
+    /** Changes the count of {@code hostType} at the expense or in favor of other types, and keeps that only if it is better. */
+    private boolean tryExchange(int hostType, int change, int maxObjective, WorkBudget budget) {
+        if (hostType == NO_TYPE || !isInRange(hostType, change)) {
+            return false;
+        }
+        int[] previousCounts = counts.clone();
+        double logPenalty = computeLogPenalty(0, 0);
+        changeCount(hostType, change);
+        removeHosts(maxObjective, hostType, budget);
+        addHosts(maxObjective, hostType, budget);
+        if (computeObjective(0, 0) <= maxObjective && computeLogPenalty(0, 0) < logPenalty - 1e-9) {
+            return true;
+        }
+        for (int type = 0; type < counts.length; type++) {
+            if (counts[type] != previousCounts[type]) {
+                changeCount(type, previousCounts[type] - counts[type]);
+            }
+        }
+        return false;
+    }
+
+    private void removeHosts(int maxObjective, int fixedType, WorkBudget budget) {
+        while (computeObjective(0, 0) > maxObjective) {
+            int hostType = findBestChange(-1, Integer.MAX_VALUE, fixedType, budget);
+            if (hostType == NO_TYPE) {
+                return;
+            }
+            changeCount(hostType, -1);
+        }
+    }
+
+    private void addHosts(int maxObjective, int fixedType, WorkBudget budget) {
+        for (int hostType = findBestChange(1, maxObjective, fixedType, budget);
+                hostType != NO_TYPE;
+                hostType = findBestChange(1, maxObjective, fixedType, budget)) {
+            changeCount(hostType, 1);
+        }
+    }
+
+    /** Returns the host type but {@code fixedType} with the best rate of a {@code change} within {@code maxObjective}, or {@link #NO_TYPE}. */
+    private int findBestChange(int change, int maxObjective, int fixedType, WorkBudget budget) {
+        int bestType = NO_TYPE;
+        double lowestRate = Double.POSITIVE_INFINITY;
+        double logPenalty = computeLogPenalty(0, 0);
         for (int hostType = 0; hostType < counts.length; hostType++) {
-            int count = counts[hostType] + change;
-            if (count >= hosts.getMinCount(hostType) && count <= hosts.getMaxCount(hostType)) {
-                double cost = computeCost(hostType, change);
-                budget.chargeFixedWork((long) ROW_WORK * coverages.length);
-                if (cost < lowestCost) {
-                    lowestCost = cost;
+            if (hostType != fixedType
+                    && isInRange(hostType, change)
+                    && computeObjective(hostType, change) <= maxObjective) {
+                double rate = rateChange(hostType, change, logPenalty, budget);
+                if (rate < lowestRate) {
+                    lowestRate = rate;
                     bestType = hostType;
                 }
             }
@@ -236,21 +347,40 @@ public final class HostSelection {
         return bestType;
     }
 
-    private double computeCost(int hostType, int change) {
-        double cost = 0;
+    private boolean isInRange(int hostType, int change) {
+        int count = counts[hostType] + change;
+        return count >= hosts.getMinCount(hostType) && count <= hosts.getMaxCount(hostType);
+    }
+
+    /** Returns by how much {@code change} raises the present {@code logPenalty}, for each unit by which it changes the objective. */
+    private double rateChange(int hostType, int change, double logPenalty, WorkBudget budget) {
+        budget.chargeFixedWork((long) ROW_WORK * coverages.length);
+        long costChange = Math.abs(computeObjective(hostType, change) - computeObjective(0, 0));
+        return (computeLogPenalty(hostType, change) - logPenalty) / Math.max(MIN_COST_CHANGE, (double) costChange);
+    }
+
+    private long computeObjective(int hostType, int change) {
+        counts[hostType] += change;
+        int paddingCost = hosts.computePaddingCost(counts);
+        counts[hostType] -= change;
+        return cost + (long) change * hosts.getSupply().getCost(hostType) + paddingCost;
+    }
+
+    private double computeLogPenalty(int hostType, int change) {
+        double penalty = Double.MIN_NORMAL;
         for (int row = 0; row < coverages.length; row++) {
             double power = 1 / (MIN_COVERAGE + Math.abs(coverages[row] + change * shares[hostType][row]));
             for (int count = 0; count < SQUARING_COUNT; count++) {
                 power *= power;
             }
-            cost += power;
+            penalty += power;
         }
-        return cost;
+        return StrictMath.log(penalty);
     }
 
     private void changeCount(int hostType, int change) {
         counts[hostType] += change;
-        hostCount += change;
+        cost += (long) change * hosts.getSupply().getCost(hostType);
         for (int row = 0; row < coverages.length; row++) {
             coverages[row] += change * shares[hostType][row];
         }

@@ -1,5 +1,6 @@
 package io.roundpack.packing.local;
 
+import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Ints;
 import io.roundpack.packing.node.AvailableHosts;
 import io.roundpack.packing.node.Incumbent;
@@ -99,14 +100,17 @@ public final class LocalSearch {
     private static List<Pattern> fillHosts(PackingNode node, int lowerBound, SeededRandom random, WorkBudget budget) {
         WorkBudget slice = budget.createSlice((long) ((1 - REPACKING_SHARE) * budget.getRemaining()));
         List<Pattern> filled = SequentialFill.packItems(node, lowerBound, random, slice);
-        int excess = Math.max(0, filled.size() - lowerBound);
+        AvailableHosts available = node.getHosts();
+        int excess = (int) (Math.max(0, available.sumCosts(filled) - lowerBound)
+                / available.getSupply().getMeanCost());
         int keptCount = Math.max(0, filled.size() - MIN_REPACKED_COUNT - REPACKED_COUNT_PER_EXCESS * excess);
         List<Pattern> repacked = filled.subList(keptCount, filled.size());
         int[] counts = new int[node.getTypeCount()];
         repacked.forEach(host -> Arrays.stream(host.toArray()).forEach(type -> counts[type]++));
         PackingNode rest = node.withCounts(counts).withHosts(node.getHosts().removeHosts(filled.subList(0, keptCount)));
         int minHostCount = Math.max(
-                lowerBound - keptCount, VolumeBound.createCertificate(rest).getBound());
+                lowerBound - available.sumCosts(filled.subList(0, keptCount)),
+                VolumeBound.createCertificate(rest).getBound());
         List<Pattern> hosts = new ArrayList<>(filled.subList(0, keptCount));
         hosts.addAll(removeHosts(rest, repacked, minHostCount, random, budget));
         return hosts;
@@ -142,14 +146,22 @@ public final class LocalSearch {
     private static List<Pattern> reselectHosts(
             ScaledItems items, List<Pattern> start, int minHostCount, SeededRandom random, WorkBudget budget) {
         AvailableHosts available = items.node.getHosts();
-        int minCount = Ints.max(1, minHostCount, available.sumMinCounts());
-        int startCount = available.countHosts(start);
+        int minCount = Ints.max(1, minHostCount, available.sumMinCosts());
+        int startCount = available.computeObjective(start);
         HostSelection selection = new HostSelection(items.node, start);
         List<Pattern> hosts = start;
-        for (int hostCount = startCount; hostCount > minCount; hostCount = available.countHosts(hosts)) {
+        for (int hostCount = startCount; hostCount > minCount; hostCount = available.computeObjective(hosts)) {
             int distance = Math.min(startCount - hostCount, hostCount - minCount);
-            Assignment assignment = new Assignment(
-                    items, selection.assignPatterns(hosts, hostCount - 1 - (int) (REMOVED_SHARE * distance), budget));
+            int step = (int) Doubles.constrainToRange(
+                    REMOVED_SHARE * (hostCount - minCount),
+                    1,
+                    available.getSupply().getMeanCost());
+            int target = hostCount - step - (int) (REMOVED_SHARE * distance);
+            List<Pattern> assigned = selection.assignPatterns(hosts, target, budget);
+            if (available.computeObjective(assigned) >= hostCount) {
+                break;
+            }
+            Assignment assignment = new Assignment(items, assigned);
             budget.charge(RESELECTION_WORK_PER_ITEM * items.itemCount);
             if (assignment.getHostCount() == 0 || !new OverloadSearch(assignment, random).findFeasible(budget)) {
                 break;

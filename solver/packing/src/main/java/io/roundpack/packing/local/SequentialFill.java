@@ -34,14 +34,17 @@ final class SequentialFill {
     private SequentialFill() {}
 
     /** Returns a feasible placement in the order of filling. First fit adds the items that {@code budget} does not reach. */
-    static List<Pattern> packItems(PackingNode node, int targetHostCount, SeededRandom random, WorkBudget budget) {
+    static List<Pattern> packItems(PackingNode node, int targetObjective, SeededRandom random, WorkBudget budget) {
         int[] counts = node.copyCounts();
         List<Pattern> hosts = new ArrayList<>();
         int[] anchors = FirstFitDecreasing.sortTypesByDifficulty(node);
         int[] hostTypes = HostSelection.sortByDecreasingSize(node);
         int[] plannedCounts = node.hasHostTypes()
-                ? new HostSelection(node, List.of()).selectCounts(targetHostCount, budget)
-                : new int[] {targetHostCount};
+                ? new HostSelection(node, List.of()).selectCounts(targetObjective, budget)
+                : new int[] {targetObjective};
+        int targetHostCount = node.getHosts().getSupply().hasCosts()
+                ? Arrays.stream(plannedCounts).sum()
+                : targetObjective;
         int[] freeCounts = node.getHosts().copyMaxCounts();
         int index = findUnassigned(anchors, 0, counts);
         while (index < anchors.length && !budget.isExhausted()) {

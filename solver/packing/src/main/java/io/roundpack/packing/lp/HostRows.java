@@ -3,10 +3,11 @@ package io.roundpack.packing.lp;
 import static io.roundpack.model.HostSupply.UNLIMITED_TYPE;
 
 import io.roundpack.packing.node.AvailableHosts;
+import java.util.Arrays;
 
 /**
  * The rows of the proximal master that keep the count of each host type within its range. A column is worth using if its dual
- * value exceeds its host type's threshold. That is the cost of a host, 1, plus the row's dual: it is higher for a type that is
+ * value exceeds its host type's threshold. That is the relative cost of a host plus the row's dual: it is higher for a type that is
  * used up, and lower for one whose hosts would stay on without items.
  */
 final class HostRows {
@@ -16,6 +17,7 @@ final class HostRows {
     final double[] steps;
 
     private final AvailableHosts hosts;
+    private final double[] costs;
     private final double[] center;
 
     /** The center's dual plus the step times the count. */
@@ -30,6 +32,8 @@ final class HostRows {
     HostRows(AvailableHosts hosts, double[] thresholds) {
         this.hosts = hosts;
         center = thresholds;
+        costs = new double[center.length];
+        Arrays.setAll(costs, hosts::getRelativeCost);
         steps = new double[center.length];
         unclippedDuals = new double[center.length];
         lowerLimits = new double[center.length];
@@ -38,11 +42,11 @@ final class HostRows {
 
     /** Starts a solve in which no host is counted yet. Added hosts have no row, so their threshold is constant. */
     void initializeSteps(double stepSize) {
-        unclippedDuals[UNLIMITED_TYPE] = center[UNLIMITED_TYPE] - 1;
+        unclippedDuals[UNLIMITED_TYPE] = center[UNLIMITED_TYPE] - costs[UNLIMITED_TYPE];
         for (int hostType = 1; hostType < center.length; hostType++) {
-            int count = center[hostType] < 1 ? hosts.getMinCount(hostType) : hosts.getMaxCount(hostType);
+            int count = center[hostType] < costs[hostType] ? hosts.getMinCount(hostType) : hosts.getMaxCount(hostType);
             steps[hostType] = stepSize * Math.max(MIN_STEP_SHARE, center[hostType]) / Math.max(1, count);
-            unclippedDuals[hostType] = center[hostType] - 1;
+            unclippedDuals[hostType] = center[hostType] - costs[hostType];
             lowerLimits[hostType] = steps[hostType] * hosts.getMinCount(hostType);
             upperLimits[hostType] = steps[hostType] * hosts.getMaxCount(hostType);
         }
@@ -51,7 +55,7 @@ final class HostRows {
     double computeThreshold(int hostType) {
         double excess = unclippedDuals[hostType] - upperLimits[hostType];
         double deficit = lowerLimits[hostType] - unclippedDuals[hostType];
-        return 1 + 0.5 * (excess + Math.abs(excess) - deficit - Math.abs(deficit));
+        return costs[hostType] + 0.5 * (excess + Math.abs(excess) - deficit - Math.abs(deficit));
     }
 
     void addHosts(int hostType, double count) {

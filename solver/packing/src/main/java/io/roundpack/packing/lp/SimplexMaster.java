@@ -25,6 +25,7 @@ final class SimplexMaster {
 
     private static final int MAX_PIVOTS_PER_ROW = 50;
 
+    private final AvailableHosts hosts;
     private final MasterColumns columns;
     private final double[] prices;
     private final double[] thresholds;
@@ -46,6 +47,7 @@ final class SimplexMaster {
     /** Starts from the basis of single-copy hosts and pivots toward the current values of {@code columns}. */
     SimplexMaster(PackingNode node, MasterColumns columns, double[] prices, double[] thresholds, SeededRandom random) {
         this.thresholds = thresholds;
+        hosts = node.getHosts();
         hostDuals = new double[2 * (thresholds.length - 1)];
         this.columns = columns;
         this.prices = prices;
@@ -68,7 +70,7 @@ final class SimplexMaster {
             prices[rowTypes[row]] = thresholds[UNLIMITED_TYPE];
         }
         for (int hostType = 1; hostType < thresholds.length; hostType++) {
-            addHostRows(hostType, node.getHosts(), random);
+            addHostRows(hostType, random);
         }
         int[] support = IntStream.range(0, columns.size())
                 .filter(column -> columns.values[column] > 0)
@@ -90,7 +92,7 @@ final class SimplexMaster {
     }
 
     /** Empty hosts meet the minimum, and the surplus of the maximum is basic. */
-    private void addHostRows(int hostType, AvailableHosts hosts, SeededRandom random) {
+    private void addHostRows(int hostType, SeededRandom random) {
         int maxRow = getMaxRow(hostType);
         int minRow = maxRow + 1;
         Pattern empty = Pattern.of().withHostType(hostType);
@@ -103,7 +105,7 @@ final class SimplexMaster {
         basicValues[minRow] = hosts.getMinCount(hostType) + PERTURBATION * random.nextDouble();
         basicValues[maxRow] =
                 hosts.getMaxCount(hostType) - hosts.getMinCount(hostType) + PERTURBATION * random.nextDouble();
-        hostDuals[minRow - rowTypes.length] = 1;
+        hostDuals[minRow - rowTypes.length] = hosts.getRelativeCost(hostType);
         thresholds[hostType] = 0;
     }
 
@@ -179,7 +181,8 @@ final class SimplexMaster {
             hostDuals[index] -= gain * pivotRow[rowTypes.length + index];
         }
         for (int hostType = 1; hostType < thresholds.length; hostType++) {
-            thresholds[hostType] = 1 + hostDuals[2 * hostType - 2] - hostDuals[2 * hostType - 1];
+            thresholds[hostType] =
+                    hosts.getRelativeCost(hostType) + hostDuals[2 * hostType - 2] - hostDuals[2 * hostType - 1];
         }
         for (int row = 0; row < basis.length; row++) {
             if (row != leavingRow && Math.abs(direction[row]) > 1e-13) {

@@ -39,7 +39,7 @@ public final class WarmStart {
             }
         }
         double[] thresholds = new double[node.getHosts().getTypeCount()];
-        Arrays.fill(thresholds, 1);
+        Arrays.setAll(thresholds, node.getHosts()::getRelativeCost);
         return new WarmStart(List.of(), prices, thresholds);
     }
 
@@ -59,6 +59,20 @@ public final class WarmStart {
         return counts;
     }
 
+    /** Returns the highest dual value of a column of each host type, or 0. */
+    public double[] findBestDualValues() {
+        double[] values = new double[thresholds.length];
+        for (Column column : columns) {
+            double value = 0;
+            for (int index = 0; index < column.pattern().size(); index++) {
+                value += prices[column.pattern().getType(index)];
+            }
+            int hostType = column.pattern().getHostType();
+            values[hostType] = Math.max(values[hostType], value);
+        }
+        return values;
+    }
+
     public List<Column> getColumns() {
         return columns;
     }
@@ -67,7 +81,7 @@ public final class WarmStart {
         return prices.clone();
     }
 
-    /** Returns the dual objective at {@code node}: an estimate of its LP value, not a bound. */
+    /** Returns the dual objective at {@code node}: an estimate of its LP value in the unit of the costs, not a bound. */
     public double computeObjective(PackingNode node) {
         return computeObjective(node, prices, thresholds);
     }
@@ -79,10 +93,10 @@ public final class WarmStart {
         }
         AvailableHosts hosts = node.getHosts();
         for (int hostType = 1; hostType < thresholds.length; hostType++) {
-            objective += (1 - thresholds[hostType])
-                    * (thresholds[hostType] > 1 ? hosts.getMaxCount(hostType) : hosts.getMinCount(hostType));
+            double surplus = hosts.getRelativeCost(hostType) - thresholds[hostType];
+            objective += surplus * (surplus < 0 ? hosts.getMaxCount(hostType) : hosts.getMinCount(hostType));
         }
-        return objective;
+        return objective * hosts.getSupply().getMeanCost();
     }
 
     /** Returns each pattern as often as its rounded value, highest value first. The patterns may overlap or omit items. */

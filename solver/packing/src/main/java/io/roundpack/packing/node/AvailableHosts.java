@@ -15,7 +15,7 @@ import java.util.function.Supplier;
  * The hosts that a node may still use: for each host type its effective capacities and a range for its count. Immutable.
  *
  * <p>The objective of docs/host-types.md is linear on either side of the number of existing hosts. So a search either keeps
- * to the existing hosts, or uses all of them and adds the fewest. On both sides it is the sum of the counts.
+ * to the existing hosts, or uses all of them and adds the fewest. On both sides it is the sum of the counts times their costs.
  */
 public final class AvailableHosts {
     /** The maximum count of {@link HostSupply#UNLIMITED_TYPE} while hosts may be added. */
@@ -25,22 +25,25 @@ public final class AvailableHosts {
     private static final double ADDED_HOST_PENALTY = 4;
 
     /** For a node whose hosts all have the node's own capacities. */
-    static final AvailableHosts IDENTICAL =
-            new AvailableHosts(HostSupply.IDENTICAL, new long[1][0], List::of, new int[1], new int[] {UNLIMITED_COUNT});
+    static final AvailableHosts IDENTICAL = new AvailableHosts(
+            HostSupply.IDENTICAL, new long[1][0], List::of, new int[1], new int[] {UNLIMITED_COUNT}, 0);
 
     private final HostSupply supply;
     private final long[][] capacities;
     private final Supplier<List<HostCut>> freeCuts;
     private final int[] minCounts;
     private final int[] maxCounts;
+    private final int minHostCount;
 
     private AvailableHosts(
             HostSupply supply,
             long[][] capacities,
             Supplier<List<HostCut>> freeCuts,
             int[] minCounts,
-            int[] maxCounts) {
+            int[] maxCounts,
+            int minHostCount) {
         this.supply = supply;
+        this.minHostCount = minHostCount;
         this.capacities = capacities;
         this.freeCuts = freeCuts;
         this.minCounts = minCounts;
@@ -63,7 +66,8 @@ public final class AvailableHosts {
                 capacities,
                 Suppliers.memoize(() -> FreeCuts.createCuts(instance, capacities)),
                 minCounts,
-                maxCounts);
+                maxCounts,
+                supply.getMinHostCount());
     }
 
     /** Applies the divisor rule of docs/host-types.md. */
@@ -93,7 +97,7 @@ public final class AvailableHosts {
 
     /** Takes ownership of the arrays, which are indexed by host type. */
     public AvailableHosts withCounts(int[] newMinCounts, int[] newMaxCounts) {
-        return new AvailableHosts(supply, capacities, freeCuts, newMinCounts, newMaxCounts);
+        return new AvailableHosts(supply, capacities, freeCuts, newMinCounts, newMaxCounts, minHostCount);
     }
 
     /** Returns the hosts that remain beside those of {@code patterns}. */
@@ -103,24 +107,54 @@ public final class AvailableHosts {
         int[] newMaxCounts = new int[usedCounts.length];
         Arrays.setAll(newMinCounts, hostType -> Math.max(0, minCounts[hostType] - usedCounts[hostType]));
         Arrays.setAll(newMaxCounts, hostType -> Math.max(0, maxCounts[hostType] - usedCounts[hostType]));
-        return withCounts(newMinCounts, newMaxCounts);
+        return new AvailableHosts(
+                supply, capacities, freeCuts, newMinCounts, newMaxCounts, Math.max(0, minHostCount - patterns.size()));
     }
 
-    /** Returns the hosts that are on beside {@code patterns}, none of which is empty. An added host counts after all others. */
-    public int countHosts(List<Pattern> patterns) {
-        int[] usedCounts = countByType(patterns);
-        int hostCount = usedCounts[UNLIMITED_TYPE];
-        for (int hostType = 1; hostType < usedCounts.length; hostType++) {
-            hostCount += usedCounts[UNLIMITED_TYPE] > 0
-                    ? maxCounts[hostType]
-                    : Math.max(minCounts[hostType], usedCounts[hostType]);
+    /** Returns the cost of the hosts that are on with {@code patterns}, none of which is empty. An added host counts after all others. */
+    public int computeObjective(List<Pattern> patterns) {
+        int[] counts = countByType(patterns);
+        for (int hostType = 1; hostType < counts.length; hostType++) {
+            counts[hostType] =
+                    counts[UNLIMITED_TYPE] > 0 ? maxCounts[hostType] : Math.max(minCounts[hostType], counts[hostType]);
         }
-        return hostCount;
+        return supply.sumCosts(counts) + computePaddingCost(counts);
+    }
+
+    /**
+     * Returns the cost of the cheapest further hosts with which {@code counts} reach the supply's minimum of hosts. Without costs
+     * that is 0, because the minimum is then a lower bound like any other.
+     */
+    public int computePaddingCost(int[] counts) {
+        if (!supply.hasCosts() || minHostCount == 0) {
+            return 0;
+        }
+        int missingCount = minHostCount - Arrays.stream(counts).sum();
+        int cost = 0;
+        for (int rank = 0; rank < counts.length - 1 && missingCount > 0; rank++) {
+            int hostType = supply.getTypeByCostRank(rank);
+            int addedCount = Math.min(missingCount, Math.max(0, maxCounts[hostType] - counts[hostType]));
+            cost += addedCount * supply.getCost(hostType);
+            missingCount -= addedCount;
+        }
+        return cost + Math.max(0, missingCount) * supply.getCost(UNLIMITED_TYPE);
+    }
+
+    /** Returns the cost of the hosts of {@code patterns} alone. */
+    public int sumCosts(List<Pattern> patterns) {
+        return supply.hasCosts() ? supply.sumCosts(countByType(patterns)) : patterns.size();
+    }
+
+    /** Returns the cost in an LP of one host of {@code hostType}. The mean of the existing hosts is 1. */
+    public double getRelativeCost(int hostType) {
+        return supply.getCost(hostType) / supply.getMeanCost();
     }
 
     /** Returns the cost in an LP of an added host. If none may be added, it is a penalty that keeps the LP feasible. */
     public double getAddedHostCost() {
-        return mayAddHosts() ? 1 : ADDED_HOST_PENALTY * (1 + supply.getExistingHostCount());
+        return mayAddHosts()
+                ? getRelativeCost(UNLIMITED_TYPE)
+                : ADDED_HOST_PENALTY * (1 + supply.getExistingHostCount());
     }
 
     /** Returns the number of {@code patterns} on each host type. */
@@ -179,6 +213,20 @@ public final class AvailableHosts {
 
     public int sumMinCounts() {
         return Arrays.stream(minCounts).sum();
+    }
+
+    /** Returns the cost of the hosts that stay on by the ranges of their types. */
+    public int sumMinCosts() {
+        return supply.sumCosts(minCounts);
+    }
+
+    /** Returns the cost of all hosts that are left, which may exceed every objective. */
+    public long sumMaxCosts() {
+        long cost = 0;
+        for (int hostType = 0; hostType < maxCounts.length; hostType++) {
+            cost += (long) maxCounts[hostType] * supply.getCost(hostType);
+        }
+        return cost;
     }
 
     public int sumMaxCounts() {

@@ -4,6 +4,7 @@ import io.roundpack.model.HostSupply;
 import io.roundpack.model.Instance;
 import io.roundpack.records.packing.ConflictGroupCut;
 import io.roundpack.records.packing.HostTypeCut;
+import io.roundpack.records.packing.MinHostCountCut;
 import io.roundpack.records.packing.VolumeCut;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -18,7 +19,7 @@ import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
-/** Selects the volume and conflict group cuts of docs/host-types.md. */
+/** Selects the cuts of docs/host-types.md that need no search. */
 final class FreeCuts {
     /** The restrictions with the most items get cuts of their own. Each adds rows to every LP over the host counts. */
     private static final int MAX_RESTRICTION_COUNT = 24;
@@ -39,6 +40,12 @@ final class FreeCuts {
         FreeCuts builder = new FreeCuts(instance, capacities);
         builder.addCuts(List.of(), item -> true, hostType -> true);
         builder.addRestrictedCuts();
+        if (builder.supply.hasCosts()) {
+            builder.addCut(
+                    HostTypeCut.newBuilder().setMinHostCount(MinHostCountCut.getDefaultInstance()),
+                    BigInteger.valueOf(builder.supply.getMinHostCount()),
+                    hostType -> 1);
+        }
         return List.copyOf(builder.cuts);
     }
 

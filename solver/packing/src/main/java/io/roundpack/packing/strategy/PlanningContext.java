@@ -26,12 +26,25 @@ public record PlanningContext(
 
     private static final double MAX_ESTIMATE_ERROR = 0.35;
 
+    private static final double MIN_GAP_SHARE = 0.15;
+
     public Phase getPhase() {
         return hints.getPhase();
     }
 
     public int getHostCount() {
         return state.incumbent().objective();
+    }
+
+    /** Returns what one host adds to the objective, on average. */
+    public double getMeanCost() {
+        return root.getHosts().getSupply().getMeanCost();
+    }
+
+    /** Returns whether the LP estimate promises {@code bound} or, with costs, enough more to close a part of the gap. */
+    public boolean promisesBound(int bound) {
+        double minGain = root.getHosts().getSupply().hasCosts() ? MIN_GAP_SHARE * (getHostCount() - bound) : 0;
+        return getLpEstimate() - minGain > bound - 1;
     }
 
     public double getLpEstimate() {
@@ -45,12 +58,12 @@ public record PlanningContext(
 
     /** Returns the mean number of VMs per host. */
     public double getPatternSize() {
-        return (double) root.countItems() / getHostCount();
+        return root.countItems() * getMeanCost() / getHostCount();
     }
 
     /** Returns whether the LP estimate promises more than the claimed bound. */
     public boolean mayImproveBound() {
-        return getLpEstimate() > getClaimedBound();
+        return promisesBound(getClaimedBound() + 1);
     }
 
     /** Returns the proven bound, or that of the root's present certificate if it is higher. */
@@ -63,7 +76,7 @@ public record PlanningContext(
         double error = 0;
         if (hints.getSearchRoundCount() > 0 && !hints.hasProof()) {
             // An estimate that has stopped falling is nearly exact.
-            error = Math.min(MAX_ESTIMATE_ERROR, MIN_ESTIMATE_ERROR + getLpDrift());
+            error = Math.min(MAX_ESTIMATE_ERROR * getMeanCost(), MIN_ESTIMATE_ERROR * getMeanCost() + getLpDrift());
         }
         return getPhase() == Phase.SEARCH && getLpEstimate() - error <= getHostCount() - 1;
     }

@@ -106,7 +106,7 @@ public final class Escalation {
                 || (context.hints().getPricingProver().getFailedRoundCount() > 1 && context.isRetryRound());
         boolean hasWork = context.getPhase() == Phase.RELAXATION
                 || (context.getPhase() == Phase.SEARCH
-                        && context.getLpEstimate() > CountProverTasks.selectMinBound(context) - 1);
+                        && context.promisesBound(CountProverTasks.selectMinBound(context)));
         return hasWork && isPromising;
     }
 

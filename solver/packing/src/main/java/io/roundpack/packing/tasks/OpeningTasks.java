@@ -43,7 +43,8 @@ final class OpeningTasks implements TaskKind {
     private static long selectLocalSearchBudget(TaskContext task) {
         SolverParameters parameters = task.parameters;
         long budget = task.scaleBudget(parameters.getOpeningLocalSearchBudget());
-        if (task.root.countItems() < MIN_EXTENDED_PATTERN_SIZE * task.incumbent.getLowerBound()) {
+        if (task.root.countItems() * task.root.getHosts().getSupply().getMeanCost()
+                < MIN_EXTENDED_PATTERN_SIZE * task.incumbent.getLowerBound()) {
             return budget;
         }
         double extension = parameters.getOpeningExtensionBudget();

@@ -64,8 +64,9 @@ final class StagedDiveTasks implements TaskKind {
                     1,
                     MIN_ESTIMATE_ERROR
                             + ESTIMATE_ERROR_PER_TYPE * reached.getWarmStart().getPricesCount());
-            boolean mayImprove =
-                    reached.getEstimate() - error < conclusion.state.incumbent().objective() - 1;
+            boolean mayImprove = reached.getEstimate()
+                            - error * conclusion.root.getHosts().getSupply().getMeanCost()
+                    < conclusion.state.incumbent().objective() - 1;
             conclusion.hints.setCheckpoint(mayImprove ? reached : DiveCheckpoint.getDefaultInstance());
         }
     }

@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 
 class HostCountSearchTest {
     private static final int SEED_COUNT = 500;
-    private static final int MAX_OBJECTIVE = 60;
+    private static final int MAX_OBJECTIVE = 400;
 
     /** The cuts are arbitrary inequalities. With so few types, the search must find exactly the least counts that satisfy them. */
     @Test
@@ -32,8 +32,12 @@ class HostCountSearchTest {
         int splitCount = 0;
         for (int seed = 0; seed < SEED_COUNT; seed++) {
             SeededRandom random = new SeededRandom(seed);
-            List<HostType> types = Stream.generate(
-                            () -> new HostType(ImmutableLongArray.of(1), random.nextInt(2), 1 + random.nextInt(8)))
+            int maxCost = seed % 2 == 0 ? 1 : 9;
+            List<HostType> types = Stream.generate(() -> new HostType(
+                            ImmutableLongArray.of(1),
+                            random.nextInt(2),
+                            1 + random.nextInt(8),
+                            1 + random.nextInt(maxCost)))
                     .limit(2 + random.nextInt(3))
                     .toList();
             HostSupply supply = new HostSupply(types, List.of(), ImmutableIntArray.of(), random.nextInt(4));

@@ -2,17 +2,19 @@ package io.roundpack.packing.local;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.primitives.Doubles;
 import com.google.common.primitives.ImmutableIntArray;
 import com.google.common.primitives.ImmutableLongArray;
 import io.roundpack.model.HostSupply;
 import io.roundpack.model.HostType;
 import io.roundpack.model.Instance;
+import io.roundpack.packing.lp.WarmStart;
 import io.roundpack.packing.node.PackingNode;
+import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.node.RootTypes;
 import io.roundpack.search.WorkBudget;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class HostSelectionTest {
@@ -48,7 +50,10 @@ class HostSelectionTest {
     }
 
     private int[] roundCounts(int hostCount, double... existingCounts) {
+        List<WarmStart.Column> columns = IntStream.range(0, existingCounts.length)
+                .mapToObj(index -> new WarmStart.Column(Pattern.of().withHostType(index + 1), existingCounts[index]))
+                .toList();
         return HostSelection.roundCounts(
-                node, Doubles.concat(new double[1], existingCounts), hostCount, new WorkBudget(Long.MAX_VALUE));
+                node, WarmStart.createCold(node).withColumns(columns), hostCount, new WorkBudget(Long.MAX_VALUE));
     }
 }

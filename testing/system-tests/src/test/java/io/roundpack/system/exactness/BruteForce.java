@@ -9,7 +9,7 @@ import java.util.Set;
 
 /** The reference solver: dynamic programming over all subsets of the items, in 3^n steps. */
 final class BruteForce {
-    private static final int INFEASIBLE = 1 << 20;
+    private static final int INFEASIBLE = 1 << 29;
 
     private BruteForce() {}
 
@@ -17,40 +17,50 @@ final class BruteForce {
     static int computeOptimum(Instance instance) {
         HostSupply supply = instance.getHostSupply();
         int[] addedCounts = countAddedHosts(instance);
-        int[] existingCounts = countExistingHosts(instance);
+        int[][] existingCosts = computeExistingCosts(instance);
         int allItems = addedCounts.length - 1;
-        int optimum = existingCounts[allItems];
+        int optimum = existingCosts[supply.getMinHostCount()][allItems];
         for (int subset = 0; subset < allItems; subset++) {
-            if (existingCounts[subset] < INFEASIBLE) {
-                optimum = Math.min(optimum, supply.getExistingHostCount() + addedCounts[allItems ^ subset]);
+            if (existingCosts[0][subset] < INFEASIBLE) {
+                int addedCount = Math.max(
+                        addedCounts[allItems ^ subset], supply.getMinHostCount() - supply.getExistingHostCount());
+                optimum = Math.min(
+                        optimum, supply.getExistingCost() + addedCount * supply.getCost(HostSupply.UNLIMITED_TYPE));
             }
         }
-        return Math.max(supply.getMinHostCount(), optimum);
+        return optimum;
     }
 
-    /** Returns for each subset the fewest existing hosts that are on while they hold it. */
-    private static int[] countExistingHosts(Instance instance) {
+    /** Returns, by a minimum of hosts and by subset, the lowest cost of existing hosts that are on and hold the subset. */
+    private static int[][] computeExistingCosts(Instance instance) {
         HostSupply supply = instance.getHostSupply();
-        int[] counts = new int[1 << instance.getItemCount()];
-        Arrays.fill(counts, INFEASIBLE);
-        counts[0] =
-                supply.getExistingTypes().stream().mapToInt(HostType::minCount).sum();
+        int[][] costs = new int[supply.getMinHostCount() + 1][1 << instance.getItemCount()];
+        Arrays.stream(costs).forEach(row -> Arrays.fill(row, INFEASIBLE));
+        costs[0][0] = 0;
         for (int hostType = 1; hostType < supply.getTypeCount(); hostType++) {
-            boolean[] fits = new boolean[counts.length];
+            boolean[] fits = new boolean[costs[0].length];
             for (int subset = 0; subset < fits.length; subset++) {
                 fits[subset] = isFeasible(instance, hostType, subset);
             }
-            for (int host = 0; host < supply.getExistingType(hostType).maxCount(); host++) {
-                int cost = host < supply.getExistingType(hostType).minCount() ? 0 : 1;
-                for (int subset = counts.length - 1; subset > 0; subset--) {
-                    for (int part = subset; part > 0; part = (part - 1) & subset) {
-                        counts[subset] =
-                                fits[part] ? Math.min(counts[subset], counts[subset ^ part] + cost) : counts[subset];
-                    }
-                }
+            HostType type = supply.getExistingType(hostType);
+            for (int host = 0; host < type.maxCount(); host++) {
+                addHost(costs, fits, type.cost(), host < type.minCount());
             }
         }
-        return counts;
+        return costs;
+    }
+
+    private static void addHost(int[][] costs, boolean[] fits, int cost, boolean isRequired) {
+        for (int minCount = costs.length - 1; minCount >= 0; minCount--) {
+            int[] previous = costs[Math.max(0, minCount - 1)];
+            for (int subset = fits.length - 1; subset >= 0; subset--) {
+                int lowest = previous[subset];
+                for (int part = subset; part > 0; part = (part - 1) & subset) {
+                    lowest = fits[part] ? Math.min(lowest, previous[subset ^ part]) : lowest;
+                }
+                costs[minCount][subset] = Math.min(isRequired ? INFEASIBLE : costs[minCount][subset], lowest + cost);
+            }
+        }
     }
 
     /** Returns for each subset the fewest hosts of the unlimited type that hold it. */

@@ -13,15 +13,16 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
-/** Gives an instance random host types. Some supplies do not suffice, and some keep more hosts on than the items need. */
+/** Gives an instance random host types, which have costs in half of the cases. Some supplies do not suffice, and some keep more hosts on than the items need. */
 final class RandomSupplies {
     private RandomSupplies() {}
 
     static Instance addHostSupply(Instance instance, Random random) {
         int itemCount = instance.getItemCount();
         int typeCount = random.nextInt(10) == 0 ? 0 : 1 + random.nextInt(5);
+        int maxCost = random.nextBoolean() ? 1 : random.nextBoolean() ? 4 : 5000;
         List<HostType> types = Stream.generate(
-                        () -> drawHostType(instance, 1 + 3 * itemCount / 2 / Math.max(1, typeCount), random))
+                        () -> drawHostType(instance, 1 + 3 * itemCount / 2 / Math.max(1, typeCount), maxCost, random))
                 .limit(typeCount)
                 .toList();
         List<BitSet> restrictions = Stream.generate(() -> drawRestriction(typeCount, random))
@@ -39,7 +40,7 @@ final class RandomSupplies {
                 new HostSupply(types, restrictions, ImmutableIntArray.copyOf(restrictionByItem), minHostCount));
     }
 
-    private static HostType drawHostType(Instance instance, int countLimit, Random random) {
+    private static HostType drawHostType(Instance instance, int countLimit, int maxCost, Random random) {
         LongStream capacities = Arrays.stream(instance.copyCapacities())
                 .map(capacity ->
                         random.nextInt(40) == 0 ? 0 : capacity - random.nextInt(2) * random.nextLong(capacity / 2 + 1));
@@ -47,7 +48,8 @@ final class RandomSupplies {
         return new HostType(
                 ImmutableLongArray.copyOf(capacities),
                 random.nextInt(3) == 0 ? 1 + random.nextInt(Math.min(2, maxCount)) : 0,
-                maxCount);
+                maxCount,
+                1 + random.nextInt(maxCost));
     }
 
     private static BitSet drawRestriction(int typeCount, Random random) {
