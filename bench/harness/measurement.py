@@ -62,6 +62,8 @@ def measure_instance(instance: Instance, options: RunOptions) -> Measurement:
         solve_arguments += ["--host", host]
     if time_series := instance.reference.get("time_series"):
         solve_arguments += ["--time-series", time_series]
+    if failure_count := instance.reference.get("tolerate_failures"):
+        solve_arguments += ["--tolerate-failures", failure_count]
     hosts_path = instance.get_hosts_path()
     if hosts_path:
         solve_arguments += ["--hosts", hosts_path]
@@ -77,7 +79,8 @@ def measure_instance(instance: Instance, options: RunOptions) -> Measurement:
         measurement.errors.append(f"deadline missed by {overrun_seconds:.2f} s")
     measurement.errors += find_contradictions(instance, measurement.result)
     if hosts_path:
-        measurement.errors += find_violations(instance.path, hosts_path, run_directory, measurement.result["hosts"])
+        host_count = measurement.result["hosts"]
+        measurement.errors += find_violations(instance.path, hosts_path, run_directory, host_count, bool(failure_count))
         run_command("standalone", [STANDALONE_CHECKER, run_directory], options.verify_timeout_seconds, sys.executable)
     if run_command("verify", ["verify", run_directory], options.verify_timeout_seconds) and options.verifies_fully:
         run_command("full", ["verify", run_directory, "--full"], options.verify_timeout_seconds)

@@ -18,6 +18,7 @@ class Host:
     name: str = ""
     labels: set[str] = field(default_factory=set)
     keep_on: bool = False
+    failure_domain: str = ""
 
     def __post_init__(self) -> None:
         self.loads = [0] * len(self.capacities)
@@ -48,6 +49,7 @@ class Vm:
     required_labels: set[str] = field(default_factory=set)
     allowed_hosts: list[Host] = field(default_factory=list)
     is_pinned: bool = False
+    spread_group: str = ""
 
     def list_known_hosts(self) -> list[Host]:
         """Returns the hosts that its rules must allow, so that the current and the planted placement stay valid."""
@@ -60,6 +62,7 @@ class Cluster:
     vms: list[Vm]
     hosts: list[Host] = field(default_factory=list)
     optimum: int | None = None
+    tolerates_failure: bool = False
 
     def compute_load(self) -> float:
         """Returns the greatest ratio of a resource's total demand to its total capacity."""
@@ -107,6 +110,7 @@ class Cluster:
             **dict(zip(self.resources, host.capacities)),
             "labels": ";".join(sorted(host.labels)),
             "keep_on": "true" if host.keep_on else "",
+            "failure_domain": host.failure_domain,
         }
 
     def format_vm(self, vm: Vm) -> dict[str, object]:
@@ -114,6 +118,7 @@ class Cluster:
             **dict(zip(self.resources, vm.demands)),
             "current_host": vm.current_host.name if vm.current_host else "",
             "anti_affinity_group": ";".join(vm.anti_affinity_groups),
+            "spread_group": vm.spread_group,
             "required_labels": ";".join(sorted(vm.required_labels)),
             "allowed_hosts": ";".join(sorted({host.name for host in vm.allowed_hosts})),
             "pinned": "true" if vm.is_pinned else "",

@@ -8,6 +8,7 @@ from functools import partial
 from harness.fleets import CAPACITIES
 from harness.hosting.nights import read_nights
 from harness.mixed.cluster import Cluster, Host, Vm
+from harness.mixed.failures import add_spread_groups, add_tolerated_failure
 from harness.mixed.rules import add_rules
 
 LOAD_RANGE = (0.7, 0.9)
@@ -129,7 +130,34 @@ def create_with_rules(create_cluster: ClusterFactory, vm_count: int, rng: random
     return cluster
 
 
+def create_with_failure_rules(
+    create_cluster: ClusterFactory, rule_names: str, vm_count: int, rng: random.Random
+) -> Cluster:
+    cluster = create_cluster(vm_count, rng)
+    if "spread" in rule_names:
+        add_spread_groups(cluster, rng)
+    if "restart" in rule_names:
+        add_tolerated_failure(cluster)
+    return cluster
+
+
+def list_failure_nights() -> Iterator[tuple[str, ClusterFactory]]:
+    factories = {f"planted-k{density:02}-t1": partial(create_planted_cluster, density, 1) for density in (5, 20)}
+    for index, name in enumerate(REGION_NIGHTS):
+        create_cluster = partial(create_hosting_cluster, name, 1 + index % 3)
+        if index % 3 == 2:
+            factories[f"{name}-t3-rules"] = partial(create_with_rules, create_cluster)
+        else:
+            factories[f"{name}-t{1 + index % 3}"] = create_cluster
+    for name, create_cluster in factories.items():
+        for rule_names in ("spread", "restart", "spread-restart"):
+            yield f"{name}-{rule_names}", partial(create_with_failure_rules, create_cluster, rule_names)
+
+
 def list_nights(suite: str) -> Iterator[tuple[str, ClusterFactory]]:
+    if suite == "failures":
+        yield from list_failure_nights()
+        return
     if suite == "distinct":
         for density in (5, 10, 25, 50):
             yield f"distinct-k{density:02}", partial(create_distinct_cluster, density)

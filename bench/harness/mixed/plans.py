@@ -6,7 +6,7 @@ from pathlib import Path
 
 from harness.drift import read_rows
 
-HOST_RULE_COLUMNS = ("name", "labels", "keep_on")
+HOST_RULE_COLUMNS = ("name", "labels", "keep_on", "failure_domain")
 MAX_REPORTED_VIOLATION_COUNT = 3
 
 
@@ -51,20 +51,47 @@ class Placement:
         for move in moves:
             self.names_by_host[move["from_host"]].discard(move["name"])
 
+    def check_spread_groups(self) -> None:
+        sizes = Counter(
+            (group, self.hosts.get(host, {}).get("failure_domain", host))
+            for host, names in self.names_by_host.items()
+            for name in names
+            for group in split_entries(self.vms[name], "spread_group")
+        )
+        self.violations += [f"{domain} repeats {group}" for (group, domain), size in sizes.items() if size > 1]
 
-def find_violations(vms_path: Path, hosts_path: Path, run_directory: Path, host_count: int) -> list[str]:
+    def run_restarts(self, target_by_name: dict[str, str]) -> None:
+        """Fails each host in turn."""
+        for host, names in list(self.names_by_host.items()):
+            restarts = [(name, target_by_name[name]) for name in names if not self.vms[name].get("pinned")]
+            self.violations += [f"{name} restarts on {host}" for name, target in restarts if target == host]
+            restarts = [(name, target) for name, target in restarts if target != host]
+            for name, target in restarts:
+                self.add_vm(name, target)
+            for name, target in restarts:
+                self.names_by_host[target].discard(name)
+
+
+def find_violations(
+    vms_path: Path, hosts_path: Path, run_directory: Path, host_count: int, tolerates_failure: bool
+) -> list[str]:
     """Replays the moves of a run without overcommit, headroom or --min-hosts, and returns its first violations."""
     hosts = read_rows(hosts_path)
     placement = Placement(read_rows(vms_path), hosts)
     for _, moves in groupby(read_rows(run_directory / "migrations.csv"), key=lambda move: move["step"]):
         placement.run_step(list(moves))
+    placement.check_spread_groups()
+    restart_rows = read_rows(run_directory / "restarts.csv") if tolerates_failure else []
+    if tolerates_failure:
+        placement.run_restarts({row["name"]: row["restart_host"] for row in restart_rows})
     violations = placement.violations
     pairs = [(name, host) for host, names in placement.names_by_host.items() for name in names]
     if sorted(pairs) != sorted((row["name"], row["host"]) for row in read_rows(run_directory / "placement.csv")):
         violations.append("the moves do not lead to placement.csv")
     needed_hosts = {host for _, host in pairs} | {host["name"] for host in hosts if host.get("keep_on")}
+    needed_hosts |= {row["restart_host"] for row in restart_rows} - {""}
     if needed_hosts != {row["host"] for row in read_rows(run_directory / "hosts.csv") if row["action"] == "keep"}:
-        violations.append("hosts.csv does not keep exactly the hosts that run a VM or are keep_on")
+        violations.append("hosts.csv does not keep exactly the hosts that run or restart a VM or are keep_on")
     if len(needed_hosts) != host_count:
         violations.append(f"hosts is {host_count}, expected {len(needed_hosts)}")
     return violations[:MAX_REPORTED_VIOLATION_COUNT]

@@ -65,9 +65,13 @@ record SmallCluster(List<Host> hosts, List<Vm> vms, List<UnplannedVm> agents, in
     }
 
     Workload createWorkload() {
+        return createWorkload(InputOptions.NONE);
+    }
+
+    Workload createWorkload(InputOptions options) {
         BigDecimal capacity = BigDecimal.valueOf(16);
         return new Workload(
-                new InputSource("", InputOptions.NONE.withMinHosts(minHostCount), List.of()),
+                new InputSource("", options.withMinHosts(minHostCount), List.of()),
                 List.of(
                         new Resource(
                                 "cpu", "", BigInteger.ONE, capacity, BigDecimal.valueOf(overcommit), BigDecimal.ZERO),
