@@ -147,6 +147,14 @@ final class Peer implements AutoCloseable {
         return findRecentProbe().map(Probe::reply);
     }
 
+    /** Like {@link #findRecentReply}, but a follower counts until a probe fails, however slowly it replies. */
+    Optional<ProbeReply> findLiveReply() {
+        return findRecentReply()
+                .or(() -> getLastProbe()
+                        .map(Probe::reply)
+                        .filter(reply -> !reply.getLog().getLeader()));
+    }
+
     Optional<Probe> findRecentProbe() {
         return getLastProbe().filter(probe -> System.nanoTime() - probe.receivedNanos() < RESPONSIVE_NANOS);
     }

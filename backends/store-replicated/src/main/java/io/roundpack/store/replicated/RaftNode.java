@@ -315,7 +315,7 @@ final class RaftNode implements Closeable {
      */
     void observePeers(List<Peer> peers, Optional<RecoveryGuard.Bounds> knownBounds) {
         guard.observeResponsivePeers(peers.stream()
-                .flatMap(peer -> peer.findRecentReply().stream())
+                .flatMap(peer -> peer.findLiveReply().stream())
                 .map(ProbeReply::getLog)
                 .toList());
         List<Peer.Probe> probes = listProbesSinceStart(peers);
@@ -490,6 +490,7 @@ final class RaftNode implements Closeable {
                 return installSnapshotChunk(request);
             }
         } finally {
+            internals.clearPendingRequestCount();
             leaderRequestLock.unlock();
         }
     }

@@ -6,16 +6,19 @@ import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.util.AwaitToRun;
 
 /**
- * The private members of Ratis 3.3.0 for which it has no API. The constructor resolves all of them, so a version that lacks
+ * The private members of Ratis 3.3.0 for which it has no API. The constructor resolves most of them, so a version that lacks
  * one loads no log. Thread-safe.
  */
 final class RatisInternals {
     private final RaftServer.Division division;
     private final AtomicBoolean usesFirstElectionTimeout;
+    private final AtomicReference<?> followerState;
     private final Object logWriter;
     private final Field runningField;
     private final Future<?> logWriterExit;
@@ -24,6 +27,7 @@ final class RatisInternals {
     RatisInternals(RaftServer.Division division) {
         this.division = division;
         usesFirstElectionTimeout = (AtomicBoolean) readField(division, "firstElectionSinceStartup");
+        followerState = (AtomicReference<?>) readField(readField(division, "role"), "followerState");
         logWriter = readField(division.getRaftLog(), "fileLogWorker");
         runningField = findField(logWriter, "running");
         // The executor has one thread, and the writer's loop is its only other task.
@@ -60,6 +64,17 @@ final class RatisInternals {
             throw new LinkageError("Cannot write " + runningField, e);
         }
         return logWriterExit;
+    }
+
+    /**
+     * Ratis counts a snapshot chunk that it rejects as pending for good, and a follower with a pending request never stands
+     * for election. No request of a leader may be in progress.
+     */
+    void clearPendingRequestCount() {
+        Object state = followerState.get();
+        if (state != null) {
+            ((AtomicInteger) readField(state, "outstandingOp")).set(0);
+        }
     }
 
     /** Lets a candidate wait longer for votes. Ratis undoes this when the master leads or follows. */

@@ -17,6 +17,8 @@ import java.time.Duration;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The elected master sends heartbeats, but cannot serve its packs. */
 class BlockedLeaderTest extends ReplicaFixture {
@@ -46,8 +48,10 @@ class BlockedLeaderTest extends ReplicaFixture {
         }
     }
 
-    @Test
-    void restoringMasterWithTheNewestLogGivesWayOnceAnotherHasThatLog() throws IOException {
+    /** A probe that takes over 300 ms leaves a gap in which its peer has no recent reply. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 700})
+    void restoringMasterWithTheNewestLogGivesWayOnceAnotherHasThatLog(int probeDelayMillis) throws IOException {
         int leader = startCluster(3);
         int restoring = (leader + 1) % 3;
         int lagging = (leader + 2) % 3;
@@ -64,6 +68,7 @@ class BlockedLeaderTest extends ReplicaFixture {
         cluster.dropEntries(lagging, entry -> true);
         var unused = openLeaderStore().acquireEpoch();
 
+        cluster.delayReplies(ReplicationGrpc.getProbeMethod(), Duration.ofMillis(probeDelayMillis));
         cluster.pauseMaster(leader);
         ReplicaCluster.waitUntil(() -> !cluster.getLeaders().contains(leader));
         cluster.dropEntries(lagging, entry -> false);

@@ -124,6 +124,21 @@ class FollowerRequestTest {
         assertThat(error).hasMessageContaining("term 1");
     }
 
+    /** A follower receives such a chunk if it has reloaded its log during the transfer. */
+    @Test
+    void followerStandsForElectionAfterARejectedSnapshotChunk() {
+        InstallSnapshotRequestProto request = InstallSnapshotRequestProto.newBuilder()
+                .setServerRequest(createHeader(/* term= */ 1))
+                .setLeaderTerm(1)
+                .setSnapshotChunk(SnapshotChunkProto.newBuilder().setRequestIndex(1))
+                .build();
+
+        assertThatThrownBy(() -> follower.installSnapshot(request)).hasMessageContaining("chunk index 1");
+        long requestCount = follower.getTransport().getVoteRequestCount();
+
+        ReplicaCluster.waitUntil(() -> follower.getTransport().getVoteRequestCount() > requestCount);
+    }
+
     @Test
     void delayedDuplicateKeepsALaterConfiguration() throws IOException {
         AppendEntriesRequestProto first = createAppendRequest(/* term= */ 2, /* entryCount= */ 1, OptionalInt.empty());
