@@ -1,5 +1,6 @@
 package io.roundpack.packing.count;
 
+import com.google.common.math.LongMath;
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.packing.pricing.PriceVector;
@@ -8,7 +9,9 @@ import io.roundpack.search.WorkBudget;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +59,8 @@ final class SizeClasses {
     /** The weighted relative demands, by dimension and type. */
     private final List<float[]> features = new ArrayList<>();
 
+    private final Set<CountRow> weightedRows = new HashSet<>();
+
     private record Cluster(double meanSize, int copyCount) {}
 
     SizeClasses(PriceVector prices, WorkBudget budget) {
@@ -93,6 +98,7 @@ final class SizeClasses {
         splitClass(0, order.length);
         for (int dimension : dimensions) {
             if (dimension == dimensions.get(0) || utilizations[dimension] > MIN_UNIT_UTILIZATION) {
+                addDivisorRow(dimension);
                 hasCatalogue |= addUnitRows(listSizes(type -> node.getRelativeDemand(type, dimension)));
             }
         }
@@ -147,6 +153,35 @@ final class SizeClasses {
         return sorted;
     }
 
+    /**
+     * Adds a row that counts the demands in units of their greatest common divisor, if the capacity is no multiple of it. One
+     * branch on that row removes the remainder from the capacity. The divisor is often smaller than every cluster's size.
+     */
+    private void addDivisorRow(int dimension) {
+        long capacity = node.getCapacity(dimension);
+        long divisor = 0;
+        for (int type : order) {
+            divisor = LongMath.gcd(divisor, node.getDemand(type, dimension));
+        }
+        budget.charge(20L * order.length);
+        if (divisor == 0 || capacity % divisor == 0 || capacity / divisor > MAX_UNITS_PER_HOST) {
+            return;
+        }
+        CountRow.Builder row = CountRow.newBuilder().setEnd(order.length);
+        for (int type : order) {
+            // A type that exceeds the capacity, as it can for one host type, is in no pattern.
+            row.addWeights((int) Math.min(MAX_UNITS_PER_HOST + 1, node.getDemand(type, dimension) / divisor));
+        }
+        addDistinctRow(row.build());
+    }
+
+    /** Equal rows would each cost a trial of strong branching. */
+    private void addDistinctRow(CountRow row) {
+        if (weightedRows.add(row)) {
+            rows.add(row);
+        }
+    }
+
     /** Adds a row for each of the largest clusters of {@code sizes}, which are shares of a host by type. Returns whether they hold most VMs. */
     private boolean addUnitRows(float[] sizes) {
         int[] sorted = sortTypes(order, sizes);
@@ -185,7 +220,7 @@ final class SizeClasses {
             for (int type : order) {
                 row.addWeights((int) (clusterSizes[type] / unit.meanSize() + ROUNDING_OFFSET));
             }
-            rows.add(row.build());
+            addDistinctRow(row.build());
             budget.charge(20L * order.length);
         }
         return 2 * clusters.stream().mapToInt(Cluster::copyCount).sum() > node.countItems();
