@@ -83,6 +83,25 @@ class CountTreeTest {
         assertThat(result.nodeCount()).isLessThan(20);
     }
 
+    @Test
+    void commonDivisorBelowEverySizeNeedsFewNodes() {
+        // The sizes are 3, 4, 5, 7 and 11 times 1,000, so a host holds 43 thousands. No size is a unit of the others.
+        SeededRandom random = new SeededRandom(1);
+        long[] sizes = {3000, 4000, 5000, 7000, 11_000};
+        long[][] demands = new long[280][];
+        Arrays.setAll(demands, item -> new long[] {sizes[item % sizes.length], random.nextInt(1000)});
+        PackingNode node = new RootTypes(new Instance(new long[] {43_900, 1_000_000}, demands)).getNode();
+        double[] units = new double[node.getTypeCount()];
+        Arrays.setAll(units, type -> node.getDemand(type, 0) / 43_000.0);
+        BoundCertificate certificate = CountRepair.createCertificate(PriceVector.roundPrices(node, units), 40, budget);
+
+        BoundTreeResult result = new CountTree(node, certificate).search(Subtree.ROOT, budget, pattern -> {});
+
+        assertThat(VolumeBound.createCertificate(node).getBound()).isEqualTo(39);
+        assertThat(result).isInstanceOf(BoundTreeResult.Searched.class);
+        assertThat(result.nodeCount()).isLessThan(10);
+    }
+
     /** Returns whether the tree closes when each search has {@code sliceWork} and a new searcher. */
     private static boolean searchInSlices(
             PackingNode node, BoundCertificate certificate, long sliceWork, Consumer<Pattern> counterexamples) {
