@@ -1,5 +1,6 @@
 package io.roundpack.packing.strategy;
 
+import com.google.common.primitives.Longs;
 import io.roundpack.packing.hints.Phase;
 import io.roundpack.packing.hints.RootProof;
 import io.roundpack.packing.hints.SearchHints;
@@ -28,6 +29,9 @@ public record PlanningContext(
 
     private static final double MIN_GAP_SHARE = 0.15;
 
+    /** An estimate that rose in its last round may rise by this many times as much again. */
+    private static final double REMAINING_RISE_RATIO = 4;
+
     public Phase getPhase() {
         return hints.getPhase();
     }
@@ -43,8 +47,12 @@ public record PlanningContext(
 
     /** Returns whether the LP estimate promises {@code bound} or, with costs, enough more to close a part of the gap. */
     public boolean promisesBound(int bound) {
+        return promisesBound(getLpEstimate(), bound);
+    }
+
+    private boolean promisesBound(double lpEstimate, int bound) {
         double minGain = root.getHosts().getSupply().hasCosts() ? MIN_GAP_SHARE * (getHostCount() - bound) : 0;
-        return getLpEstimate() - minGain > bound - 1;
+        return lpEstimate - minGain > bound - 1;
     }
 
     public double getLpEstimate() {
@@ -54,6 +62,12 @@ public record PlanningContext(
     /** Returns the last change of the LP estimate. */
     public double getLpDrift() {
         return Math.abs(getLpEstimate() - hints.getRootLp().getPreviousObjective());
+    }
+
+    /** Returns whether the LP estimate promises {@code bound}, or may still rise that far because its master lags. */
+    public boolean mayPromiseBound(int bound) {
+        double rise = Math.max(0, getLpEstimate() - hints.getRootLp().getPreviousObjective());
+        return promisesBound(getLpEstimate() + REMAINING_RISE_RATIO * rise, bound);
     }
 
     /** Returns the mean number of VMs per host. */
@@ -101,6 +115,32 @@ public record PlanningContext(
     /** Returns the work units of all slots within {@code horizon_seconds}. */
     public double getHorizonWork() {
         return parameters.getHorizonSeconds() * WorkBudget.UNITS_PER_SECOND * limits.slotCount();
+    }
+
+    /** Returns the work units per slot, unless a kind needs more. Heuristics limit the engine's, since their results wait. */
+    long getRoundBudget() {
+        long budget = switch (getPhase()) {
+            case OPENING -> Budgets.scaleLpBudget(root, parameters.getOpeningBudget());
+            case RELAXATION, SEARCH ->
+                Math.max(
+                        Budgets.scaleLpBudget(root, parameters.getMinBudget()),
+                        Math.min(scaleBudget(parameters.getMaxBudget()), limits.suggestedBudget()));
+            case PROOF, UNRECOGNIZED -> limits.suggestedBudget();
+        };
+        return Longs.max(1, budget, limits.minBudget());
+    }
+
+    /** Returns whether launches cost more than narrow rounds save. */
+    boolean hasSlowLaunches() {
+        return limits.minBudget() > parameters.getMaxBudget() / 2 * WorkBudget.UNITS_PER_SECOND;
+    }
+
+    /**
+     * Returns the slots by which a prover sizes its trees. A larger cluster could search a tree of early prices, but a few
+     * narrow rounds give prices whose tree is hundreds of times smaller.
+     */
+    public int getProverSlotCount() {
+        return SpeculativeWidth.countEarnedSlots(this);
     }
 
     /** Converts a budget of {@link SolverParameters} to work units. */

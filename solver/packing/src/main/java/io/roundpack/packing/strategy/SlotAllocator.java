@@ -3,13 +3,11 @@ package io.roundpack.packing.strategy;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
-import com.google.common.primitives.Longs;
 import io.roundpack.packing.hints.Phase;
 import io.roundpack.records.packing.SolverParameters;
 import io.roundpack.search.FrontierSummary;
 import io.roundpack.search.RoundLimits;
 import io.roundpack.search.RoundRequest;
-import io.roundpack.search.WorkBudget;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,9 +16,6 @@ import java.util.Optional;
 /** Chooses the width and length of a round, and divides its slots among the kinds of task by their weights. */
 public final class SlotAllocator {
     private static final double GOLDEN_RATIO = 0.6180339887498949;
-
-    /** A stalled search keeps this many slots. */
-    private static final int MIN_SLOT_COUNT = 8;
 
     /** A lost task on a slow machine and its retry then end within the round. */
     private static final int TASKS_PER_FULL_ROUND = 4;
@@ -37,7 +32,7 @@ public final class SlotAllocator {
         RoundDraft round = createRound(context, List.copyOf(weights.keySet()));
         int slotCount = selectSlotCount(context);
         // The kinds that are not within reach share this many slots.
-        int speculativeSlotCount = countSpeculativeSlots(context);
+        int speculativeSlotCount = SpeculativeWidth.countSlots(context);
         int index = 0;
         for (TaskKind kind : List.copyOf(weights.keySet())) {
             // Each kind has its own multiple of the round, so that their roundings are independent.
@@ -69,16 +64,6 @@ public final class SlotAllocator {
         return requireNonNull(weights.get(kind)) / weights.values().stream().reduce(0.0, Double::sum);
     }
 
-    /**
-     * The longer a search has failed, the less likely its next work unit succeeds. So its width falls with the square of
-     * its stalled work, and reaches the minimum when that equals the work of as many slots for the horizon.
-     */
-    private static int countSpeculativeSlots(PlanningContext context) {
-        double maxStalledWork = MIN_SLOT_COUNT * context.parameters().getHorizonSeconds() * WorkBudget.UNITS_PER_SECOND;
-        double ratio = Math.max(1, maxStalledWork / (1 + context.hints().getStalledWork()));
-        return (int) Math.min(context.limits().slotCount(), MIN_SLOT_COUNT * ratio * ratio);
-    }
-
     /** Returns a round of the trees alone, which has work whenever the frontier is not empty. */
     public static RoundRequest planTrees(FrontierSummary frontier, int slotCount, RoundLimits limits) {
         boolean hasBoundTrees = !frontier.boundTrees().isEmpty();
@@ -100,8 +85,7 @@ public final class SlotAllocator {
     private static int selectSlotCount(PlanningContext context) {
         SolverParameters parameters = context.parameters();
         RoundLimits limits = context.limits();
-        boolean hasSlowLaunches = limits.minBudget() > parameters.getMaxBudget() / 2 * WorkBudget.UNITS_PER_SECOND;
-        if (hasSlowLaunches || context.getPhase() == Phase.PROOF) {
+        if (context.hasSlowLaunches() || context.getPhase() == Phase.PROOF) {
             return limits.slotCount();
         }
         double width =
@@ -121,28 +105,16 @@ public final class SlotAllocator {
         if (kinds.stream().anyMatch(kind -> kind.isWithinReach(context))) {
             return new RoundDraft(budget, taskBudget);
         }
-        return context.parameters().getUseAllWorkers()
-                        && countSpeculativeSlots(context) < context.limits().slotCount()
+        return context.parameters().getUseAllWorkers() && SpeculativeWidth.hasStalled(context)
                 ? new RoundDraft(Math.max(budget, TASKS_PER_FULL_ROUND * taskBudget), taskBudget)
                 : new RoundDraft(budget, budget);
     }
 
-    /** The engine adapts the round length. Heuristics limit it, because their results wait for the round's end. */
     private static long selectBudget(PlanningContext context, List<TaskKind> kinds) {
-        SolverParameters parameters = context.parameters();
-        long budget = switch (context.getPhase()) {
-            case OPENING -> Budgets.scaleLpBudget(context.root(), parameters.getOpeningBudget());
-            case RELAXATION, SEARCH ->
-                Math.max(
-                        Budgets.scaleLpBudget(context.root(), parameters.getMinBudget()),
-                        Math.min(
-                                context.scaleBudget(parameters.getMaxBudget()),
-                                context.limits().suggestedBudget()));
-            case PROOF, UNRECOGNIZED -> context.limits().suggestedBudget();
-        };
+        long budget = context.getRoundBudget();
         for (TaskKind kind : kinds) {
             budget = Math.max(budget, kind.getMinBudget(context));
         }
-        return Longs.max(1, budget, context.limits().minBudget());
+        return budget;
     }
 }

@@ -41,6 +41,8 @@ public final class Strategy {
     /** The thresholds of host types lag behind the prices, so the estimate of their LP settles later. */
     private static final long HOST_TYPE_ITERATION_FACTOR = 2;
 
+    private static final double MAX_ESTIMATE_ERROR = 4;
+
     private final PackingNode root;
     private final SolverParameters parameters;
     private final List<TaskKind> kinds;
@@ -99,7 +101,11 @@ public final class Strategy {
             next.setSearchRoundCount(hints.getSearchRoundCount() + 1);
         }
         int gap = state.incumbent().objective() - state.lowerBound();
-        next.setGap(gap).setStalledWork(gap == hints.getGap() ? hints.getStalledWork() + summary.getWork() : 0);
+        long speculativeWork =
+                summary.getWork() + (hasTreeOfUnknownSize(hints.getProof()) ? summary.getRootTreeWork() : 0);
+        next.setGap(gap)
+                .setStalledWork(gap == hints.getGap() ? hints.getStalledWork() + speculativeWork : 0)
+                .setTotalWork(hints.getTotalWork() + summary.getWork() + summary.getRootTreeWork());
         next.setPhase(selectPhase(state, next));
         OptionalDouble lpEstimate = hasUsableLp(next)
                 ? OptionalDouble.of(Math.max(next.getRootLp().getObjective(), conclusion.treeEstimate))
@@ -109,6 +115,11 @@ public final class Strategy {
                 conclusion.openedTrees,
                 conclusion.abandonedTrees,
                 new Estimates(lpEstimate, conclusion.treeProgress));
+    }
+
+    /** Returns whether no prover finished or sampled the tree of {@code proof}, or the tree has far outlasted its estimate. */
+    public static boolean hasTreeOfUnknownSize(RootProof proof) {
+        return proof.hasMaxRoundCount() || proof.getUsedWork() > MAX_ESTIMATE_ERROR * proof.getWork();
     }
 
     private Phase selectPhase(SearchState state, SearchHintsOrBuilder hints) {

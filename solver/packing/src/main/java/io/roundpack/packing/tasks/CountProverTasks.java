@@ -2,6 +2,7 @@ package io.roundpack.packing.tasks;
 
 import io.roundpack.packing.bound.PriceProver;
 import io.roundpack.packing.hints.CountProverRecord;
+import io.roundpack.packing.hints.Phase;
 import io.roundpack.packing.hints.ProofGoal;
 import io.roundpack.packing.hints.RootProof;
 import io.roundpack.packing.hints.TaskInput;
@@ -60,7 +61,10 @@ final class CountProverTasks implements TaskKind {
         CountProverRecord history = context.hints().getCountProver();
         ProofGoal.Builder goal = ProofGoal.newBuilder().setMinBound(selectMinBound(context));
         int maxCount = history.getFailedRoundCount() > 2 ? 1 : Math.max(MIN_TASK_COUNT, slotCount / 4);
-        if (needsMoreAttempts(context)) {
+        if (context.getPhase() == Phase.SEARCH && !context.promisesBound(goal.getMinBound())) {
+            // The task only settles the LP, which more tasks would not speed up.
+            maxCount = 1;
+        } else if (needsMoreAttempts(context)) {
             maxCount = slotCount;
             // The limit grows with the provers' rounds, so a tree of any size is searched in the end.
             goal.setMaxRoundCount(history.getFailedRoundCount() > 0 ? NARROW_ROUND_COUNT + history.getRoundCount() : 0);

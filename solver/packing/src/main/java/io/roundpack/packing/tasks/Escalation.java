@@ -106,7 +106,7 @@ public final class Escalation {
                 || (context.hints().getPricingProver().getFailedRoundCount() > 1 && context.isRetryRound());
         boolean hasWork = context.getPhase() == Phase.RELAXATION
                 || (context.getPhase() == Phase.SEARCH
-                        && context.promisesBound(CountProverTasks.selectMinBound(context)));
+                        && context.mayPromiseBound(CountProverTasks.selectMinBound(context)));
         return hasWork && isPromising;
     }
 

@@ -133,7 +133,7 @@ final class PoolTreeTasks implements TaskKind {
         if (!tree.hasRoot()) {
             int partCount = Ints.constrainToRange(slotCount / SLOTS_PER_ROOT_TASK, 1, MAX_ROOT_TASK_COUNT);
             // Where enumerations are slow, only a large cluster can close the tree, and only if the gap is small.
-            boolean isExtended = context.limits().slotCount() >= MIN_EXTENSION_SLOT_COUNT
+            boolean isExtended = context.getProverSlotCount() >= MIN_EXTENSION_SLOT_COUNT
                     && context.getHostCount() - 1 - context.getLpEstimate() <= MAX_UNDELAYED_GAP;
             long budget = context.scaleBudget(context.parameters().getPoolRootBudget());
             budget = Math.max(round.getBudget(), isExtended ? EXTENSION_FACTOR * budget : budget);

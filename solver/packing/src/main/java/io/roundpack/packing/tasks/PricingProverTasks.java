@@ -73,7 +73,7 @@ final class PricingProverTasks implements TaskKind {
     @Override
     public void planTasks(PlanningContext context, int slotCount, RoundDraft round) {
         ProofGoal.Builder goal = createGoal(context, round);
-        int maxCount = Math.min(MAX_TASK_COUNT, 1 + context.limits().slotCount() / 8);
+        int maxCount = Math.min(MAX_TASK_COUNT, 1 + context.getProverSlotCount() / 8);
         if (!context.needsProposal()) {
             goal.setMinBound(context.hints().getProof().getCertificate().getBound())
                     .setMaxWork(estimateTreeWork(context) / REPLACEMENT_SPEEDUP);
@@ -96,7 +96,7 @@ final class PricingProverTasks implements TaskKind {
             workPerSlot = Math.min(workPerSlot, round.getMaxTaskBudget() / 2.0);
         }
         if (isStepwise) {
-            double stepWork = history.getStepWork() / context.limits().slotCount();
+            double stepWork = history.getStepWork() / context.getProverSlotCount();
             workPerSlot = Math.min(workPerSlot, Math.max(round.getMaxTaskBudget() / 2.0, stepWork));
         }
         boolean needsCheapBound =
@@ -105,9 +105,7 @@ final class PricingProverTasks implements TaskKind {
                 .setMinBound(lowerBound + 1)
                 .setMaxBound(context.getHostCount())
                 .setMaxWork(
-                        needsCheapBound
-                                ? round.getMaxTaskBudget() / 4.0
-                                : context.limits().slotCount() * workPerSlot);
+                        needsCheapBound ? round.getMaxTaskBudget() / 4.0 : context.getProverSlotCount() * workPerSlot);
     }
 
     @Override

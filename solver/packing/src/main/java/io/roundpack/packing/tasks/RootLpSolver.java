@@ -1,5 +1,6 @@
 package io.roundpack.packing.tasks;
 
+import com.google.common.primitives.Doubles;
 import io.roundpack.packing.bound.PriceProver;
 import io.roundpack.packing.bound.Proposal;
 import io.roundpack.packing.bound.RootProver;
@@ -16,6 +17,8 @@ final class RootLpSolver {
     private static final double FINAL_STEP_SIZE = 0.001;
     private static final double RESTART_STEP_SIZE = 0.25;
 
+    /** An estimate below the volume shows that the prices lag far behind. */
+    private static final double CATCH_UP_STEP_SIZE = 1;
     /** After this many iterations the LP lacks only rare patterns, and long steps would add noise to its prices. */
     private static final int MATURE_ITERATION_COUNT = 400;
 
@@ -41,7 +44,7 @@ final class RootLpSolver {
     void improveSolution(WorkBudget budget) {
         int priorIterationCount = iterationCount;
         int maxIterationCount = 100 + task.root.getTypeCount();
-        double firstStepSize = iterationCount < MATURE_ITERATION_COUNT ? RESTART_STEP_SIZE : MATURE_STEP_SIZE;
+        double firstStepSize = selectFirstStepSize();
         double totalWork = Math.max(1, budget.getRemaining());
         do {
             // Shifting dual value between resources needs large steps, and precise prices need small ones.
@@ -54,6 +57,16 @@ final class RootLpSolver {
             lp.solveMaster(stepSize, Math.min(MAX_UPDATE_COUNT, 8 + iterationCount / 10), budget);
             iterationCount++;
         } while (!budget.isExhausted() && iterationCount - priorIterationCount < maxIterationCount);
+    }
+
+    private double selectFirstStepSize() {
+        if (iterationCount >= MATURE_ITERATION_COUNT) {
+            return MATURE_STEP_SIZE;
+        }
+        boolean isBelowVolume = iterationCount > 0
+                && !task.root.hasHostTypes()
+                && lp.getObjective() < Doubles.max(task.root.computeVolumes());
+        return isBelowVolume ? CATCH_UP_STEP_SIZE : RESTART_STEP_SIZE;
     }
 
     /** Offers the rounded solution as a placement. */
@@ -74,19 +87,23 @@ final class RootLpSolver {
     PriceProver proveBound(int minBound, double firstLpWork, double proofWorkRatio, WorkBudget budget) {
         PriceProver prover = PriceProver.createProver(task.root, minBound - 1, task.random);
         boolean isFinished;
-        boolean isLast;
+        boolean hasUseForWork;
         boolean lacksCatalogue;
         double lpWork = firstLpWork;
         do {
+            double previousObjective = iterationCount == 0 ? 0 : lp.getObjective();
             improveSolution(budget.createSlice((long) Math.min(lpWork, 0.6 * budget.getRemaining())));
             roundSolution(budget);
             long proofWork = (long) (proofWorkRatio * lpWork);
             lpWork *= LP_GROWTH;
-            isLast = budget.getRemaining() < proofWork + 1.5 * lpWork;
+            boolean isLast = budget.getRemaining() < proofWork + 1.5 * lpWork;
             isFinished = prover.attemptProof(
                     lp, task.incumbent.getHostCount(), isLast ? budget : budget.createSlice(proofWork));
             lacksCatalogue = !isFinished && !prover.hasCatalogue();
-        } while (!isLast
+            // An attempt that ends early leaves work for the LP, unless that can promise no higher bound.
+            double maxObjective = 2 * lp.getObjective() - Math.min(previousObjective, lp.getObjective());
+            hasUseForWork = !isLast || (maxObjective > prover.getBound() && budget.getRemaining() > firstLpWork);
+        } while (hasUseForWork
                 && !lacksCatalogue
                 && !budget.isExhausted()
                 && prover.getBound() < task.incumbent.getHostCount());

@@ -9,6 +9,7 @@ import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.strategy.Conclusion;
 import io.roundpack.packing.strategy.PlanningContext;
 import io.roundpack.packing.strategy.RoundDraft;
+import io.roundpack.packing.strategy.Strategy;
 import io.roundpack.packing.strategy.TaskKind;
 import io.roundpack.records.packing.BoundCertificate;
 import io.roundpack.search.BoundTree;
@@ -32,10 +33,10 @@ final class RootTreeTasks implements TaskKind {
         return "root_tree";
     }
 
-    /** No prover proposes a tree above {@code max_tree_seconds}, and one of unknown size has a limit on its rounds. */
+    /** No prover proposes a tree whose estimate exceeds {@code max_tree_seconds}. */
     @Override
     public boolean isWithinReach(PlanningContext context) {
-        return true;
+        return !Strategy.hasTreeOfUnknownSize(context.hints().getProof());
     }
 
     @Override

@@ -48,12 +48,14 @@ class StrategyTest {
             opening | 1 | 400 | 190 | | opening
             LP still rough | 2 | 8 | 190 | phase: RELAXATION | count_prover root_lp
             only the proof is missing | 2 | 8 | 190 | phase: SEARCH root_lp {objective: 199.5} | count_prover
-            only the placement is missing | 2 | 8 | 198 | phase: SEARCH root_lp {objective: 197.2} | backtracking_dive local_search
+            only the placement is missing | 2 | 8 | 198 | phase: SEARCH root_lp {objective: 197.2 previous_objective: 197.3} | backtracking_dive local_search
+            the LP has had one round | 2 | 8 | 198 | phase: SEARCH root_lp {objective: 197.2} | backtracking_dive count_prover local_search
+            the LP still rises | 3 | 8 | 198 | phase: SEARCH root_lp {objective: 197.2 previous_objective: 196.9} | backtracking_dive count_prover local_search
             count trees are too large | 3 | 32 | 190 | phase: SEARCH root_lp {objective: 199.5} count_prover {round_count: 2 has_unfinished_tree: true} | count_prover pricing_prover
             a tree would prove the incumbent | 2 | 400 | 190 | phase: PROOF proof {certificate {bound: 200} work: 1e7 open_round_count: 0} | bound_tree
             a short proof is under way | 5 | 32 | 195 | phase: SEARCH root_lp {objective: 197.2} proof {certificate {bound: 197} work: 1e10 repair {}} | repair
             the prices were refuted | 5 | 32 | 199 | phase: SEARCH root_lp {objective: 199.5} count_prover {lacks_catalogue: true} proof {certificate {bound: 200} work: 1e12 repair {}} | repair root_lp
-            dives have failed | 6 | 400 | 199 | phase: SEARCH search_round_count: 4 root_lp {objective: 198.2} | backtracking_dive local_search recombination root_lp
+            dives have failed | 6 | 400 | 199 | phase: SEARCH search_round_count: 4 total_work: 1000000000000 root_lp {objective: 198.2 previous_objective: 198.2} | backtracking_dive local_search recombination root_lp
             """)
     void plansTheKindsThatHaveWork(
             String situation, int round, int slotCount, int lowerBound, @Nullable String hints, String expectedKinds)
@@ -70,14 +72,23 @@ class StrategyTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"2, 0, 8", "3, 0, 32", "4, 0, 128", "5, 0, 400", "2, 30, 400"})
-    void roundsWidenUnlessLaunchesAreSlow(int round, int launchSeconds, int expectedSlotCount) throws IOException {
+    @CsvSource(delimiter = '|', textBlock = """
+            # round | seconds of work so far | launch seconds | slots
+            2 | 1 | 0 | 8
+            3 | 5 | 0 | 8
+            3 | 1000 | 0 | 32
+            5 | 20 | 0 | 30
+            5 | 1000 | 0 | 400
+            2 | 1 | 30 | 400
+            """)
+    void roundsWidenWithTheWorkSoFarUnlessLaunchesAreSlow(
+            int round, long totalSeconds, int launchSeconds, int expectedSlotCount) throws IOException {
         RoundRequest request = planRound(
                 round,
                 400,
                 launchSeconds * WorkBudget.UNITS_PER_SECOND,
                 198,
-                "phase: SEARCH root_lp {objective: 197.2}");
+                "phase: SEARCH root_lp {objective: 197.2} total_work: " + totalSeconds * WorkBudget.UNITS_PER_SECOND);
 
         assertThat(request.countSlots()).isEqualTo(expectedSlotCount);
     }
@@ -119,6 +130,38 @@ class StrategyTest {
         RoundRequest request = planStalledRound(stalledSeconds, 198, "");
 
         assertThat(request.countSlots()).isEqualTo(expectedSlotCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"198.7, 400", "198.875, 103", "198.99, 8", "199.01, 8"})
+    void aSearchWithLittleSlackNarrowsEarlier(double lpEstimate, int expectedSlotCount) throws IOException {
+        RoundRequest request = planStalledRound(2000, 199, "root_lp {objective: %s}".formatted(lpEstimate));
+
+        assertThat(request.countSlots()).isEqualTo(expectedSlotCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"work: 1e10 used_work: 2e10, 400", "work: 1e9 used_work: 2e10, 30", "work: 1e10 max_round_count: 7, 30"
+    })
+    void aTreeOfUnknownSizeWidensLikeAHeuristic(String proof, int expectedSlotCount) throws IOException {
+        RoundRequest request = planRound(
+                8,
+                400,
+                0,
+                199,
+                "phase: PROOF total_work: 20000000000 proof {certificate {bound: 200} open_round_count: 1 %s}"
+                        .formatted(proof));
+
+        assertThat(request.countSlots()).isEqualTo(expectedSlotCount);
+    }
+
+    @Test
+    void theFirstRoundsAreTheSameOnAnyClusterFromEightSlots() throws IOException {
+        String hints = """
+                phase: SEARCH total_work: 5000000000 root_lp {objective: 199.5} count_prover {lacks_catalogue: true}
+                """;
+
+        assertThat(planRound(4, 400, 0, 199, hints)).isEqualTo(planRound(4, 8, 0, 199, hints));
     }
 
     @Test
@@ -185,6 +228,7 @@ class StrategyTest {
             throws IOException {
         RoundRequest request = planRound(8, 64, 0, 199, """
                 phase: SEARCH search_round_count: 2 root_lp {objective: 199.5 previous_objective: 199.5}
+                total_work: 100000000000
                 pricing_prover {failed_round_count: 2}
                 count_prover {has_unfinished_tree: true round_count: %s failed_round_count: %s lacks_catalogue: %s}
                 """.formatted(roundCount, failedRoundCount, lacksCatalogue));
@@ -240,20 +284,24 @@ class StrategyTest {
     }
 
     private RoundRequest planStalledRound(long stalledSeconds, int lowerBound, String hints) throws IOException {
+        long work = stalledSeconds * WorkBudget.UNITS_PER_SECOND;
         return planRound(
                 12,
                 400,
                 0,
                 lowerBound,
-                "phase: SEARCH search_round_count: 9 root_lp {objective: 197.2} stalled_work: %s %s"
-                        .formatted(stalledSeconds * WorkBudget.UNITS_PER_SECOND, hints));
+                "phase: SEARCH search_round_count: 9 root_lp {objective: 197.2 previous_objective: 197.2} "
+                        + "stalled_work: %s total_work: %s %s".formatted(work, work, hints));
     }
 
     private RoundRequest planRound(int round, int slotCount, long minBudget, int lowerBound, String hints)
             throws IOException {
+        SearchHints.Builder builder = SearchHints.newBuilder();
+        // Unlike parse, merge lets a later field replace an earlier one.
+        TextFormat.merge(hints, builder);
         return strategy.planRound(
                         createState(lowerBound),
-                        TextFormat.parse(hints, SearchHints.class),
+                        builder.build(),
                         FRONTIER,
                         new RoundLimits(round, slotCount, minBudget, Math.max(minBudget, WorkBudget.UNITS_PER_SECOND)))
                 .orElseThrow();
