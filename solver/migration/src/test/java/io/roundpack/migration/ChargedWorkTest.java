@@ -64,9 +64,7 @@ class ChargedWorkTest {
 
         @SuppressWarnings("serial")
         void instrumentNode(PackingNode node) throws ReflectiveOperationException {
-            Field field = PackingNode.class.getDeclaredField("conflicts");
-            field.setAccessible(true);
-            BitSet[] rows = (BitSet[]) field.get(node);
+            BitSet[] rows = (BitSet[]) readField(readField(node, "conflicts"), "rows");
             Arrays.setAll(rows, type -> {
                 BitSet row = new BitSet() {
                     @Override
@@ -80,6 +78,12 @@ class ChargedWorkTest {
                 row.or(rows[type]);
                 return row;
             });
+        }
+
+        private static Object readField(Object owner, String name) throws ReflectiveOperationException {
+            Field field = owner.getClass().getDeclaredField(name);
+            field.setAccessible(true);
+            return field.get(owner);
         }
     }
 

@@ -14,12 +14,15 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * First fit by decreasing sum of relative demands. On a huge instance it considers only the newest hosts. With host types, the
+ * First fit by decreasing sum of relative demands. On a huge instance it considers only a window of hosts for each item. With host types, the
  * items with the fewest admitting hosts come first, and each new host is the one left with the greatest size per cost, or else an added one.
  */
 public final class FirstFitDecreasing {
     /** About a second. No budget applies to round 0, yet it must end well before any deadline. */
     private static final int COMPARISON_LIMIT = 500_000_000;
+
+    /** An item that would otherwise add a host considers this many times as many. */
+    private static final int LAST_RESORT_FACTOR = 8;
 
     private final PackingNode node;
     private final int scannedHostLimit;
@@ -34,20 +37,24 @@ public final class FirstFitDecreasing {
     private final List<IntList> hosts = new ArrayList<>();
     private final IntList hostTypes = new IntList();
 
-    /** By host type. */
-    private final int[] openCounts;
+    /** By host type, its open hosts. */
+    private final IntList[] hostsByType;
 
     private final int[] hostTypesBySize;
 
-    private FirstFitDecreasing(PackingNode node) {
+    /** On a huge instance, where the next window of older hosts starts. */
+    private int windowStart;
+
+    private FirstFitDecreasing(PackingNode node, int comparisonLimit) {
         this.node = node;
         dimensionCount = node.getDimensionCount();
         unplacedCounts = node.copyCounts();
-        scannedHostLimit = 1 + COMPARISON_LIMIT / dimensionCount / Math.max(1, node.getTypeCount());
+        scannedHostLimit = 1 + comparisonLimit / dimensionCount / Math.max(1, node.getTypeCount());
         int maxHostCount = node.countItems() + node.getHosts().sumMinCounts();
         residuals = new long[maxHostCount * dimensionCount];
         freeSizes = new double[maxHostCount];
-        openCounts = new int[node.getHosts().getTypeCount()];
+        hostsByType = new IntList[node.getHosts().getTypeCount()];
+        Arrays.setAll(hostsByType, hostType -> new IntList());
         hostTypesBySize = HostSelection.sortByDecreasingSizePerCost(node);
     }
 
@@ -61,12 +68,16 @@ public final class FirstFitDecreasing {
      * fit. The patterns may be empty or infeasible, and may hold too few or too many copies of a type.
      */
     public static List<Pattern> repairPatterns(PackingNode node, List<Pattern> start) {
-        FirstFitDecreasing packer = new FirstFitDecreasing(node);
+        return repairPatterns(node, start, COMPARISON_LIMIT);
+    }
+
+    static List<Pattern> repairPatterns(PackingNode node, List<Pattern> start, int comparisonLimit) {
+        FirstFitDecreasing packer = new FirstFitDecreasing(node, comparisonLimit);
         for (Pattern pattern : start) {
             packer.addFeasiblePart(pattern);
         }
         for (int hostType : packer.hostTypesBySize) {
-            while (packer.openCounts[hostType] < node.getHosts().getMinCount(hostType)) {
+            while (packer.hostsByType[hostType].size() < node.getHosts().getMinCount(hostType)) {
                 packer.openHost(hostType);
             }
         }
@@ -146,14 +157,14 @@ public final class FirstFitDecreasing {
             if (unplacedCounts[type] > 0 && host == hosts.size() && canOpenHost(hostType, type)) {
                 openHost(hostType);
             }
-            if (unplacedCounts[type] > 0 && host < hosts.size() && findHost(type, host) == host) {
+            if (unplacedCounts[type] > 0 && host < hosts.size() && canAddCopy(type, host)) {
                 addCopy(type, host);
             }
         }
     }
 
     private boolean canOpenHost(int hostType, int type) {
-        return openCounts[hostType] < node.getHosts().getMaxCount(hostType) && node.admitsType(hostType, type);
+        return hostsByType[hostType].size() < node.getHosts().getMaxCount(hostType) && node.admitsType(hostType, type);
     }
 
     private int selectHostType(int type) {
@@ -165,16 +176,57 @@ public final class FirstFitDecreasing {
         return UNLIMITED_TYPE;
     }
 
-    /** Returns the first host from {@code fromHost} on that can take a copy of {@code type}, or the host count. */
+    /** Returns a host that can take a copy of {@code type}, or the host count. It may skip those before {@code fromHost}. */
     private int findHost(int type, int fromHost) {
+        int hostCount = hosts.size();
+        if (hostCount <= scannedHostLimit) {
+            return scanHosts(type, fromHost, hostCount);
+        }
+        // The window moves on only from hosts that reject an item, so it reaches every host that has room left.
+        int windowSize = (scannedHostLimit + 1) / 2;
+        int windowEnd = Math.min(hostCount, windowStart + windowSize);
+        int host = scanHosts(type, windowStart, windowEnd);
+        windowStart = host % hostCount;
+        if (host == windowEnd) {
+            host = scanHosts(type, hostCount - windowSize, hostCount);
+        }
+        return host == hostCount && node.hasHostTypes() && selectHostType(type) == UNLIMITED_TYPE
+                ? scanAdmittingHosts(type)
+                : host;
+    }
+
+    /** Keeps a window from adding a host while an existing one, such as that of a pin, has room. */
+    private int scanAdmittingHosts(int type) {
+        BitSet admitting = node.getAdmittingHostTypes(type);
+        int remainingCount = LAST_RESORT_FACTOR * scannedHostLimit;
+        for (int hostType = admitting.nextSetBit(1); hostType >= 0; hostType = admitting.nextSetBit(hostType + 1)) {
+            IntList candidates = hostsByType[hostType];
+            for (int index = candidates.size() - 1; index >= 0 && remainingCount > 0; index--, remainingCount--) {
+                if (canAddCopy(type, candidates.get(index))) {
+                    return candidates.get(index);
+                }
+            }
+        }
+        return hosts.size();
+    }
+
+    private boolean canAddCopy(int type, int host) {
+        for (int dimension = 0; dimension < dimensionCount; dimension++) {
+            if (residuals[host * dimensionCount + dimension] < node.getDemand(type, dimension)) {
+                return false;
+            }
+        }
+        return node.admitsType(hostTypes.get(host), type) && !hasConflict(type, hosts.get(host));
+    }
+
+    /** Returns the first host from {@code fromHost} on that can take a copy of {@code type}, or else {@code endHost}. */
+    private int scanHosts(int type, int fromHost, int endHost) {
         long[] demands = new long[dimensionCount];
         for (int dimension = 0; dimension < dimensionCount; dimension++) {
             demands[dimension] = node.getDemand(type, dimension);
         }
         double size = computeSize(node, type);
-        int hostCount = hosts.size();
-        int firstHost = node.isRestricted(type) ? fromHost : Math.max(fromHost, hostCount - scannedHostLimit);
-        for (int host = firstHost; host < hostCount; host++) {
+        for (int host = fromHost; host < endHost; host++) {
             if (freeSizes[host] < size) {
                 continue;
             }
@@ -187,7 +239,7 @@ public final class FirstFitDecreasing {
                 return host;
             }
         }
-        return hostCount;
+        return endHost;
     }
 
     private boolean hasConflict(int type, IntList hostTypes) {
@@ -203,7 +255,7 @@ public final class FirstFitDecreasing {
         int host = hosts.size();
         hosts.add(new IntList());
         hostTypes.add(hostType);
-        openCounts[hostType]++;
+        hostsByType[hostType].add(host);
         freeSizes[host] = dimensionCount * 1e-6;
         for (int dimension = 0; dimension < dimensionCount; dimension++) {
             residuals[host * dimensionCount + dimension] = node.getHostCapacity(hostType, dimension);

@@ -29,8 +29,12 @@ public final class ItemNode {
                                 : new long[capacities.length])
                         .toArray(long[][]::new),
                 Arrays.stream(items).map(item -> 1).toArray(),
-                instance.getConflictGroups().computeTypeConflicts(items, items.length),
-                Arrays.stream(items).mapToObj(instance::copyConflictGroups).toArray(int[][]::new));
+                TypeConflicts.create(
+                        instance.getConflictGroups(),
+                        items,
+                        Arrays.stream(items)
+                                .mapToObj(instance::copyConflictGroups)
+                                .toArray(int[][]::new)));
     }
 
     /** Returns {@code itemPrices} with 0 for each item that a host of {@code hostType} cannot hold. */

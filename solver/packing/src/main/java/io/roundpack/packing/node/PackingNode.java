@@ -18,31 +18,26 @@ public final class PackingNode {
     private final long[] capacities;
     private final long[][] demands;
     private final int[] counts;
-    /** A symmetric relation. Rows are shared between nodes and never modified. */
-    private final BitSet[] conflicts;
-
-    private final int[][] groups;
+    private final TypeConflicts conflicts;
     private final AvailableHosts hosts;
 
     /** For each type, the host types that accept it and that one copy fits. Empty if hosts are identical. Never modified. */
     private final BitSet[] admittingHostTypes;
 
     /** Creates a node with identical hosts. */
-    PackingNode(long[] capacities, long[][] demands, int[] counts, BitSet[] conflicts, int[][] groups) {
-        this(capacities, demands, counts, conflicts, groups, AvailableHosts.IDENTICAL, new BitSet[0]);
+    PackingNode(long[] capacities, long[][] demands, int[] counts, TypeConflicts conflicts) {
+        this(capacities, demands, counts, conflicts, AvailableHosts.IDENTICAL, new BitSet[0]);
     }
 
     PackingNode(
             long[] capacities,
             long[][] demands,
             int[] counts,
-            BitSet[] conflicts,
-            int[][] groups,
+            TypeConflicts conflicts,
             AvailableHosts hosts,
             BitSet[] admittingHostTypes) {
         this.hosts = hosts;
         this.admittingHostTypes = admittingHostTypes;
-        this.groups = groups;
         this.capacities = capacities;
         this.demands = demands;
         this.counts = counts;
@@ -134,7 +129,7 @@ public final class PackingNode {
     }
 
     public boolean hasConflict(int firstType, int secondType) {
-        return conflicts[firstType].get(secondType);
+        return conflicts.hasConflict(firstType, secondType);
     }
 
     /**
@@ -142,7 +137,7 @@ public final class PackingNode {
      * one copy from each group. Below the root, types may conflict without sharing a listed group.
      */
     public int[] getConflictGroups(int type) {
-        return groups[type];
+        return conflicts.getGroups(type);
     }
 
     /**
@@ -150,18 +145,16 @@ public final class PackingNode {
      * the relation so large that most tests miss the cache.
      */
     public int estimateConflictSlowdown() {
-        long membershipCount =
-                Arrays.stream(groups).mapToLong(typeGroups -> typeGroups.length).sum();
-        return (int) Math.min(4, 1 + membershipCount / 500_000);
+        return (int) Math.min(4, 1 + conflicts.countMemberships() / 500_000);
     }
 
     public boolean hasAnyConflict(int type) {
-        return !conflicts[type].isEmpty();
+        return conflicts.hasAnyConflict(type);
     }
 
     /** Returns the lowest type from {@code fromType} on that conflicts with {@code type}, or -1. */
     public int findNextConflict(int type, int fromType) {
-        return conflicts[type].nextSetBit(fromType);
+        return conflicts.findNextConflict(type, fromType);
     }
 
     /** Returns whether a host of its type can hold {@code pattern}: capacities, restrictions, counts and conflicts. */
@@ -209,13 +202,6 @@ public final class PackingNode {
         childCounts[firstType]--;
         childCounts[secondType]--;
         childCounts[composite] = 1;
-        BitSet inherited = (BitSet) conflicts[firstType].clone();
-        inherited.or(conflicts[secondType]);
-        BitSet[] childConflicts = Arrays.copyOf(conflicts, composite + 1);
-        childConflicts[composite] = inherited;
-        inherited.stream().forEach(type -> addConflict(childConflicts, type, composite));
-        int[][] childGroups = Arrays.copyOf(groups, composite + 1);
-        childGroups[composite] = groups[firstType];
         BitSet[] childHostTypes = admittingHostTypes;
         if (hasHostTypes()) {
             BitSet hostTypes = (BitSet) admittingHostTypes[firstType].clone();
@@ -224,15 +210,18 @@ public final class PackingNode {
             childHostTypes[composite] = hosts.selectFittingTypes(hostTypes, childDemands[composite]);
         }
         return new PackingNode(
-                capacities, childDemands, childCounts, childConflicts, childGroups, hosts, childHostTypes);
+                capacities,
+                childDemands,
+                childCounts,
+                conflicts.addComposite(firstType, secondType),
+                hosts,
+                childHostTypes);
     }
 
     /** Forbids any host to hold both types. Earlier composites that contain either type are not affected. */
     public PackingNode applyApart(int firstType, int secondType) {
-        BitSet[] childConflicts = conflicts.clone();
-        addConflict(childConflicts, firstType, secondType);
-        addConflict(childConflicts, secondType, firstType);
-        return new PackingNode(capacities, demands, counts, childConflicts, groups, hosts, admittingHostTypes);
+        return new PackingNode(
+                capacities, demands, counts, conflicts.addConflict(firstType, secondType), hosts, admittingHostTypes);
     }
 
     /**
@@ -241,29 +230,11 @@ public final class PackingNode {
      * @param types strictly ascending
      */
     public PackingNode selectTypes(int[] types, int[] typeCounts) {
-        int[] selectedIds = new int[counts.length];
-        Arrays.fill(selectedIds, -1);
-        for (int index = 0; index < types.length; index++) {
-            selectedIds[types[index]] = index;
-        }
-        long[][] selectedDemands = new long[types.length][];
-        BitSet[] selectedConflicts = new BitSet[types.length];
-        for (int index = 0; index < types.length; index++) {
-            selectedDemands[index] = demands[types[index]];
-            BitSet row = conflicts[types[index]];
-            selectedConflicts[index] = row.isEmpty() ? row : new BitSet();
-            for (int other = row.nextSetBit(0); other >= 0; other = row.nextSetBit(other + 1)) {
-                if (selectedIds[other] >= 0) {
-                    selectedConflicts[index].set(selectedIds[other]);
-                }
-            }
-        }
         return new PackingNode(
                 capacities,
-                selectedDemands,
+                Arrays.stream(types).mapToObj(type -> demands[type]).toArray(long[][]::new),
                 typeCounts.clone(),
-                selectedConflicts,
-                Arrays.stream(types).mapToObj(type -> groups[type]).toArray(int[][]::new),
+                conflicts.selectTypes(types),
                 hosts,
                 hasHostTypes()
                         ? Arrays.stream(types)
@@ -274,12 +245,12 @@ public final class PackingNode {
 
     /** Returns the subproblem with the same types and {@code typeCounts} copies of them. */
     public PackingNode withCounts(int[] typeCounts) {
-        return new PackingNode(capacities, demands, typeCounts.clone(), conflicts, groups, hosts, admittingHostTypes);
+        return new PackingNode(capacities, demands, typeCounts.clone(), conflicts, hosts, admittingHostTypes);
     }
 
     /** Returns the subproblem with other counts of the same host types. */
     public PackingNode withHosts(AvailableHosts newHosts) {
-        return new PackingNode(capacities, demands, counts, conflicts, groups, newHosts, admittingHostTypes);
+        return new PackingNode(capacities, demands, counts, conflicts, newHosts, admittingHostTypes);
     }
 
     /**
@@ -304,11 +275,6 @@ public final class PackingNode {
                 admittedCounts[type] = 0;
             }
         }
-        return new PackingNode(envelope, admittedDemands, admittedCounts, conflicts, groups);
-    }
-
-    private static void addConflict(BitSet[] rows, int type, int otherType) {
-        rows[type] = (BitSet) rows[type].clone();
-        rows[type].set(otherType);
+        return new PackingNode(envelope, admittedDemands, admittedCounts, conflicts);
     }
 }

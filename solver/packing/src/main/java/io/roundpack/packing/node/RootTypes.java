@@ -38,7 +38,6 @@ public final class RootTypes {
         long[][] demands = itemsByType.stream()
                 .map(items -> instance.copyDemands(items.get(0)))
                 .toArray(long[][]::new);
-        BitSet[] conflicts = instance.getConflictGroups().computeTypeConflicts(typeByItem, demands.length);
         int[][] groups = itemsByType.stream()
                 .map(items -> instance.copyConflictGroups(items.get(0)))
                 .toArray(int[][]::new);
@@ -48,8 +47,7 @@ public final class RootTypes {
                 instance.copyCapacities(),
                 demands,
                 counts,
-                conflicts,
-                groups,
+                TypeConflicts.create(instance.getConflictGroups(), typeByItem, groups),
                 hosts,
                 findAdmittingHostTypes(hosts, demands));
     }
@@ -63,11 +61,30 @@ public final class RootTypes {
                         .filter(hostType -> supply.isTypeAllowed(restriction, hostType))
                         .collect(BitSet::new, BitSet::set, BitSet::or));
         BitSet[] admitting = new BitSet[supply.getTypeCount() == 1 ? 0 : demands.length];
-        Arrays.setAll(
-                admitting,
-                type -> hosts.selectFittingTypes(
-                        accepting[supply.getRestriction(itemsByType.get(type).get(0))], demands[type]));
+        long[] minCapacities = IntStream.range(0, demands[0].length)
+                .mapToLong(dimension -> IntStream.range(0, supply.getTypeCount())
+                        .mapToLong(hostType -> hosts.getEffectiveCapacity(hostType, dimension))
+                        .min()
+                        .orElseThrow())
+                .toArray();
+        for (int type = 0; type < admitting.length; type++) {
+            BitSet hostTypes =
+                    accepting[supply.getRestriction(itemsByType.get(type).get(0))];
+            // Most types fit every host, and then share one set.
+            admitting[type] = fitsCapacities(demands[type], minCapacities)
+                    ? hostTypes
+                    : hosts.selectFittingTypes(hostTypes, demands[type]);
+        }
         return admitting;
+    }
+
+    private static boolean fitsCapacities(long[] demands, long[] capacities) {
+        for (int dimension = 0; dimension < demands.length; dimension++) {
+            if (demands[dimension] > capacities[dimension]) {
+                return false;
+            }
+        }
+        return true;
     }
 
     public PackingNode getNode() {

@@ -41,6 +41,22 @@ class FirstFitDecreasingTest {
         assertThat(patterns).noneMatch(pattern -> pattern.size() == 0);
     }
 
+    @Property(tries = 100, seed = "1")
+    void narrowWindowGivesAFeasiblePlacement(@ForAll long seed, @ForAll @IntRange(max = 3000) int comparisonLimit) {
+        PackingNode node = new RootTypes(RandomInstances.create(seed, 80, 3, 1000, 3)).getNode();
+        assertFeasiblePlacement(node, FirstFitDecreasing.repairPatterns(node, List.of(), comparisonLimit));
+    }
+
+    @Test
+    void narrowWindowReachesTheRoomOfOldHosts() {
+        long[][] demands = IntStream.range(0, 200)
+                .mapToObj(item -> new long[] {item < 100 ? 600 + item : item + 100})
+                .toArray(long[][]::new);
+        PackingNode node = new RootTypes(new Instance(new long[] {1000}, demands)).getNode();
+        assertThat(FirstFitDecreasing.repairPatterns(node, List.of(), 10 * demands.length))
+                .hasSize(100);
+    }
+
     @Test
     void repairLeavesAFeasiblePlacementUnchanged() {
         PlantedInstance planted = new PlantedInstance(1, new Shape(20, 5, 4, Long.MAX_VALUE, Long.MAX_VALUE), 3);
