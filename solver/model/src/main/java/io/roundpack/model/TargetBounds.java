@@ -25,10 +25,16 @@ final class TargetBounds {
     private record GroupKey(
             @Nullable String affinityGroup,
             List<String> antiAffinityGroups,
+            Set<String> spreadGroups,
             Set<String> requiredLabels,
             Set<String> allowedHosts) {
         GroupKey(UnplannedVm vm) {
-            this(vm.affinityGroup(), vm.antiAffinityGroups(), vm.requiredLabels(), vm.allowedHosts());
+            this(
+                    vm.affinityGroup(),
+                    vm.antiAffinityGroups(),
+                    vm.spreadGroups(),
+                    vm.requiredLabels(),
+                    vm.allowedHosts());
         }
     }
 

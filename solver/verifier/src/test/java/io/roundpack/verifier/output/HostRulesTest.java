@@ -117,7 +117,7 @@ class HostRulesTest {
 
         assertThatThrownBy(() -> PlacementAudit.checkHostActions(
                         WORKLOAD, hostByVm, 1, List.of(keepLarge, new HostAction("tiny", HostAction.Kind.POWER_OFF))))
-                .hasMessageContaining("host \"tiny\" runs a VM or is keep_on");
+                .hasMessageContaining("host \"tiny\" runs or restarts a VM or is keep_on");
         assertThatThrownBy(() -> PlacementAudit.checkHostActions(
                         WORKLOAD, hostByVm, 3, List.of(keepLarge, new HostAction("tiny", HostAction.Kind.KEEP))))
                 .hasMessageContaining("on after the plan is 2, expected 3");
