@@ -2,7 +2,6 @@ package io.roundpack.runtime;
 
 import io.roundpack.batch.cluster.local.LocalWorkerProcess;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 
 /** The entry point of the worker processes of a run without a cluster. */
@@ -14,11 +13,7 @@ public final class LocalWorkerMain {
 
     /** Returns the command line of a worker with a heap of {@code heapBytes}. */
     public static List<String> createCommand(long heapBytes) {
-        List<String> options = new ArrayList<>(JavaCommand.createWorkerOptions(heapBytes));
-        // Less inlining compiles the solver sooner, to slightly slower code. A cluster's workers live too long for
-        // that.
-        options.addAll(List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000"));
-        return JavaCommand.createCommand(LocalWorkerMain.class, options);
+        return JavaCommand.createCommand(LocalWorkerMain.class, JavaCommand.createWorkerOptions(heapBytes));
     }
 
     public static void main(String[] arguments) throws IOException {

@@ -1,6 +1,7 @@
 package io.roundpack.runtime;
 
 import com.google.common.base.Ticker;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.roundpack.batch.cluster.local.MachineCapacity;
 import io.roundpack.batch.cluster.scheduler.SchedulerOptions;
@@ -47,6 +48,10 @@ public final class WarmUp {
     private static final long LARGE_BUDGET = 50_000_000;
     /** Enough for the JIT compiler to compile what runs once for each VM. */
     private static final int MEDIUM_VM_COUNT = 400;
+
+    private static final int NIGHT_COUNT = 6;
+    private static final int NIGHT_VM_COUNT = 200;
+    private static final long NIGHT_BUDGET = 100_000_000;
 
     private static final int SMALL_VMS_PER_HOST = 80;
     private static final int LARGE_VMS_PER_HOST = 15;
@@ -106,6 +111,17 @@ public final class WarmUp {
         startThread("lp", () -> SolverWarmUp.proveBound(SolverWarmUp.createRoot()));
     }
 
+    /** Solves sample nights with their moves on the returned thread, which ends early if it is interrupted. */
+    static Thread startNights() {
+        return startThread("nights", WarmUp::solveNights);
+    }
+
+    private static void solveNights() throws IOException, InterruptedException {
+        for (int seed = 0; seed < NIGHT_COUNT; seed++) {
+            solveWorkload(SampleFleet.createNight(NIGHT_VM_COUNT, seed), NIGHT_BUDGET, 1);
+        }
+    }
+
     /** Loads the driver and the task code. */
     public static void startTasks() {
         startThread(
@@ -160,7 +176,8 @@ public final class WarmUp {
         return new CommittedRun(store);
     }
 
-    private static void startThread(String name, Action action) {
+    @CanIgnoreReturnValue
+    private static Thread startThread(String name, Action action) {
         Thread thread = new Thread(
                 () -> {
                     try {
@@ -173,5 +190,6 @@ public final class WarmUp {
                 "warm-up-" + name);
         thread.setDaemon(true);
         thread.start();
+        return thread;
     }
 }

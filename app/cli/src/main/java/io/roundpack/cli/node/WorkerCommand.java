@@ -9,7 +9,7 @@ import io.roundpack.batch.cluster.worker.WorkerOptions.PeerAddress;
 import io.roundpack.cli.ClusterOptions;
 import io.roundpack.model.BadInputException;
 import io.roundpack.rpc.Credentials;
-import io.roundpack.runtime.WarmUp;
+import io.roundpack.runtime.IdleWarmUp;
 import io.roundpack.runtime.WorkerHeap;
 import io.roundpack.runtime.WorkerTaskFunction;
 import io.roundpack.service.client.ClusterClient;
@@ -92,10 +92,9 @@ public final class WorkerCommand implements Callable<Integer> {
                 Optional.of(new PeerAddress(
                         Objects.requireNonNullElse(bindAddress, HostAndPort.fromParts(host, 0)), host)));
         NodeLifecycle lifecycle = new NodeLifecycle();
-        WarmUp.startSolver();
         metrics.startEndpoint();
         Credentials credentials = Credentials.readFiles(cluster.credentialsDirectory());
-        try (Worker worker = Worker.start(options, credentials, function, Worker::haltProcess);
+        try (Worker worker = Worker.start(options, credentials, IdleWarmUp.start(function), Worker::haltProcess);
                 MasterDiscovery unused = new MasterDiscovery(worker, options.masters(), credentials)) {
             lifecycle.awaitStopRequest();
         }

@@ -1,0 +1,42 @@
+package io.roundpack.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.roundpack.batch.TaskFunction;
+import io.roundpack.model.Workload;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+class IdleWarmUpTest {
+    @Test
+    @Timeout(60)
+    void firstTaskEndsTheWarmUp() throws InterruptedException {
+        Thread warmUpThread = new Thread(() -> {
+            while (!Thread.currentThread().isInterrupted()) {
+                LockSupport.park();
+            }
+        });
+        warmUpThread.start();
+        TaskFunction function = new IdleWarmUp(new WorkerTaskFunction(), warmUpThread);
+
+        assertThat(function.getCodeVersion()).isEqualTo(TaskCode.getVersion());
+        assertThat(warmUpThread.isInterrupted()).isFalse();
+        assertThatThrownBy(() -> function.runTask(ByteString.copyFromUtf8("?"), id -> ByteString.EMPTY))
+                .isInstanceOf(InvalidProtocolBufferException.class);
+        warmUpThread.join();
+    }
+
+    /** A warm-up ignores its own failure, so an invalid sample would disable it silently. */
+    @Test
+    void sampleNightsAreValidAndHaveCurrentHosts() {
+        for (int seed = 0; seed < 60; seed++) {
+            Workload night = SampleFleet.createNight(200, seed);
+
+            assertThat(night.hasCurrentHosts()).isTrue();
+        }
+    }
+}
