@@ -57,7 +57,7 @@ public final class RunReports {
 
     static RootBound convertCertificate(Workload workload, BoundCertificate certificate) {
         if (certificate.hasPrices()) {
-            return convertPrices(workload.getInstance(), certificate.getBound(), certificate.getPrices());
+            return convertPrices(workload.getInstance(), certificate);
         }
         return certificate.hasPool()
                 ? new RootBound(certificate.getBound(), Argument.POOL, List.of(), 0)
@@ -78,8 +78,9 @@ public final class RunReports {
         return new RootBound(bound, argument, List.of(), 0);
     }
 
-    private static RootBound convertPrices(Instance instance, int bound, PriceArgument argument) {
-        int[] typeByItem = RootPrices.findPricedTypes(instance, argument.getProjectedDimensionsList());
+    private static RootBound convertPrices(Instance instance, BoundCertificate certificate) {
+        PriceArgument argument = certificate.getPrices();
+        int[] typeByItem = RootPrices.findPricedTypes(instance, certificate);
         Multiset<Integer> typeCounts = HashMultiset.create(Ints.asList(typeByItem));
         long totalPenalty = argument.getCutsList().stream()
                 .mapToLong(cut -> cut.getPenalty()
@@ -89,7 +90,7 @@ public final class RunReports {
                                 / 2))
                 .sum();
         return new RootBound(
-                bound,
+                certificate.getBound(),
                 Argument.PRICES,
                 Arrays.stream(typeByItem).mapToObj(argument::getPrices).toList(),
                 totalPenalty);

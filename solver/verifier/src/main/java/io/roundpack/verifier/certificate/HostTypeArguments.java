@@ -24,10 +24,15 @@ final class HostTypeArguments {
         return listClaims(argument).stream().anyMatch(claim -> claim.getTree().hasCountBranching());
     }
 
-    /** Validates {@code certificate} for {@code node}, and returns the claim from which its bound follows, if any. */
-    static Optional<Claim> deriveClaim(Instance instance, TypeTable node, BoundCertificate certificate) {
+    /**
+     * Validates {@code certificate}, and returns the claim from which its bound follows, if any.
+     *
+     * @param node a node of {@code pricedInstance}, which is {@code instance} or its class instance
+     */
+    static Optional<Claim> deriveClaim(
+            Instance instance, Instance pricedInstance, TypeTable node, BoundCertificate certificate) {
         HostTypeArgument argument = certificate.getHostTypes();
-        List<HostTypeCuts.Cut> cuts = new HostTypeCuts(instance, node).readCuts(argument.getCutsList());
+        List<HostTypeCuts.Cut> cuts = new HostTypeCuts(instance, pricedInstance, node).readCuts(argument.getCutsList());
         if (certificate.getBound() > instance.getHostSupply().getMinHostCount()) {
             new HostCountProof(instance.getHostSupply(), cuts, certificate.getBound() - 1)
                     .checkSteps(argument.getStepsList());
@@ -43,6 +48,6 @@ final class HostTypeArguments {
         checkCondition(
                 envelopes.stream().allMatch(envelope -> envelope.argument().hasCountBranching()),
                 "either all claims of a certificate must have count_branching, or none");
-        return Optional.of(new CountClaim(instance, certificate, envelopes));
+        return Optional.of(new CountClaim(pricedInstance, certificate, envelopes));
     }
 }

@@ -38,17 +38,26 @@ final class HostTypeCuts {
     /** The effective capacities, by host type and dimension. */
     private final long[][] capacities;
 
+    /** Those for the items of {@link #node}, whose demands may be lower and have other divisors. */
+    private final long[][] pricedCapacities;
+
     /**
      * If the claims of {@code envelopes} are true, the host counts n of every placement have a sum of n(t) thresholds(t)
      * of at least {@code total}. No threshold is negative.
      */
     record Cut(BigInteger total, List<BigInteger> thresholds, List<Envelope> envelopes) {}
 
-    HostTypeCuts(Instance instance, TypeTable node) {
+    /** @param node a node of {@code pricedInstance}, which is {@code instance} or its class instance */
+    HostTypeCuts(Instance instance, Instance pricedInstance, TypeTable node) {
         this.instance = instance;
         this.node = node;
         supply = instance.getHostSupply();
-        capacities = new long[supply.getTypeCount()][];
+        capacities = computeEffectiveCapacities(instance);
+        pricedCapacities = computeEffectiveCapacities(pricedInstance);
+    }
+
+    private static long[][] computeEffectiveCapacities(Instance instance) {
+        long[][] capacities = new long[instance.getHostSupply().getTypeCount()][];
         Arrays.setAll(capacities, instance::copyCapacities);
         for (int dimension = 0; dimension < instance.getDimensionCount(); dimension++) {
             long divisor = 0;
@@ -59,6 +68,7 @@ final class HostTypeCuts {
                 typeCapacities[dimension] -= typeCapacities[dimension] % Math.max(1, divisor);
             }
         }
+        return capacities;
     }
 
     /** Throws {@link VerificationException} if one of {@code records} is malformed. */
@@ -232,7 +242,7 @@ final class HostTypeCuts {
         Arrays.setAll(
                 envelopeCapacities,
                 dimension -> hostTypes.stream()
-                        .mapToLong(hostType -> capacities[hostType][dimension])
+                        .mapToLong(hostType -> pricedCapacities[hostType][dimension])
                         .reduce(1, Math::max));
         // A knapsack holds only the types of the order, so the prices of the others need no mask.
         return new Envelope(
@@ -248,7 +258,7 @@ final class HostTypeCuts {
     private boolean admitsType(int hostType, int itemType) {
         long[] demands = node.getDemands(itemType);
         for (int dimension = 0; dimension < demands.length; dimension++) {
-            if (demands[dimension] > capacities[hostType][dimension]) {
+            if (demands[dimension] > pricedCapacities[hostType][dimension]) {
                 return false;
             }
         }

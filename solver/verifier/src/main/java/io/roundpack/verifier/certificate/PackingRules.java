@@ -3,6 +3,7 @@ package io.roundpack.verifier.certificate;
 import static io.roundpack.verifier.VerificationException.checkCondition;
 import static io.roundpack.verifier.VerificationException.checkValue;
 
+import com.google.common.base.Suppliers;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.primitives.Ints;
@@ -21,19 +22,20 @@ import io.roundpack.verifier.VerificationException;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Interprets the packing payloads of one run. Thread-safe. */
 public final class PackingRules {
     private final Instance instance;
-    private final TypeTable rootTypes;
+    private final Supplier<TypeTable> rootTypes;
     /** Consecutive certificates share a pool, which stays here for as long as a {@link PoolChecker} holds it. */
     private final Cache<PoolDefinition, PoolSource> pools =
             CacheBuilder.newBuilder().weakValues().build();
 
     public PackingRules(Instance instance) {
         this.instance = instance;
-        this.rootTypes = new TypeTable(instance);
+        this.rootTypes = Suppliers.memoize(() -> new TypeTable(instance));
     }
 
     /** Creates the rules for a serialized {@link ProblemRecord}. */
@@ -104,7 +106,14 @@ public final class PackingRules {
                 claim.getNodeCount() == 0 || countCountTrees(certificate) == 0,
                 "a certificate with count_branching must belong to the root, not to a node at depth %d",
                 claim.getNodeCount());
-        TypeTable types = new TypeTable(rootTypes, claim.getNodeList());
+        checkCondition(
+                claim.getNodeCount() == 0 || certificate.getItemClassesCount() == 0,
+                "a certificate with item_classes must belong to the root, not to a node at depth %d",
+                claim.getNodeCount());
+        Instance pricedInstance = ClassInstances.derivePricedInstance(instance, certificate);
+        TypeTable types = certificate.getItemClassesCount() == 0
+                ? rootTypes.get().followPath(claim.getNodeList())
+                : new TypeTable(pricedInstance);
         return switch (certificate.getArgumentCase()) {
             case VOLUME -> {
                 checkVolume(certificate.getVolume().getDimension(), bound);
@@ -118,18 +127,18 @@ public final class PackingRules {
                 Envelope envelope = PriceArguments.deriveClaim(types, certificate.getPrices(), bound);
                 yield Optional.of(
                         certificate.getPrices().hasCountBranching()
-                                ? new CountClaim(instance, certificate, List.of(envelope))
+                                ? new CountClaim(pricedInstance, certificate, List.of(envelope))
                                 : envelope.createKnapsack());
             }
             case POOL -> {
                 PoolSource source = pools.asMap()
                         .computeIfAbsent(
                                 certificate.getPool().getDefinition(),
-                                definition -> new PoolSource(rootTypes, definition));
+                                definition -> new PoolSource(rootTypes.get(), definition));
                 yield Optional.of(
                         new PoolClaim(source, bound, certificate.getPool().getFiltersList(), claim.getNodeList()));
             }
-            case HOST_TYPES -> HostTypeArguments.deriveClaim(instance, types, certificate);
+            case HOST_TYPES -> HostTypeArguments.deriveClaim(instance, pricedInstance, types, certificate);
             case ARGUMENT_NOT_SET -> throw new VerificationException("the certificate for %d has no argument", bound);
         };
     }

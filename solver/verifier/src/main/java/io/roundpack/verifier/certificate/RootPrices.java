@@ -42,14 +42,17 @@ public final class RootPrices {
             fields.put("group", certificate.getConflictGroup().getGroup());
         } else if (certificate.hasHostTypes()) {
             fields.put("argument", "host_types");
-            putHostTypeArgument(instance, certificate.getHostTypes(), fields);
+            putHostTypeArgument(findPricedTypes(instance, certificate), certificate.getHostTypes(), fields);
         } else if (certificate.hasPool()) {
             fields.put("argument", "pool");
             fields.put("min_dual_value", certificate.getPool().getDefinition().getMinDualValue());
-            putPrices(instance, certificate.getPool().getDefinition().getPrices(), fields);
+            putPrices(
+                    findPricedTypes(instance, certificate),
+                    certificate.getPool().getDefinition().getPrices(),
+                    fields);
         } else {
             fields.put("argument", "prices");
-            putPrices(instance, certificate.getPrices(), fields);
+            putPrices(findPricedTypes(instance, certificate), certificate.getPrices(), fields);
         }
         try {
             return JSON.std.asBytes(fields);
@@ -58,8 +61,7 @@ public final class RootPrices {
         }
     }
 
-    private static void putPrices(Instance instance, PriceArgument prices, Map<String, Object> fields) {
-        int[] typeByItem = findPricedTypes(instance, prices.getProjectedDimensionsList());
+    private static void putPrices(int[] typeByItem, PriceArgument prices, Map<String, Object> fields) {
         fields.put(
                 "item_prices",
                 Arrays.stream(typeByItem).mapToLong(prices::getPrices).toArray());
@@ -70,8 +72,7 @@ public final class RootPrices {
                         .toList());
     }
 
-    private static void putHostTypeArgument(Instance instance, HostTypeArgument argument, Map<String, Object> fields) {
-        int[] typeByItem = TypeTable.groupItems(instance);
+    private static void putHostTypeArgument(int[] typeByItem, HostTypeArgument argument, Map<String, Object> fields) {
         fields.put(
                 "host_cuts",
                 argument.getCutsList().stream()
@@ -130,11 +131,13 @@ public final class RootPrices {
         };
     }
 
-    /** Returns for each item the type whose price it has. A claim about a projection implies that about the items. */
-    public static int[] findPricedTypes(Instance instance, List<Integer> projectedDimensions) {
-        int[] typeByItem = TypeTable.groupItems(instance);
+    /** Returns for each item the type whose price it has. A claim about classes or a projection implies that about the items. */
+    public static int[] findPricedTypes(Instance instance, BoundCertificate certificate) {
+        Instance pricedInstance = ClassInstances.derivePricedInstance(instance, certificate);
+        int[] typeByItem = TypeTable.groupItems(pricedInstance);
+        List<Integer> projectedDimensions = certificate.getPrices().getProjectedDimensionsList();
         if (!projectedDimensions.isEmpty()) {
-            int[] mergedTypes = new TypeTable(instance).mergeTypes(projectedDimensions);
+            int[] mergedTypes = new TypeTable(pricedInstance).mergeTypes(projectedDimensions);
             Arrays.setAll(typeByItem, item -> mergedTypes[typeByItem[item]]);
         }
         return typeByItem;

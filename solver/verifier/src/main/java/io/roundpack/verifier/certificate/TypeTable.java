@@ -2,6 +2,7 @@ package io.roundpack.verifier.certificate;
 
 import static io.roundpack.verifier.VerificationException.checkCondition;
 
+import com.google.common.base.Suppliers;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.roundpack.model.Instance;
@@ -11,6 +12,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** The types of one node of the packing tree. Immutable outside this class. */
@@ -22,8 +24,11 @@ final class TypeTable {
     private final int[] counts;
     /** The restriction indexes of the items in one copy of each type. A host type must be allowed by all of them. */
     private final int[][] restrictions;
-    /** A symmetric relation. Rows are shared between tables, so a row is copied before its first change. */
-    private final BitSet[] conflicts;
+    /**
+     * A symmetric relation. Rows are shared between tables, so a row is copied before its first change. Its size is
+     * quadratic in the type count, so the root computes it only for a knapsack or a path that reads it.
+     */
+    private final Supplier<BitSet[]> conflicts;
 
     private final BitSet copiedRows = new BitSet();
     private int typeCount;
@@ -40,7 +45,8 @@ final class TypeTable {
         demands = new long[typeCount][];
         counts = new int[typeCount];
         restrictions = new int[typeCount][];
-        conflicts = instance.getConflictGroups().computeTypeConflicts(typeByItem, typeCount);
+        conflicts =
+                Suppliers.memoize(() -> instance.getConflictGroups().computeTypeConflicts(typeByItem, counts.length));
         for (int item = 0; item < typeByItem.length; item++) {
             int type = typeByItem[item];
             demands[type] = instance.copyDemands(item);
@@ -49,24 +55,29 @@ final class TypeTable {
         }
     }
 
-    /** Creates the table of the node at {@code path} below {@code root}. */
     TypeTable(TypeTable root, List<StepRecord> path) {
         typeCount = root.typeCount;
         capacities = root.capacities;
         demands = Arrays.copyOf(root.demands, typeCount + path.size());
         counts = Arrays.copyOf(root.counts, demands.length);
         restrictions = Arrays.copyOf(root.restrictions, demands.length);
-        conflicts = Arrays.copyOf(root.conflicts, demands.length);
+        conflicts = Suppliers.ofInstance(Arrays.copyOf(root.conflicts.get(), demands.length));
         path.forEach(this::applyDecision);
     }
 
-    private TypeTable(long[] capacities, long[][] demands, int[] counts, int[][] restrictions, BitSet[] conflicts) {
+    private TypeTable(
+            long[] capacities, long[][] demands, int[] counts, int[][] restrictions, Supplier<BitSet[]> conflicts) {
         this.typeCount = counts.length;
         this.capacities = capacities;
         this.demands = demands;
         this.counts = counts;
         this.restrictions = restrictions;
         this.conflicts = conflicts;
+    }
+
+    /** Returns the table of the node at {@code path} below this one. */
+    TypeTable followPath(List<StepRecord> path) {
+        return path.isEmpty() ? this : new TypeTable(this, path);
     }
 
     /** Returns the same types on a host with positive {@code hostCapacities}, which some of them may exceed. */
@@ -87,7 +98,7 @@ final class TypeTable {
         }
         BitSet[] noConflicts = new BitSet[typeCount];
         Arrays.fill(noConflicts, new BitSet());
-        return new TypeTable(capacities, projectedDemands, projectedCounts, new int[typeCount][0], noConflicts);
+        return new TypeTable(capacities, projectedDemands, projectedCounts, new int[typeCount][0], () -> noConflicts);
     }
 
     /** Returns for each type the lowest id with the same demands in {@code dimensions}. */
@@ -154,8 +165,8 @@ final class TypeTable {
         demands[composite] = new long[capacities.length];
         Arrays.setAll(demands[composite], dimension -> demands[first][dimension] + demands[second][dimension]);
         BitSet inherited = copyRow(first);
-        inherited.or(conflicts[second]);
-        conflicts[composite] = new BitSet();
+        inherited.or(conflicts.get()[second]);
+        conflicts.get()[composite] = new BitSet();
         inherited.stream().forEach(type -> addConflict(type, composite));
     }
 
@@ -168,7 +179,7 @@ final class TypeTable {
                 return false;
             }
         }
-        return counts[first] >= (first == second ? 2 : 1) && counts[second] >= 1 && !conflicts[first].get(second);
+        return counts[first] >= (first == second ? 2 : 1) && counts[second] >= 1 && !conflicts.get()[first].get(second);
     }
 
     private void addConflict(int first, int second) {
@@ -179,15 +190,15 @@ final class TypeTable {
     private BitSet getWritableRow(int type) {
         if (!copiedRows.get(type)) {
             copiedRows.set(type);
-            conflicts[type] = copyRow(type);
+            conflicts.get()[type] = copyRow(type);
         }
-        return conflicts[type];
+        return conflicts.get()[type];
     }
 
     /** BitSet.clone would trim its source, which other threads may be reading. */
     private BitSet copyRow(int type) {
         BitSet copy = new BitSet();
-        copy.or(conflicts[type]);
+        copy.or(conflicts.get()[type]);
         return copy;
     }
 
@@ -212,6 +223,6 @@ final class TypeTable {
     }
 
     BitSet getConflicts(int type) {
-        return conflicts[type];
+        return conflicts.get()[type];
     }
 }

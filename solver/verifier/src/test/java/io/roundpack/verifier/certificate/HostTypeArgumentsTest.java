@@ -292,7 +292,7 @@ class HostTypeArgumentsTest {
                         rules, bound, cuts.toBuilder().addAllSteps(steps).build()));
     }
 
-    private static HostTypeArgument generateCuts(Instance instance, Random random) {
+    static HostTypeArgument generateCuts(Instance instance, Random random) {
         HostSupply supply = instance.getHostSupply();
         List<Integer> restrictions = drawSubset(supply.getRestrictionCount(), random);
         HostTypeArgument.Builder argument = HostTypeArgument.newBuilder();
