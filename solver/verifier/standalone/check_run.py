@@ -797,7 +797,9 @@ def check_run(directory):
     check_condition(result.get("proof_check") != "failed", "result.json records a failed proof check")
     if instance["source"].get("rounded_resources"):
         print("The next bound is for demands that were rounded up. `roundpack verify` checks that for the exact ones.")
-    if certificate["argument"] == "volume":
+    if "relaxation" in certificate:
+        print(f"Not checked: the bound {certificate['bound']} for the failure rules. `roundpack verify --full` does.")
+    elif certificate["argument"] == "volume":
         print(check_volume_bound(instance, certificate))
     elif certificate["argument"] == "conflict_group":
         print(check_conflict_bound(instance, certificate))

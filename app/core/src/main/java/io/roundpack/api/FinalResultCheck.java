@@ -15,7 +15,7 @@ record FinalResultCheck(RunSetup setup, RunDeadlines deadlines, ProgressListener
     /** Returns whether no round can follow {@code result}.  */
     boolean confirmResult(RunResult result) throws IOException {
         return switch (result.stop().reason()) {
-            case OPTIMAL, TARGET_DECIDED, MAX_MOVES, EXISTING_HOSTS -> {
+            case OPTIMAL, TARGET_DECIDED, STALLED, MAX_MOVES, EXISTING_HOSTS -> {
                 if (!applyBackend(setup.runFile()).equals(setup.runFile())) {
                     var unused = synchronizeRun("The new --cluster or --credentials are not stored. ");
                 }

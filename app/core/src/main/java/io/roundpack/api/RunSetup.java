@@ -194,6 +194,7 @@ record RunSetup(
     private static boolean isFinal(Stop stop) {
         return stop.reason() == StopReason.OPTIMAL
                 || stop.reason() == StopReason.TARGET_DECIDED
+                || stop.reason() == StopReason.STALLED
                 || stop.reason() == StopReason.MAX_MOVES
                 || stop.reason() == StopReason.EXISTING_HOSTS;
     }

@@ -1,5 +1,6 @@
 package io.roundpack.planning;
 
+import io.roundpack.model.RuleRelaxation;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.primitives.Ints;
@@ -56,6 +57,9 @@ public final class RunReports {
     }
 
     static RootBound convertCertificate(Workload workload, BoundCertificate certificate) {
+        if (RuleRelaxation.isStrengthened(workload.getInstance())) {
+            return new RootBound(certificate.getBound(), Argument.FAILURE_RULES, List.of(), 0);
+        }
         if (certificate.hasPrices()) {
             return convertPrices(workload.getInstance(), certificate);
         }

@@ -44,7 +44,9 @@ public record RunReport(
         PRICES,
         POOL,
         /** Totals and prices that no counts of the host types satisfy. */
-        HOST_TYPES
+        HOST_TYPES,
+        /** Any argument about the relaxation of spread groups and restarts, if that adds items or hosts. */
+        FAILURE_RULES
     }
 
     /**

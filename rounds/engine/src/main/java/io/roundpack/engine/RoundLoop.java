@@ -215,6 +215,8 @@ public final class RoundLoop implements Closeable {
         } else if (state.decidesTarget(options.planning().objectiveTarget())
                 && (secondTarget.isEmpty() || state.decidesTarget(secondTarget))) {
             return Optional.of(StopReason.TARGET_DECIDED);
+        } else if (problem.isStalled(state.search())) {
+            return Optional.of(StopReason.STALLED);
         } else if (state.round() >= maxRound && !cancellation.isCancelled()) {
             return Optional.of(StopReason.MAX_ROUNDS);
         }

@@ -18,6 +18,11 @@ public interface SearchProblem {
     /** Plans a round with at least one task. Called only while the lower bound is below the incumbent. */
     RoundRequest planRound(SearchState state, FrontierSummary frontier, RoundLimits limits);
 
+    /** Returns whether further rounds are so unlikely to move a bound that the search should end with its gap. */
+    default boolean isStalled(SearchState state) {
+        return false;
+    }
+
     /** Starts a task. {@code seed} differs for each run seed, round and task. */
     SearchTask createTask(SearchState state, long seed);
 

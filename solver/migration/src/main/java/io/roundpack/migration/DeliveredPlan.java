@@ -1,5 +1,6 @@
 package io.roundpack.migration;
 
+import io.roundpack.model.HostAssignment;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.roundpack.migration.fleet.Fleet;
@@ -53,8 +54,18 @@ public record DeliveredPlan(Plan plan, Optional<MoveSummary> moves) {
             long maxBudget,
             BooleanSupplier isTimedOut) {
         if (workload.hasCurrentHosts()) {
-            return new MigrationProblem(completeRecord(workload, stored))
+            return MigrationPhase.fromRecord(completeRecord(workload, stored))
                     .computeFallback(incumbent, content, maxBudget, isTimedOut);
+        }
+        Optional<HostAssignment> assignment = PackingRecords.toPlacement(incumbent.content()).getAssignment();
+        if (assignment.isPresent()) {
+            // Balancing would scatter the capacity that the restarts need.
+            return MigrationState.newBuilder()
+                    .addPlans(PlanRecord.newBuilder()
+                            .addAllHosts(Ints.asList(assignment.get().copyHosts()))
+                            .addAllRestartHosts(Ints.asList(assignment.get().copyRestartHosts())))
+                    .build()
+                    .toByteString();
         }
         Fleet fleet = new Fleet(stored);
         int[] hosts = PackingRecords.toHosts(incumbent.content());
@@ -164,6 +175,12 @@ public record DeliveredPlan(Plan plan, Optional<MoveSummary> moves) {
         }
         PlanRecord.Builder record =
                 PlanRecord.newBuilder().addAllHosts(Ints.asList(hostByItem)).setHostCount(plan.getHostCount());
+        int[] restartHostByItem = new int[workload.toleratesFailure() ? hostByItem.length : 0];
+        for (int index = 0; index < workload.getVms().size() && restartHostByItem.length > 0; index++) {
+            restartHostByItem[workload.getItemOfVm(index)] =
+                    plan.findRestartHost(index).map(hostIndexer::applyAsInt).orElse(Workload.NO_HOST);
+        }
+        record.addAllRestartHosts(Ints.asList(restartHostByItem));
         if (workload.hasCurrentHosts()) {
             record.setHeadroomMoveCount(headroomMoveCount)
                     .setTemporaryHostCount(
@@ -182,7 +199,7 @@ public record DeliveredPlan(Plan plan, Optional<MoveSummary> moves) {
 
     private static Plan createPlan(Workload workload, PlanRecord record) {
         IntFunction<String> hostNames = Plan.createHostNames(workload);
-        Plan plan = Plan.fromItemHosts(workload, Ints.toArray(record.getHostsList()), hostNames);
+        Plan plan = Plan.fromAssignment(workload, new HostAssignment(Ints.toArray(record.getHostsList()), Ints.toArray(record.getRestartHostsList())), hostNames);
         return workload.hasCurrentHosts() ? plan.withMigrations(listMigrations(workload, record, hostNames)) : plan;
     }
 

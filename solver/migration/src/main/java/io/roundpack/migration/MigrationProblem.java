@@ -28,7 +28,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Finds executable plans with few moves, on the incumbent's host count and above. See journal/migration-phase.md. */
-public final class MigrationProblem implements Refinement {
+public final class MigrationProblem implements MigrationPhase {
     /** The first two rounds gain the most. A limit on moves needs further ones to narrow down the host count. */
     private static final int RESERVED_ROUND_COUNT = 2;
 
@@ -45,7 +45,7 @@ public final class MigrationProblem implements Refinement {
     /** The driver never needs it. */
     private final Supplier<HostModel> model;
 
-    /** {@code record} must have a migration phase. */
+    /** {@code record} must have a migration phase, and no failure rules. */
     public MigrationProblem(ProblemRecord record) {
         fleet = new Fleet(record);
         countingBound = new MoveBound(fleet);
@@ -56,7 +56,7 @@ public final class MigrationProblem implements Refinement {
     /** Returns the migration phase of a serialized {@link ProblemRecord}, if it has one. */
     public static Optional<Refinement> parse(ByteString definition) {
         ProblemRecord record = PackingRecords.parseMessage(ProblemRecord.parser(), definition);
-        return record.getMigration().isEmpty() ? Optional.empty() : Optional.of(new MigrationProblem(record));
+        return record.getMigration().isEmpty() ? Optional.empty() : Optional.of(MigrationPhase.fromRecord(record));
     }
 
     @Override
@@ -133,12 +133,7 @@ public final class MigrationProblem implements Refinement {
         return new PlanSet(parseState(state), fleet.getRecord()).selectPlan().getHostCount();
     }
 
-    /**
-     * Adds to {@code content} the plans of very short repairs, which the caller's thread runs.
-     *
-     * @param maxBudget lowers their work, down to a fixed minimum
-     * @param isTimedOut ends them early
-     */
+    @Override
     public ByteString computeFallback(
             Solution incumbent, ByteString content, long maxBudget, BooleanSupplier isTimedOut) {
         SearchState state = new SearchState(incumbent, 0, content);

@@ -68,8 +68,12 @@ final class StoppedStorage {
             return List.of(plan, addOverfilledHosts(unlimited, Math.max(1, plan.getOverfilledHostCount())));
         }
         return fleet.getRecord().hasMaxMoves() && !plan.getHostsList().equals(Ints.asList(placement))
-                ? List.of(plan, createPlan(fleet, placement, 0, random, budget))
+                ? List.of(plan, createPlanWithoutExchanges(fleet, placement, random, budget))
                 : List.of(plan);
+    }
+
+    static PlanRecord createPlanWithoutExchanges(Fleet fleet, int[] placement, SeededRandom random, WorkBudget budget) {
+        return createPlan(fleet, placement, 0, random, budget);
     }
 
     private static PlanRecord createPlan(

@@ -123,6 +123,17 @@ public final class Placement {
                 .or(() -> findFailureRuleViolation(instance));
     }
 
+    /** Throws an {@link IllegalArgumentException} unless the placement is feasible and has {@code objective}. */
+    public void checkObjective(Instance instance, int objective) {
+        findViolation(instance).ifPresent(violation -> {
+            throw new IllegalArgumentException("The placement is infeasible: " + violation + ".");
+        });
+        if (computeObjective(instance) != objective) {
+            throw new IllegalArgumentException("objective (" + objective
+                    + ") differs from the placement's objective (" + computeObjective(instance) + ").");
+        }
+    }
+
     private Optional<Violation> findFailureRuleViolation(Instance instance) {
         Optional<FailureRules> rules = instance.getFailureRules();
         if (rules.isPresent() && assignment != null) {

@@ -1,11 +1,11 @@
 package io.roundpack.packing;
 
+import io.roundpack.packing.rules.RuleProblem;
 import com.google.common.base.Suppliers;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.roundpack.model.Instance;
 import io.roundpack.model.PackingRecords;
-import io.roundpack.model.Placement;
 import io.roundpack.packing.hints.SearchHints;
 import io.roundpack.packing.hints.TaskSummary;
 import io.roundpack.packing.node.Incumbent;
@@ -50,8 +50,9 @@ public final class PackingProblem implements SearchProblem {
     }
 
     /** Creates the problem from a serialized {@link ProblemRecord}. */
-    public static PackingProblem parse(ByteString definition) {
-        return new PackingProblem(PackingRecords.parseMessage(ProblemRecord.parser(), definition));
+    public static SearchProblem parse(ByteString definition) {
+        ProblemRecord record = PackingRecords.parseMessage(ProblemRecord.parser(), definition);
+        return record.hasFailureRules() ? new RuleProblem(record, PackingProblem::new) : new PackingProblem(record);
     }
 
     @Override
@@ -65,14 +66,7 @@ public final class PackingProblem implements SearchProblem {
 
     @Override
     public void checkSolution(Solution solution) {
-        Placement placement = PackingRecords.toPlacement(solution.content());
-        placement.findViolation(instance).ifPresent(violation -> {
-            throw new IllegalArgumentException("The placement is infeasible: " + violation + ".");
-        });
-        if (placement.computeObjective(instance) != solution.objective()) {
-            throw new IllegalArgumentException("objective (" + solution.objective()
-                    + ") differs from the placement's objective (" + placement.computeObjective(instance) + ").");
-        }
+        PackingRecords.toPlacement(solution.content()).checkObjective(instance, solution.objective());
     }
 
     @Override

@@ -160,6 +160,7 @@ record RunSummary(
     private static boolean describesPlan(Stop stop) {
         return stop.reason() == StopReason.OPTIMAL
                 || stop.reason() == StopReason.TARGET_DECIDED
+                || stop.reason() == StopReason.STALLED
                 || stop.reason() == StopReason.MAX_MOVES
                 || stop.reason() == StopReason.EXISTING_HOSTS;
     }
@@ -174,6 +175,7 @@ record RunSummary(
                     MAX_ROUNDS,
                     MAX_WORKER_SECONDS,
                     TARGET_DECIDED,
+                    STALLED,
                     MAX_MOVES,
                     EXISTING_HOSTS,
                     ROUNDED_DEMANDS -> "finished";

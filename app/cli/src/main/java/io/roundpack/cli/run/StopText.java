@@ -20,6 +20,9 @@ final class StopText {
             case MAX_ROUNDS -> "The round limit was reached.";
             case MAX_WORKER_SECONDS -> "The limit on worker-seconds was reached.";
             case TARGET_DECIDED -> "It is known whether --max-hosts hosts suffice.";
+            case STALLED ->
+                "The search has ended with a gap: every placement that it found on fewer hosts breaks a spread_group or"
+                        + " --tolerate-failures, and the bound does not exclude a valid one.";
             case MAX_MOVES ->
                 "A placement on fewer hosts is known, but no executable plan for it was found within --max-moves,"
                         + " or it has more moves than --power-off-price or --fewest-moves accept.";
@@ -52,6 +55,7 @@ final class StopText {
                     MAX_ROUNDS,
                     MAX_WORKER_SECONDS,
                     TARGET_DECIDED,
+                    STALLED,
                     MAX_MOVES,
                     EXISTING_HOSTS,
                     ROUNDED_DEMANDS -> false;
@@ -62,6 +66,7 @@ final class StopText {
     static boolean isFinal(StopReason reason) {
         return reason == StopReason.OPTIMAL
                 || reason == StopReason.TARGET_DECIDED
+                || reason == StopReason.STALLED
                 || reason == StopReason.MAX_MOVES
                 || reason == StopReason.EXISTING_HOSTS
                 || reason == StopReason.ROUNDED_DEMANDS;

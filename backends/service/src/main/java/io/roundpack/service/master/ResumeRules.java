@@ -29,7 +29,7 @@ final class ResumeRules {
         boolean followsStop =
                 !request.hasPrecondition() || request.getPrecondition().getStopped();
         return switch (CloseReason.parseText(run.closeReason().orElseThrow()).reason()) {
-            case OPTIMAL, TARGET_DECIDED -> false;
+            case OPTIMAL, TARGET_DECIDED, STALLED -> false;
             case MAX_ROUNDS, MAX_WORKER_SECONDS -> changesSettings;
             case CANCELLED -> followsStop;
             default -> changesSettings || followsStop;

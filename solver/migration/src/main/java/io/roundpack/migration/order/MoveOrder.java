@@ -1,5 +1,6 @@
 package io.roundpack.migration.order;
 
+import java.util.HashSet;
 import com.google.common.primitives.Ints;
 import io.roundpack.migration.fleet.Fleet;
 import io.roundpack.migration.fleet.HostTable;
@@ -58,7 +59,8 @@ public final class MoveOrder {
 
     /** Returns the number of targets of the moves that are neither on before them nor counted after them. */
     public static int countTemporaryHosts(HostTable hosts, PlanRecord.Builder plan) {
-        Set<Integer> finalHosts = Set.copyOf(Ints.asList(hosts.listActiveHosts(Ints.toArray(plan.getHostsList()))));
+        Set<Integer> finalHosts = new HashSet<>(Ints.asList(hosts.listActiveHosts(Ints.toArray(plan.getHostsList()))));
+        finalHosts.addAll(plan.getRestartHostsList());
         return (int) plan.getMovesList().stream()
                 .map(MoveRecord::getTargetHost)
                 .filter(host -> !hosts.isPoweredOn(host) && !finalHosts.contains(host))
@@ -66,12 +68,13 @@ public final class MoveOrder {
                 .count();
     }
 
-    private static boolean needsMissingHost(Fleet fleet, PlanRecord.Builder plan) {
+    public static boolean needsMissingHost(Fleet fleet, PlanRecord.Builder plan) {
         GoalRecord goal = fleet.getRecord().getGoal();
         int listedCount = fleet.getHosts().getListedCount();
         return goal.hasExistingHostLimit()
                 && (plan.getHostCount() > goal.getExistingHostLimit()
                         || Collections.max(plan.getHostsList()) >= listedCount
+                        || plan.getRestartHostsList().stream().anyMatch(host -> host >= listedCount)
                         || plan.getMovesList().stream().anyMatch(move -> move.getTargetHost() >= listedCount));
     }
 

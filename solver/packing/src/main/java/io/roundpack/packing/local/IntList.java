@@ -4,11 +4,11 @@ import io.roundpack.packing.node.SeededRandom;
 import java.util.Arrays;
 
 /** A growable list of unboxed integers. Removal does not preserve order. */
-final class IntList {
+public final class IntList {
     private int[] values = new int[8];
     private int size;
 
-    static IntList[] createLists(int count) {
+    public static IntList[] createLists(int count) {
         IntList[] lists = new IntList[count];
         for (int index = 0; index < count; index++) {
             lists[index] = new IntList();
@@ -16,19 +16,19 @@ final class IntList {
         return lists;
     }
 
-    int size() {
+    public int size() {
         return size;
     }
 
-    boolean isEmpty() {
+    public boolean isEmpty() {
         return size == 0;
     }
 
-    int get(int index) {
+    public int get(int index) {
         return values[index];
     }
 
-    void add(int value) {
+    public void add(int value) {
         if (size == values.length) {
             values = Arrays.copyOf(values, 2 * size);
         }
@@ -36,7 +36,7 @@ final class IntList {
     }
 
     /** Removes one occurrence of {@code value}, which must be present. */
-    void removeValue(int value) {
+    public void removeValue(int value) {
         int index = 0;
         while (values[index] != value) {
             index++;
@@ -44,15 +44,15 @@ final class IntList {
         values[index] = values[--size];
     }
 
-    void clear() {
+    public void clear() {
         size = 0;
     }
 
-    void shuffle(SeededRandom random) {
+    public void shuffle(SeededRandom random) {
         random.shuffle(values, size);
     }
 
-    int[] toArray() {
+    public int[] toArray() {
         return Arrays.copyOf(values, size);
     }
 }

@@ -1,5 +1,6 @@
 package io.roundpack.verifier.certificate;
 
+import io.roundpack.model.RuleRelaxation;
 import static io.roundpack.verifier.VerificationException.checkCondition;
 import static io.roundpack.verifier.VerificationException.checkValue;
 
@@ -27,14 +28,18 @@ import java.util.stream.IntStream;
 
 /** Interprets the packing payloads of one run. Thread-safe. */
 public final class PackingRules {
+    private final Instance problemInstance;
+    /** The relaxation of the problem's failure rules, to which all certificates refer. */
     private final Instance instance;
+
     private final Supplier<TypeTable> rootTypes;
     /** Consecutive certificates share a pool, which stays here for as long as a {@link PoolChecker} holds it. */
     private final Cache<PoolDefinition, PoolSource> pools =
             CacheBuilder.newBuilder().weakValues().build();
 
-    public PackingRules(Instance instance) {
-        this.instance = instance;
+    public PackingRules(Instance problemInstance) {
+        this.problemInstance = problemInstance;
+        this.instance = RuleRelaxation.relaxInstance(problemInstance);
         this.rootTypes = Suppliers.memoize(() -> new TypeTable(instance));
     }
 
@@ -50,7 +55,7 @@ public final class PackingRules {
 
     /** Returns what {@link #parseProblem} turns into these rules. */
     public ByteString formatProblem() {
-        return PackingRecords.toRecord(instance).toByteString();
+        return PackingRecords.toRecord(problemInstance).toByteString();
     }
 
     static <T> T parsePayload(ByteString content, Parser<T> parser, String field) {
@@ -74,23 +79,23 @@ public final class PackingRules {
     }
 
     public Instance getInstance() {
-        return instance;
+        return problemInstance;
     }
 
     /** Checks that a serialized {@link PlacementRecord} is feasible, and returns its objective. */
     public int checkPlacement(ByteString content) {
         PlacementRecord record = parsePayload(content, PlacementRecord.parser(), "incumbent");
-        checkValue("the incumbent's item count", record.getHostsCount(), instance.getItemCount());
+        checkValue("the incumbent's item count", record.getHostsCount(), problemInstance.getItemCount());
         Placement placement;
         try {
             placement = PackingRecords.toPlacement(content);
         } catch (IllegalArgumentException e) {
             throw new VerificationException(e, "incumbent");
         }
-        placement.findViolation(instance).ifPresent(violation -> {
+        placement.findViolation(problemInstance).ifPresent(violation -> {
             throw new VerificationException("the incumbent is infeasible: %s", violation);
         });
-        return placement.computeObjective(instance);
+        return placement.computeObjective(problemInstance);
     }
 
     /**

@@ -1,5 +1,6 @@
 package io.roundpack.verifier.certificate;
 
+import io.roundpack.model.RuleRelaxation;
 import com.fasterxml.jackson.jr.ob.JSON;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.primitives.Ints;
@@ -28,12 +29,16 @@ public final class RootPrices {
     private RootPrices() {}
 
     /** Formats a manifest's root certificate. Prices are listed by item, so a reader need not derive the types. */
-    public static byte[] formatCertificate(Instance instance, NodeCertificate rootCertificate) {
+    public static byte[] formatCertificate(Instance problemInstance, NodeCertificate rootCertificate) {
+        Instance instance = RuleRelaxation.relaxInstance(problemInstance);
         BoundCertificate certificate =
                 PackingRules.parsePayload(rootCertificate.getCertificate(), BoundCertificate.parser(), "certificate");
         Map<String, Object> fields = new LinkedHashMap<>();
         fields.put("format_version", FORMAT_VERSION);
         fields.put("bound", certificate.getBound());
+        if (RuleRelaxation.isStrengthened(problemInstance)) {
+            fields.put("relaxation", formatRelaxation(problemInstance, instance));
+        }
         if (certificate.hasVolume()) {
             fields.put("argument", "volume");
             fields.put("dimension", certificate.getVolume().getDimension());
@@ -59,6 +64,23 @@ public final class RootPrices {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private static Map<String, Object> formatRelaxation(Instance instance, Instance relaxation) {
+        return ImmutableMap.of(
+                "min_host_count",
+                relaxation.getHostSupply().getMinHostCount(),
+                "keeps_spread_groups",
+                IntStream.range(0, instance.getItemCount())
+                        .allMatch(item ->
+                                Arrays.equals(instance.copyConflictGroups(item), relaxation.copyConflictGroups(item))),
+                "virtual_items",
+                IntStream.range(instance.getItemCount(), relaxation.getItemCount())
+                        .mapToObj(item -> ImmutableMap.of(
+                                "demands", relaxation.copyDemands(item),
+                                "conflict_groups", relaxation.copyConflictGroups(item),
+                                "restriction", relaxation.getHostSupply().getRestriction(item)))
+                        .toList());
     }
 
     private static void putPrices(int[] typeByItem, PriceArgument prices, Map<String, Object> fields) {

@@ -36,6 +36,11 @@ public abstract class ForwardingProblem implements SearchProblem {
     }
 
     @Override
+    public boolean isStalled(SearchState state) {
+        return solver.isStalled(state);
+    }
+
+    @Override
     public SearchTask createTask(SearchState state, long seed) {
         return solver.createTask(state, seed);
     }

@@ -188,7 +188,7 @@ class HostTypeSearchTest {
                 .setParameters(SolverParameters.newBuilder().addDisabledKinds("packing_tree"));
     }
 
-    private static RoundReport solveAndVerify(
+    static RoundReport solveAndVerify(
             ProblemRecord.Builder problem, UnaryOperator<SearchProblem> wrapper, int maxRound, long budget)
             throws Exception {
         SearchTaskFunction function =

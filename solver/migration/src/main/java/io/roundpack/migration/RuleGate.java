@@ -1,0 +1,192 @@
+package io.roundpack.migration;
+
+import com.google.common.primitives.Ints;
+import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.order.MoveOrder;
+import io.roundpack.migration.proto.GoalRecord;
+import io.roundpack.migration.proto.Obstacle;
+import io.roundpack.migration.proto.PlanRecord;
+import io.roundpack.model.FailureRules;
+import io.roundpack.model.HostAssignment;
+import io.roundpack.packing.node.SeededRandom;
+import io.roundpack.packing.rules.ActiveHostSelection;
+import io.roundpack.packing.rules.GreedyCompletion;
+import io.roundpack.packing.rules.RuleModel;
+import io.roundpack.packing.rules.RuleRepair;
+import io.roundpack.search.WorkBudget;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** The only source of the plans of a fleet with failure rules. Each has passed the exact check of its assignment. */
+final class RuleGate {
+    /** The cost of a move in a repair, relative to that of an overload by one mean item. */
+    private static final double MOVE_WEIGHT = 0.5;
+
+    private static final double FIRST_ATTEMPT_WORK_PER_ITEM = 30_000;
+    private static final double MIN_ATTEMPT_WORK = 300_000;
+    private static final double ATTEMPT_GROWTH = 1.3;
+    private static final int MAX_EXCHANGE_COUNT = 3;
+    /** Repairs end after this many in a row have saved no move. */
+    private static final int MAX_STALLED_ATTEMPT_COUNT = 12;
+
+    private static final int BLOCKED_ATTEMPT_COUNT = 6;
+
+    private final Fleet fleet;
+    private final RuleModel model;
+    private final ActiveHostSelection selection;
+    private final HostAssignment incumbent;
+    private final int incumbentObjective;
+    private final SeededRandom random;
+    private PlanSet plans;
+
+    /** @param fleet that of the instance of {@code model} */
+    RuleGate(Fleet fleet, RuleModel model, HostAssignment incumbent, PlanSet plans, SeededRandom random) {
+        this.fleet = fleet;
+        this.model = model;
+        this.incumbent = incumbent;
+        this.plans = plans;
+        this.random = random;
+        selection = new ActiveHostSelection(model);
+        incumbentObjective = incumbent.computeObjective(model.getInstance());
+    }
+
+    PlanSet getPlans() {
+        return plans;
+    }
+
+    /** Derives valid plans from {@code relaxed}, a plan of the relaxation, on as many hosts or on those of the incumbent. */
+    void repairPlan(PlanRecord relaxed, WorkBudget budget) {
+        int[] hosts = Ints.toArray(relaxed.getHostsList());
+        int[] hostByItem = Arrays.copyOf(hosts, fleet.getItemCount());
+        int objective = Math.max(relaxed.getHostCount(), incumbentObjective);
+        repairPlacement(hostByItem, fleet.getHosts().listActiveHosts(hosts), objective, budget)
+                .ifPresent(assignment -> {
+                    if (Arrays.equals(assignment.copyHosts(), hostByItem)) {
+                        addPlan(relaxed.toBuilder().clearHosts().addAllHosts(Ints.asList(hostByItem)), assignment);
+                    } else {
+                        orderMoves(assignment, budget);
+                    }
+                });
+    }
+
+    /** While the plan to deliver has an obstacle or too many moves or hosts, repairs the current placement on other host counts. */
+    void repairBlockedPlan(WorkBudget budget) {
+        ensurePlan(budget);
+        long attemptWork = budget.getRemaining() / BLOCKED_ATTEMPT_COUNT;
+        int existingCost = IntStream.range(0, getRules().getListedCount())
+                .filter(getRules()::acceptsItems)
+                .map(host -> model.getInstance().getHostSupply().getCost(getRules().getType(host)))
+                .sum();
+        for (int attempt = 0; attempt < BLOCKED_ATTEMPT_COUNT && !budget.isExhausted(); attempt++) {
+            PlanRecord selected = plans.selectPlan();
+            boolean isBlocked = selected.getObstacle() != Obstacle.NO_OBSTACLE || !plans.isWithinLimit(selected);
+            int range = (isBlocked ? existingCost : selected.getHostCount() - 1) - incumbentObjective;
+            if (range < 0) {
+                return;
+            }
+            repairCurrentPlacement(
+                    incumbentObjective + (isBlocked && attempt == 0 ? range : random.nextInt(range + 1)),
+                    budget.createSlice(attemptWork));
+        }
+    }
+
+    private void repairCurrentPlacement(int objective, WorkBudget budget) {
+        int[] origins = fleet.copyOrigins();
+        repairPlacement(origins, fleet.getHosts().listActiveHosts(origins), objective, budget)
+                .ifPresent(assignment -> orderMoves(assignment, budget));
+    }
+
+    /** Returns the repair with the fewest moves. Once one on {@code hosts} has failed, the next may exchange some of them. */
+    private Optional<HostAssignment> repairPlacement(int[] hostByItem, int[] hosts, int objective, WorkBudget budget) {
+        HostAssignment start = new HostAssignment(hostByItem, new int[0]);
+        int minMoveCount = fleet.countMovedVms(hostByItem);
+        double attemptWork = Math.max(MIN_ATTEMPT_WORK, FIRST_ATTEMPT_WORK_PER_ITEM * hostByItem.length);
+        Optional<HostAssignment> best = Optional.empty();
+        int bestMoveCount = Integer.MAX_VALUE;
+        for (int attempt = 0, stalledCount = 0;
+                attempt == 0
+                        || (!budget.isExhausted()
+                                && bestMoveCount > minMoveCount
+                                && stalledCount < MAX_STALLED_ATTEMPT_COUNT);
+                attempt++) {
+            int exchangeCount = attempt % 2 * random.nextInt(MAX_EXCHANGE_COUNT + 1);
+            int[] selected = best.isPresent()
+                    ? best.get().listActiveHosts(getRules())
+                    : selection.selectHosts(hosts, hostByItem, objective, exchangeCount, random, budget);
+            WorkBudget slice = budget.createSlice((long) attemptWork);
+            Optional<HostAssignment> repaired = RuleRepair.repairAssignment(
+                    model, start, selected, MOVE_WEIGHT * random.nextDouble(), random, slice);
+            int moveCount = repaired.map(assignment -> fleet.countMovedVms(assignment.copyHosts()))
+                    .orElse(Integer.MAX_VALUE);
+            attemptWork *= slice.isExhausted() ? ATTEMPT_GROWTH : 1;
+            stalledCount = moveCount < bestMoveCount || best.isEmpty() ? 0 : stalledCount + 1;
+            if (moveCount < bestMoveCount) {
+                best = repaired;
+                bestMoveCount = moveCount;
+            }
+        }
+        return best;
+    }
+
+    /** Makes sure that there is a plan on at most as many hosts as the incumbent has. */
+    void ensurePlan(WorkBudget budget) {
+        if (plans.findPlan(incumbentObjective).isEmpty()) {
+            orderMoves(incumbent, budget);
+        }
+    }
+
+    /** Adds the current placement if it is valid, with the empty hosts that its restarts need. */
+    void offerCurrentPlacement(WorkBudget budget) {
+        int[] origins = fleet.copyOrigins();
+        if (fleet.isFeasible(origins) && fleet.countMovedVms(origins) == 0) {
+            HostAssignment completed = GreedyCompletion.completeAssignment(model, origins, random, budget);
+            if (Arrays.equals(completed.copyHosts(), origins)
+                    && plans.goal().isBetterThan(completed.computeObjective(model.getInstance()), plans.selectPlan())) {
+                orderMoves(completed, budget);
+            }
+        }
+    }
+
+    /** The exchanges that leave stopped VMs their storage are kept only if the rules still hold after them. */
+    private void orderMoves(HostAssignment assignment, WorkBudget totalBudget) {
+        int[] hostByItem = assignment.copyHosts();
+        WorkBudget budget = new WorkBudget(Findings.ORDERING_WORK_PER_ITEM * hostByItem.length);
+        boolean hasPlan = false;
+        for (PlanRecord plan : StoppedStorage.createPlans(fleet, hostByItem, random, budget)) {
+            int[] finalHosts = Ints.toArray(plan.getHostsList());
+            Optional<HostAssignment> valid = Arrays.equals(finalHosts, hostByItem)
+                    ? Optional.of(assignment)
+                    : RuleRepair.repairAssignment(
+                            model,
+                            new HostAssignment(finalHosts, assignment.copyRestartHosts()),
+                            assignment.listActiveHosts(getRules()),
+                            MOVE_WEIGHT,
+                            random,
+                            new WorkBudget(0));
+            valid.ifPresent(present -> addPlan(plan.toBuilder(), present));
+            hasPlan |= valid.isPresent();
+        }
+        if (!hasPlan) {
+            addPlan(StoppedStorage.createPlanWithoutExchanges(fleet, hostByItem, random, budget).toBuilder(), assignment);
+        }
+        totalBudget.charge(budget.getUsed());
+    }
+
+    /** @param plan leads to the hosts of the valid {@code assignment}, but does not count those that only restarts need */
+    private void addPlan(PlanRecord.Builder plan, HostAssignment assignment) {
+        plan.addAllRestartHosts(Ints.asList(assignment.copyRestartHosts()))
+                .setHostCount(assignment.computeObjective(model.getInstance()))
+                .setTemporaryHostCount(MoveOrder.countTemporaryHosts(fleet.getHosts(), plan));
+        if (MoveOrder.needsMissingHost(fleet, plan)) {
+            plan.setObstacle(Obstacle.MISSING_HOST);
+        }
+        plans = plans.addPlans(List.of(plan.build()));
+    }
+
+    private FailureRules getRules() {
+        return model.getInstance().getFailureRules().orElseThrow();
+    }
+}

@@ -1,0 +1,270 @@
+package io.roundpack.migration;
+
+import com.google.common.base.Suppliers;
+import com.google.protobuf.ByteString;
+import io.roundpack.migration.bound.MoveBounds;
+import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.fleet.MoveBound;
+import io.roundpack.migration.proto.MigrationResult;
+import io.roundpack.migration.proto.MigrationState;
+import io.roundpack.migration.proto.PlanRecord;
+import io.roundpack.model.HostAssignment;
+import io.roundpack.model.Instance;
+import io.roundpack.model.PackingRecords;
+import io.roundpack.model.Placement;
+import io.roundpack.model.RuleRelaxation;
+import io.roundpack.packing.node.SeededRandom;
+import io.roundpack.packing.rules.RelaxedPlacements;
+import io.roundpack.packing.rules.RuleModel;
+import io.roundpack.packing.strategy.Budgets;
+import io.roundpack.records.moves.MoveCertificate;
+import io.roundpack.records.packing.ProblemRecord;
+import io.roundpack.search.HeuristicTask;
+import io.roundpack.search.Refinement;
+import io.roundpack.search.RoundLimits;
+import io.roundpack.search.RoundRequest;
+import io.roundpack.search.SearchState;
+import io.roundpack.search.Solution;
+import io.roundpack.search.WorkBudget;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * The migration phase of a problem with failure rules. The ordinary phase runs on the {@link RuleRelaxation}, whose virtual items are new
+ * VMs to it. Its state is nested in this one, and its plans count only once they have passed the {@link RuleGate}. See
+ * docs/rule-search.md.
+ */
+final class RuleMigration implements MigrationPhase {
+    /** The input of a task that only repairs. No task of the relaxation has an empty one. */
+    private static final ByteString REPAIR_INPUT = ByteString.EMPTY;
+
+    private static final int REPAIR_TASK_COUNT = 4;
+    /** In seconds at 1,000 items. */
+    private static final double REPAIR_TASK_BUDGET = 1;
+    /** The rounds of repair tasks that may follow the last improvement of the plan to deliver. */
+    private static final int MAX_STALLED_ROUND_COUNT = 2;
+
+    /** A task of the relaxation may exceed its budget by this fraction to repair its plans. */
+    private static final int REPAIR_DIVISOR = 3;
+
+    private static final long MERGE_WORK = WorkBudget.UNITS_PER_SECOND / 5;
+    private static final long FALLBACK_WORK_PER_ITEM = 100_000;
+
+    private final Instance instance;
+    private final Instance relaxedInstance;
+    private final Fleet fleet;
+    private final MigrationProblem relaxation;
+    private final Supplier<RuleModel> model;
+
+    RuleMigration(ProblemRecord record) {
+        instance = PackingRecords.toInstance(record);
+        relaxedInstance = RuleRelaxation.relaxInstance(instance);
+        fleet = new Fleet(record.toBuilder().clearFailureRules().build());
+        relaxation = new MigrationProblem(RelaxedPlacements.relaxRecord(record, relaxedInstance));
+        model = Suppliers.memoize(() -> new RuleModel(
+                instance,
+                fleet.copyOrigins(),
+                IntStream.range(0, fleet.getItemCount()).map(fleet::getMoveCost).toArray()));
+    }
+
+    @Override
+    public Reserve estimateReserve(RoundLimits limits) {
+        return relaxation.estimateReserve(limits);
+    }
+
+    @Override
+    public List<HeuristicTask> planFollowUps(SearchState state, RoundLimits limits) {
+        return relaxation.planFollowUps(relaxState(state, MigrationState.getDefaultInstance()), limits);
+    }
+
+    @Override
+    public RoundRequest planRound(SearchState state, RoundLimits limits) {
+        MigrationState parsed = parseState(state.hints());
+        // A round of repairs alone is no round of the relaxation.
+        int round = Math.min(limits.round(), parsed.getRelaxedState().getOutcomesCount() + 1);
+        List<HeuristicTask> tasks = new ArrayList<>(relaxation
+                .planRound(
+                        relaxState(state, parsed),
+                        new RoundLimits(round, limits.slotCount(), limits.minBudget(), limits.suggestedBudget()))
+                .heuristics());
+        if (needsRepairs(parsed, state.incumbent())) {
+            long budget = Math.max(limits.minBudget(), Budgets.scaleBudget(fleet.getItemCount(), REPAIR_TASK_BUDGET));
+            tasks.addAll(Collections.nCopies(
+                    REPAIR_TASK_COUNT, new HeuristicTask("migration_rules", REPAIR_INPUT, budget)));
+        }
+        return new RoundRequest(1, tasks, 0, 0);
+    }
+
+    /** Returns whether the plan to deliver is well behind that of the relaxation. */
+    private boolean needsRepairs(MigrationState state, Solution incumbent) {
+        if (state.getRelaxedState().getPlansCount() == 0 || state.getStalledRoundCount() >= MAX_STALLED_ROUND_COUNT) {
+            return false;
+        }
+        PlanRecord selected = readPlans(state).selectPlan();
+        PlanRecord relaxed = readPlans(state.getRelaxedState()).selectPlan();
+        return selected.getHostCount() > Math.max(relaxed.getHostCount(), incumbent.objective())
+                || selected.getObstacleValue() > relaxed.getObstacleValue()
+                || (!readPlans(state).isWithinLimit(selected) && readPlans(state).isWithinLimit(relaxed))
+                || Effort.isLargeGap(PlanGoal.computeMoveCost(selected), PlanGoal.computeMoveCost(relaxed));
+    }
+
+    @Override
+    public ByteString runTask(SearchState state, ByteString input, long seed, WorkBudget budget) {
+        MigrationState parsed = parseState(state.hints());
+        RuleGate gate = createGate(state.incumbent(), parsed, seed);
+        MigrationResult.Builder result = MigrationResult.newBuilder();
+        if (input.equals(REPAIR_INPUT)) {
+            repairPlans(gate, readPlans(parsed.getRelaxedState()), budget.createSlice(budget.getRemaining() * 3 / 4));
+            gate.repairBlockedPlan(budget);
+        } else {
+            WorkBudget repairBudget = new WorkBudget(budget.getRemaining() / REPAIR_DIVISOR);
+            ByteString relaxedResult = relaxation.runTask(relaxState(state, parsed), input, seed, budget);
+            if (relaxedResult.isEmpty()) {
+                return relaxedResult;
+            }
+            result = PackingRecords.parseMessage(MigrationResult.parser(), relaxedResult).toBuilder();
+            repairPlans(
+                    gate, readPlans(MigrationState.getDefaultInstance()).addPlans(result.getPlansList()), repairBudget);
+            budget.charge(repairBudget.getUsed());
+        }
+        List<PlanRecord> knownPlans = readPlans(parsed).listAllPlans();
+        gate.getPlans().listAllPlans().stream()
+                .filter(plan -> !knownPlans.contains(plan))
+                .forEach(result::addValidPlans);
+        return result.setWorkUnits(Math.max(1, budget.getUsed())).build().toByteString();
+    }
+
+    /** The plan that the relaxation would deliver gets two thirds of the work. */
+    private static void repairPlans(RuleGate gate, PlanSet relaxedPlans, WorkBudget budget) {
+        List<PlanRecord> others = new ArrayList<>(relaxedPlans.listAllPlans());
+        if (!others.isEmpty()) {
+            others.remove(relaxedPlans.selectPlan());
+            gate.repairPlan(
+                    relaxedPlans.selectPlan(),
+                    others.isEmpty() ? budget : budget.createSlice(budget.getRemaining() * 2 / 3));
+        }
+        for (int index = 0; index < others.size() && !budget.isExhausted(); index++) {
+            gate.repairPlan(others.get(index), budget.createSlice(budget.getRemaining() / (others.size() - index)));
+        }
+    }
+
+    @Override
+    public Solution mergeResults(SearchState state, List<ByteString> results) {
+        MigrationState parsed = parseState(state.hints());
+        MigrationState.Builder next = parsed.toBuilder();
+        PlanSet plans = readPlans(parsed);
+        List<ByteString> relaxedResults = new ArrayList<>();
+        for (ByteString bytes : results) {
+            MigrationResult result = PackingRecords.parseMessage(MigrationResult.parser(), bytes);
+            plans = plans.addPlans(result.getValidPlansList());
+            if (result.hasTask()) {
+                relaxedResults.add(bytes);
+            }
+        }
+        if (!relaxedResults.isEmpty()) {
+            next.setRelaxedState(parseState(relaxation
+                    .mergeResults(relaxState(state, parsed), relaxedResults)
+                    .content()));
+        }
+        MigrationState merged = completeState(createGate(state.incumbent(), plans.writePlans(next).build(), 0), next);
+        PlanRecord selected = readPlans(merged).selectPlan();
+        boolean isStalled = relaxedResults.isEmpty() && !isMuchBetter(selected, readPlans(parsed).selectPlan());
+        return new Solution(
+                selected.getMovesCount(),
+                merged.toBuilder()
+                        .setStalledRoundCount(isStalled ? parsed.getStalledRoundCount() + 1 : 0)
+                        .build()
+                        .toByteString());
+    }
+
+    private static boolean isMuchBetter(PlanRecord plan, PlanRecord previous) {
+        return plan.getHostCount() < previous.getHostCount()
+                || Effort.isLargeGap(PlanGoal.computeMoveCost(previous), PlanGoal.computeMoveCost(plan));
+    }
+
+    /** Gives {@code state} the plans of {@code gate}, of which there is then at least one, and the bounds of its relaxed state. */
+    private MigrationState completeState(RuleGate gate, MigrationState.Builder state) {
+        gate.ensurePlan(new WorkBudget(MERGE_WORK));
+        gate.offerCurrentPlacement(new WorkBudget(MERGE_WORK));
+        List<MoveCertificate> certificates = state.getRelaxedState().getCertificatesList().stream()
+                .map(this::removeVirtualItems)
+                .toList();
+        MoveBounds bounds = new MoveBounds(fleet, new MoveBound(fleet), certificates)
+                .retainBounds(gate.getPlans().plans().stream()
+                        .mapToInt(PlanRecord::getHostCount)
+                        .toArray());
+        return gate.getPlans()
+                .writePlans(state)
+                .clearCertificates()
+                .addAllCertificates(bounds.certificates())
+                .build();
+    }
+
+    /** Each pattern of the fleet is one of the relaxation that holds no virtual item, so the values of the hosts still hold. */
+    private MoveCertificate removeVirtualItems(MoveCertificate certificate) {
+        MoveCertificate.Builder builder = certificate.toBuilder();
+        if (certificate.hasPrices()) {
+            builder.getPricesBuilder()
+                    .clearItemPrices()
+                    .addAllItemPrices(
+                            certificate.getPrices().getItemPricesList().subList(0, fleet.getItemCount()));
+        } else if (certificate.getBranching().getItem() >= fleet.getItemCount()) {
+            return removeVirtualItems(certificate.getBranching().getIfFalse());
+        } else {
+            builder.getBranchingBuilder()
+                    .setIfTrue(removeVirtualItems(certificate.getBranching().getIfTrue()))
+                    .setIfFalse(removeVirtualItems(certificate.getBranching().getIfFalse()));
+        }
+        return builder.build();
+    }
+
+    @Override
+    public int getDeliveredObjective(SearchState state) {
+        return readPlans(parseState(state.hints())).selectPlan().getHostCount();
+    }
+
+    @Override
+    public ByteString computeFallback(
+            Solution incumbent, ByteString content, long maxBudget, BooleanSupplier isTimedOut) {
+        MigrationState parsed = parseState(content);
+        SearchState relaxed = relaxState(new SearchState(incumbent, 0, content), parsed);
+        MigrationState.Builder next = parsed.toBuilder()
+                .setRelaxedState(parseState(
+                        relaxation.computeFallback(relaxed.incumbent(), relaxed.hints(), maxBudget, isTimedOut)));
+        RuleGate gate = createGate(incumbent, parsed, 0);
+        long work = Math.min(maxBudget, FALLBACK_WORK_PER_ITEM * fleet.getItemCount());
+        repairPlans(gate, readPlans(next.getRelaxedState()), new WorkBudget(work, isTimedOut));
+        gate.repairBlockedPlan(new WorkBudget(work, isTimedOut));
+        return completeState(gate, next).toByteString();
+    }
+
+    private SearchState relaxState(SearchState state, MigrationState parsed) {
+        Placement placement = RelaxedPlacements.relaxAssignment(instance, relaxedInstance, toAssignment(state.incumbent()));
+        // The relaxation's objective is no higher than the incumbent's. Its tasks still see whether the search has a gap.
+        int objective = placement.computeObjective(relaxedInstance);
+        return new SearchState(
+                new Solution(objective, PackingRecords.toRecord(placement).toByteString()),
+                objective - (state.incumbent().objective() - state.lowerBound()),
+                parsed.getRelaxedState().toByteString());
+    }
+
+    private RuleGate createGate(Solution incumbent, MigrationState state, long seed) {
+        return new RuleGate(fleet, model.get(), toAssignment(incumbent), readPlans(state), new SeededRandom(seed));
+    }
+
+    private static HostAssignment toAssignment(Solution incumbent) {
+        return PackingRecords.toPlacement(incumbent.content()).getAssignment().orElseThrow();
+    }
+
+    private PlanSet readPlans(MigrationState state) {
+        return new PlanSet(state, fleet.getRecord());
+    }
+
+    private static MigrationState parseState(ByteString content) {
+        return PackingRecords.parseMessage(MigrationState.parser(), content);
+    }
+}

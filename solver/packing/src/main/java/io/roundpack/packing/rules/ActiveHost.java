@@ -1,0 +1,28 @@
+package io.roundpack.packing.rules;
+
+import io.roundpack.packing.local.IntList;
+
+/** One host of a {@link Layout}. Its arrays are by dimension. */
+final class ActiveHost {
+    final int index;
+    final int type;
+    final int domain;
+    final double[] capacities;
+    final double[] restartCapacities;
+
+    /** What the load must not exceed: the capacities, less what is reserved for restarts. */
+    final double[] limits;
+
+    final double[] loads;
+    final IntList items = new IntList();
+
+    ActiveHost(RuleModel model, int index) {
+        this.index = index;
+        type = model.rules.getType(index);
+        domain = model.rules.getDomain(index);
+        capacities = model.copyCapacities(index);
+        restartCapacities = model.copyRestartCapacities(index);
+        limits = capacities.clone();
+        loads = new double[capacities.length];
+    }
+}

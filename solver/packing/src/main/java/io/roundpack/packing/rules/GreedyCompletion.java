@@ -1,0 +1,141 @@
+package io.roundpack.packing.rules;
+
+import static io.roundpack.packing.rules.RuleModel.NO_HOST;
+
+import io.roundpack.model.HostAssignment;
+import io.roundpack.packing.node.SeededRandom;
+import io.roundpack.search.WorkBudget;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Makes any placement meet all rules, by first fit and with as many further hosts as that takes. It ignores its budget's limit. */
+public final class GreedyCompletion {
+    /** First fit considers the newest hosts, and a rotating window of the others. */
+    private static final int WINDOW_SIZE = 256;
+
+    /** A placement that is valid must not get a further host only because a restart was missed. */
+    private static final int RESTART_ATTEMPT_COUNT = 200;
+
+    private final Layout layout;
+    private final RuleModel model;
+    private final WorkBudget budget;
+    /** The existing hosts that are not active, the largest first. */
+    private final List<ActiveHost> inactiveHosts;
+
+    private int nextAddedHost;
+    private int windowStart;
+
+    private GreedyCompletion(Layout layout, WorkBudget budget) {
+        this.layout = layout;
+        this.budget = budget;
+        model = layout.model;
+        inactiveHosts = Arrays.stream(model.existingHosts)
+                .filter(host -> !layout.isActive(host))
+                .mapToObj(host -> new ActiveHost(model, host))
+                .sorted(Comparator.<ActiveHost>comparingDouble(
+                                host -> -Vectors.computeDotProduct(host.capacities, model.scales))
+                        .thenComparing(host -> !model.isOccupied(host.index)))
+                .toList();
+        nextAddedHost = model.rules.getListedCount();
+    }
+
+    /** Returns a valid assignment. It keeps the hosts of {@code hostByItem} if they meet the capacities and the groups. */
+    public static HostAssignment completeAssignment(
+            RuleModel model, int[] hostByItem, SeededRandom random, WorkBudget budget) {
+        Layout layout = new Layout(model, hostByItem, hostByItem);
+        GreedyCompletion completion = new GreedyCompletion(layout, budget);
+        completion.unassignViolators();
+        for (int item : layout.listUnassignedItems()) {
+            WorkBudget.checkInterrupt();
+            layout.moveItem(item, completion.findHost(item));
+        }
+        if (model.rules.toleratesFailure()) {
+            completion.planRestarts(random);
+        }
+        budget.charge(500L * model.itemCount);
+        return layout.toAssignment().orElseGet(() -> isolateItems(model));
+    }
+
+    /** Returns an assignment that needs no arithmetic, for quantities above 2^53. */
+    private static HostAssignment isolateItems(RuleModel model) {
+        int standbyHost = model.rules.getListedCount();
+        return new HostAssignment(
+                IntStream.range(0, model.itemCount)
+                        .map(item -> model.isPinned(item) ? model.rules.getPinnedHost(item) : standbyHost + 1 + item)
+                        .toArray(),
+                IntStream.range(0, model.rules.toleratesFailure() ? model.itemCount : 0)
+                        .map(item -> model.isPinned(item) ? NO_HOST : standbyHost)
+                        .toArray());
+    }
+
+    private void unassignViolators() {
+        for (ActiveHost host : layout.hosts) {
+            int[] items = layout.sortItems(IntStream.of(host.items.toArray()).filter(item -> !model.isPinned(item)));
+            for (int index = items.length - 1; index >= 0; index--) {
+                if (!Vectors.isWithin(host.loads, host.limits) || layout.hasConflict(items[index], host.index)) {
+                    layout.moveItem(items[index], NO_HOST);
+                }
+            }
+        }
+    }
+
+    private int findHost(int item) {
+        int hostCount = layout.hosts.size();
+        for (int index = 0, count = 0; index < hostCount && count < 2 * WINDOW_SIZE; index++) {
+            int position = index < WINDOW_SIZE || hostCount <= 2 * WINDOW_SIZE
+                    ? hostCount - 1 - index
+                    : windowStart++ % hostCount;
+            ActiveHost host = layout.hosts.get(position);
+            count += model.acceptsItem(host.type, item) ? 1 : 0;
+            if (canHold(host, item, host.limits) && !layout.hasConflict(item, host.index)) {
+                return host.index;
+            }
+        }
+        for (ActiveHost host : inactiveHosts) {
+            if (!layout.isActive(host.index)
+                    && canHold(host, item, host.limits)
+                    && !layout.hasConflict(item, host.index)) {
+                return layout.activateHost(host.index).index;
+            }
+        }
+        return addHost().index;
+    }
+
+    private boolean canHold(ActiveHost host, int item, double[] limits) {
+        budget.charge(10 + model.dimensionCount);
+        return model.acceptsItem(host.type, item) && Vectors.isSumWithin(host.loads, model.demands[item], limits);
+    }
+
+    private ActiveHost addHost() {
+        while (layout.isActive(nextAddedHost)) {
+            nextAddedHost++;
+        }
+        return layout.activateHost(nextAddedHost);
+    }
+
+    /** An empty added host has room for the items of any host, so one is enough. */
+    private void planRestarts(SeededRandom random) {
+        RestartPlanner planner = new RestartPlanner(layout, random, budget);
+        boolean hasAddedStandby = false;
+        for (ActiveHost failed : List.copyOf(layout.hosts)) {
+            WorkBudget.checkInterrupt();
+            for (int item = planner.planRestart(failed, RESTART_ATTEMPT_COUNT);
+                    item != RestartPlanner.NO_ITEM && !hasAddedStandby;
+                    item = planner.planRestart(failed, RESTART_ATTEMPT_COUNT)) {
+                ActiveHost standby = activateStandby(item);
+                planner.addTarget(standby);
+                hasAddedStandby = model.isAdded(standby.index);
+            }
+        }
+    }
+
+    private ActiveHost activateStandby(int item) {
+        return inactiveHosts.stream()
+                .filter(host -> !layout.isActive(host.index) && canHold(host, item, host.restartCapacities))
+                .findFirst()
+                .map(host -> layout.activateHost(host.index))
+                .orElseGet(this::addHost);
+    }
+}

@@ -1,0 +1,174 @@
+package io.roundpack.packing.rules;
+
+import io.roundpack.model.ConflictGroups;
+import io.roundpack.model.FailureRules;
+import io.roundpack.model.HostSupply;
+import io.roundpack.model.Instance;
+import io.roundpack.model.Workload;
+import io.roundpack.packing.local.IntList;
+import io.roundpack.packing.node.DimensionSelector;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * An instance with failure rules, in the form that their searches read. Immutable; callers must not modify its arrays. Quantities
+ * are doubles, which are exact up to 2^53. Beyond that, only the check of the finished assignment is.
+ */
+public final class RuleModel {
+    static final int NO_HOST = Workload.NO_HOST;
+
+    final Instance instance;
+    final FailureRules rules;
+    final int itemCount;
+    final int dimensionCount;
+    /** By item and dimension. */
+    final double[][] demands;
+
+    final double[] totalDemands;
+    /** By dimension, the weight of one unit. The mean item has a weighted demand of 1 in all dimensions together. */
+    final double[] scales;
+    /** By item, its weighted demand. */
+    final double[] sizes;
+
+    /** By item, the indexes of its conflict groups. */
+    final int[][] groupsByItem;
+
+    final int[][] itemsByGroup;
+    final boolean[] isSpreadGroup;
+    /** The listed hosts that accept items. */
+    final int[] existingHosts;
+    /** By item, the host on which it needs no move, or {@link #NO_HOST}. */
+    final int[] origins;
+    /** By item, what it costs to leave its origin. */
+    final int[] moveCosts;
+
+    private final HostSupply supply;
+    /** The dimension of the instance for each of the model, which has no dominated ones. */
+    private final int[] dimensions;
+
+    private final BitSet requiredHosts = new BitSet();
+    private final BitSet occupiedHosts = new BitSet();
+
+    /**
+     * Creates the model of {@code instance}, which must have failure rules.
+     *
+     * @param origins by item, its current host, or {@link Workload#NO_HOST}
+     * @param moveCosts by item, the VMs that move if it leaves that host
+     */
+    public RuleModel(Instance instance, int[] origins, int[] moveCosts) {
+        this.instance = instance;
+        this.origins = origins.clone();
+        this.moveCosts = moveCosts.clone();
+        rules = instance.getFailureRules().orElseThrow();
+        supply = instance.getHostSupply();
+        itemCount = instance.getItemCount();
+        existingHosts = IntStream.range(0, rules.getListedCount())
+                .filter(rules::acceptsItems)
+                .toArray();
+        dimensions = selectDimensions(instance, rules, existingHosts);
+        dimensionCount = dimensions.length;
+        demands = new double[itemCount][];
+        totalDemands = new double[dimensionCount];
+        for (int item = 0; item < itemCount; item++) {
+            demands[item] = project(instance.copyDemands(item), dimensions);
+            Vectors.addScaled(totalDemands, demands[item], 1);
+        }
+        scales = Arrays.stream(totalDemands)
+                .map(total -> total == 0 ? 0 : itemCount / (total * dimensionCount))
+                .toArray();
+        sizes = Arrays.stream(demands)
+                .mapToDouble(demand -> Vectors.computeDotProduct(demand, scales))
+                .toArray();
+
+        ConflictGroups groups = instance.getConflictGroups();
+        itemsByGroup = new int[groups.getGroupCount()][];
+        isSpreadGroup = new boolean[itemsByGroup.length];
+        IntList[] groupLists = IntList.createLists(itemCount);
+        for (int group = 0; group < itemsByGroup.length; group++) {
+            isSpreadGroup[group] = rules.isSpreadGroup(groups.getId(group));
+            itemsByGroup[group] = new int[groups.getSize(group)];
+            for (int index = 0; index < groups.getSize(group); index++) {
+                itemsByGroup[group][index] = groups.getItem(group, index);
+                groupLists[itemsByGroup[group][index]].add(group);
+            }
+        }
+        groupsByItem = Arrays.stream(groupLists).map(IntList::toArray).toArray(int[][]::new);
+        Arrays.stream(existingHosts).filter(rules::isKeptOn).forEach(requiredHosts::set);
+        IntStream.range(0, itemCount)
+                .map(rules::getPinnedHost)
+                .filter(host -> host != NO_HOST)
+                .forEach(requiredHosts::set);
+        Arrays.stream(origins).filter(host -> host != NO_HOST).forEach(occupiedHosts::set);
+    }
+
+    private static int[] selectDimensions(Instance instance, FailureRules rules, int[] hosts) {
+        if (instance.getDimensionCount() < DimensionSelector.MIN_DIMENSION_COUNT) {
+            return IntStream.range(0, instance.getDimensionCount()).toArray();
+        }
+        List<long[]> capacities = new ArrayList<>();
+        IntStream.range(0, instance.getHostSupply().getTypeCount())
+                .forEach(type -> capacities.add(instance.copyCapacities(type)));
+        if (rules.toleratesFailure()) {
+            IntStream.concat(Arrays.stream(hosts), IntStream.of(rules.getListedCount()))
+                    .forEach(host -> capacities.add(rules.copyRestartCapacities(host)));
+        }
+        return DimensionSelector.selectDimensions(
+                IntStream.range(0, instance.getItemCount())
+                        .mapToObj(instance::copyDemands)
+                        .toList(),
+                capacities);
+    }
+
+    private static double[] project(long[] quantities, int[] dimensions) {
+        double[] projected = new double[dimensions.length];
+        Arrays.setAll(projected, dimension -> (double) quantities[dimensions[dimension]]);
+        return projected;
+    }
+
+    public Instance getInstance() {
+        return instance;
+    }
+
+    double[] copyCapacities(int host) {
+        return project(instance.copyCapacities(rules.getType(host)), dimensions);
+    }
+
+    /** Returns the usable capacities unless a failure must be tolerated. */
+    double[] copyRestartCapacities(int host) {
+        return rules.toleratesFailure() ? project(rules.copyRestartCapacities(host), dimensions) : copyCapacities(host);
+    }
+
+    boolean isPinned(int item) {
+        return rules.getPinnedHost(item) != NO_HOST;
+    }
+
+    boolean isRestricted(int item) {
+        return supply.getRestriction(item) != HostSupply.UNRESTRICTED;
+    }
+
+    boolean acceptsItem(int hostType, int item) {
+        return supply.acceptsItem(hostType, item);
+    }
+
+    /** Returns whether {@code host} is active in every assignment, because it is kept on or holds a pin. */
+    boolean isRequired(int host) {
+        return requiredHosts.get(host);
+    }
+
+    /** Returns whether {@code host} is the origin of an item, and thus known to be on. */
+    boolean isOccupied(int host) {
+        return occupiedHosts.get(host);
+    }
+
+    boolean isAdded(int host) {
+        return host >= rules.getListedCount();
+    }
+
+    /** Returns the cost of the move of {@code item} to {@code host}. */
+    int computeMoveCost(int item, int host) {
+        return origins[item] == host ? 0 : moveCosts[item];
+    }
+}

@@ -1,0 +1,385 @@
+package io.roundpack.packing.rules;
+
+import static io.roundpack.packing.rules.RuleModel.NO_HOST;
+
+import io.roundpack.packing.local.IntList;
+import io.roundpack.packing.node.SeededRandom;
+import io.roundpack.search.WorkBudget;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Brings each host of a {@link Layout} within its limits, and each group apart. A step exchanges up to two items of a violated host
+ * for up to two of another, to lower the weighted violations plus the cost of the moves. The weight of a constraint grows while it
+ * is violated, so the cheapest remedies come first.
+ */
+final class ViolationSearch {
+    private static final double WEIGHT_GROWTH = 1.25;
+    private static final double WEIGHT_RETENTION = 0.8;
+    private static final double MAX_WEIGHT = 1e6;
+
+    /** In mean items: what any overload costs on top of its amount, so that overloads concentrate on few hosts. */
+    private static final double OVERLOAD_SURCHARGE = 0.05;
+
+    private static final double CONFLICT_PENALTY = 0.3;
+    /** A step scans no further host once it can remove this part of the violated host's cost. */
+    private static final double SUFFICIENT_GAIN = 0.6;
+
+    private static final double MIN_GAIN = 1e-9;
+    private static final int MAX_SCANNED_HOST_COUNT = 64;
+    private static final int MAX_SINGLE_COUNT = 48;
+    private static final int MAX_PAIR_COUNT = 15;
+    private static final int FULL_SCAN_PERIOD = 8;
+    private static final int NO_ITEM = -1;
+
+    /**
+     * Up to two items of one host.
+     *
+     * @param conflictCost what their conflicts cost, which an exchange may save
+     */
+    private record Subset(int first, int second, double[] demands, double conflictCost) {}
+
+    private final Layout layout;
+    private final RuleModel model;
+    private final SeededRandom random;
+    private final double moveWeight;
+    /** By host index and dimension. */
+    private final double[][] weights;
+
+    private final double[] groupWeights;
+    /** By host index; empty once the host has changed. */
+    private final List<List<Subset>> subsetsByHost = new ArrayList<>();
+
+    private final Subset emptySubset;
+    private final double[] sourceExcesses;
+    private final double[] targetExcesses;
+    private long stepCount;
+    private long work;
+    private double bestScore;
+    private Subset bestOutgoing;
+    private Subset bestIncoming;
+    private int bestTarget;
+
+    /** @param moveWeight the cost of a move, relative to that of an overload by one mean item */
+    ViolationSearch(Layout layout, double moveWeight, SeededRandom random) {
+        this.layout = layout;
+        this.moveWeight = moveWeight;
+        this.random = random;
+        model = layout.model;
+        weights = new double[layout.getHostLimit()][0];
+        for (ActiveHost host : layout.hosts) {
+            weights[host.index] = new double[model.dimensionCount];
+            Arrays.fill(weights[host.index], 1);
+        }
+        groupWeights = new double[model.itemsByGroup.length];
+        Arrays.fill(groupWeights, 1);
+        for (int host = 0; host < weights.length; host++) {
+            subsetsByHost.add(List.of());
+        }
+        emptySubset = new Subset(NO_ITEM, NO_ITEM, new double[model.dimensionCount], 0);
+        bestOutgoing = emptySubset;
+        bestIncoming = emptySubset;
+        sourceExcesses = new double[model.dimensionCount];
+        targetExcesses = new double[model.dimensionCount];
+    }
+
+    /** Gives each unassigned item the host on which it costs the least. Returns false if no host accepts one. */
+    boolean assignItems(WorkBudget budget) {
+        for (int item : layout.listUnassignedItems()) {
+            int bestHost = NO_HOST;
+            double minCost = Double.POSITIVE_INFINITY;
+            int offset = random.nextInt(layout.hosts.size());
+            for (int index = 0, count = 0; index < layout.hosts.size() && count < MAX_SCANNED_HOST_COUNT; index++) {
+                ActiveHost host = layout.hosts.get((offset + index) % layout.hosts.size());
+                if (model.acceptsItem(host.type, item)) {
+                    count++;
+                    computeExcesses(host, targetExcesses);
+                    double cost = computeConflictCost(item, host.index)
+                            + computeOverloadCost(host, targetExcesses, model.demands[item], emptySubset.demands)
+                            - computeOverloadCost(host, targetExcesses, emptySubset.demands, emptySubset.demands);
+                    if (cost < minCost) {
+                        minCost = cost;
+                        bestHost = host.index;
+                    }
+                    work += 10 + 3L * model.dimensionCount;
+                }
+            }
+            chargeWork(budget);
+            if (bestHost == NO_HOST || budget.isOverrun()) {
+                return false;
+            }
+            layout.moveItem(item, bestHost);
+        }
+        return true;
+    }
+
+    /** Returns whether no violation is left. Every item must be assigned. */
+    boolean removeViolations(WorkBudget budget) {
+        for (List<ActiveHost> violated = listViolatedHosts(layout.hosts); !violated.isEmpty(); ) {
+            List<ActiveHost> changed = new ArrayList<>(violated);
+            // A move also changes the conflicts of third hosts, whose items may be the only ones that can give way.
+            boolean scansAll = random.nextInt(FULL_SCAN_PERIOD) == 0;
+            for (ActiveHost host : violated) {
+                chargeWork(budget);
+                if (budget.isExhausted()) {
+                    return false;
+                }
+                if (isViolated(host) && runStep(host)) {
+                    changed.add(layout.getHost(bestTarget));
+                }
+            }
+            violated = listViolatedHosts(scansAll ? layout.hosts : changed.stream().distinct().toList());
+        }
+        chargeWork(budget);
+        return true;
+    }
+
+    private void chargeWork(WorkBudget budget) {
+        budget.charge(work);
+        work = 0;
+    }
+
+    private List<ActiveHost> listViolatedHosts(List<ActiveHost> candidates) {
+        IntList indexes = new IntList();
+        for (ActiveHost host : candidates) {
+            if (isViolated(host)) {
+                indexes.add(host.index);
+            }
+        }
+        indexes.shuffle(random);
+        return Arrays.stream(indexes.toArray()).mapToObj(layout::getHost).toList();
+    }
+
+    private boolean isViolated(ActiveHost host) {
+        work += 20 + model.dimensionCount;
+        return !Vectors.isWithin(host.loads, host.limits) || computeConflictCost(host) > 0;
+    }
+
+    private double computeConflictCost(ActiveHost host) {
+        double cost = 0;
+        for (int index = 0; index < host.items.size(); index++) {
+            cost += computeConflictCost(host.items.get(index), host.index);
+        }
+        return cost;
+    }
+
+    private double computeConflictCost(int item, int host) {
+        if (item == NO_ITEM) {
+            return 0;
+        }
+        double cost = 0;
+        for (int group : model.groupsByItem[item]) {
+            cost += groupWeights[group] * layout.countConflicts(item, group, host);
+            work += 8 + 3L * model.itemsByGroup[group].length;
+        }
+        work += 2;
+        return CONFLICT_PENALTY * cost;
+    }
+
+    private void computeExcesses(ActiveHost host, double[] excesses) {
+        for (int dimension = 0; dimension < excesses.length; dimension++) {
+            excesses[dimension] = host.loads[dimension] - host.limits[dimension];
+        }
+    }
+
+    private double computeOverloadCost(ActiveHost host, double[] excesses, double[] added, double[] removed) {
+        return computeOverloadCost(host, excesses, added, removed, Double.POSITIVE_INFINITY);
+    }
+
+    /** May return any value from {@code maxCost} on, once the cost has reached that. */
+    private double computeOverloadCost(
+            ActiveHost host, double[] excesses, double[] added, double[] removed, double maxCost) {
+        double[] hostWeights = weights[host.index];
+        double cost = 0;
+        int dimension = 0;
+        for (; dimension < excesses.length && cost < maxCost; dimension++) {
+            double excess = excesses[dimension] + added[dimension] - removed[dimension];
+            if (excess > 0) {
+                cost += hostWeights[dimension]
+                        * (OVERLOAD_SURCHARGE / excesses.length + excess * model.scales[dimension]);
+            }
+        }
+        work += 5 + 2L * dimension;
+        return cost;
+    }
+
+    /** Returns whether it has exchanged items with {@link #bestTarget}. */
+    private boolean runStep(ActiveHost source) {
+        computeExcesses(source, sourceExcesses);
+        double overloadCost = computeOverloadCost(source, sourceExcesses, emptySubset.demands, emptySubset.demands);
+        double sufficientScore = -SUFFICIENT_GAIN * (overloadCost + computeConflictCost(source));
+        List<Subset> outgoing = listSubsets(source).stream()
+                .filter(subset -> overloadCost > 0 ? subset != emptySubset : subset.conflictCost > 0)
+                .toList();
+        bestScore = -MIN_GAIN;
+        bestTarget = NO_HOST;
+        int offset = random.nextInt(layout.hosts.size());
+        for (int index = 0, count = 0;
+                index < layout.hosts.size() && count < MAX_SCANNED_HOST_COUNT && bestScore > sufficientScore;
+                index++) {
+            ActiveHost target = layout.hosts.get((offset + index) % layout.hosts.size());
+            count += target != source && scoreExchanges(source, overloadCost, outgoing, target) ? 1 : 0;
+        }
+        if (bestTarget != NO_HOST) {
+            moveSubset(bestOutgoing, bestTarget);
+            moveSubset(bestIncoming, source.index);
+            subsetsByHost.set(bestTarget, List.of());
+        }
+        raiseWeights(source);
+        if (++stepCount % (layout.hosts.size() + 16) == 0) {
+            decayWeights(groupWeights);
+            layout.hosts.forEach(host -> decayWeights(weights[host.index]));
+        }
+        return bestTarget != NO_HOST;
+    }
+
+    /** Returns whether {@code target} accepts one of {@code outgoing}. */
+    private boolean scoreExchanges(ActiveHost source, double sourceCost, List<Subset> outgoing, ActiveHost target) {
+        List<Subset> accepted = new ArrayList<>();
+        for (Subset subset : outgoing) {
+            if (acceptsSubset(target, subset)) {
+                accepted.add(subset);
+            }
+        }
+        work += 20 + 4L * outgoing.size();
+        if (accepted.isEmpty()) {
+            return false;
+        }
+        double[] savings = new double[accepted.size()];
+        Arrays.setAll(savings, index -> computeSaving(accepted.get(index), source, target));
+        computeExcesses(target, targetExcesses);
+        double cost =
+                sourceCost + computeOverloadCost(target, targetExcesses, emptySubset.demands, emptySubset.demands);
+        if (subsetsByHost.get(target.index).isEmpty()) {
+            subsetsByHost.set(target.index, listSubsets(target));
+        }
+        for (Subset incoming : subsetsByHost.get(target.index)) {
+            double baseScore = -cost - computeSaving(incoming, target, source);
+            for (int index = 0; index < savings.length && acceptsSubset(source, incoming); index++) {
+                Subset subset = accepted.get(index);
+                double score = baseScore - savings[index];
+                score += computeOverloadCost(
+                        target, targetExcesses, subset.demands, incoming.demands, bestScore - score);
+                score += computeOverloadCost(
+                        source, sourceExcesses, incoming.demands, subset.demands, bestScore - score);
+                if (score < bestScore) {
+                    // The stored costs may be out of date, so they only filter.
+                    score += subset.conflictCost
+                            + incoming.conflictCost
+                            + computeConflictChange(source.index, subset, target.index, incoming);
+                    if (score < bestScore) {
+                        bestScore = score;
+                        bestOutgoing = subset;
+                        bestIncoming = incoming;
+                        bestTarget = target.index;
+                    }
+                }
+            }
+        }
+        return true;
+    }
+
+    private boolean acceptsSubset(ActiveHost host, Subset subset) {
+        return (subset.first == NO_ITEM || model.acceptsItem(host.type, subset.first))
+                && (subset.second == NO_ITEM || model.acceptsItem(host.type, subset.second));
+    }
+
+    /** Returns the most that the move of {@code subset} saves in conflicts and moves. */
+    private double computeSaving(Subset subset, ActiveHost source, ActiveHost target) {
+        return subset.conflictCost
+                + moveWeight
+                        * (countSavedMoves(subset.first, source, target)
+                                + countSavedMoves(subset.second, source, target));
+    }
+
+    private int countSavedMoves(int item, ActiveHost source, ActiveHost target) {
+        return item == NO_ITEM
+                ? 0
+                : model.computeMoveCost(item, source.index) - model.computeMoveCost(item, target.index);
+    }
+
+    private double computeConflictChange(int source, Subset outgoing, int target, Subset incoming) {
+        double change = tryMove(outgoing.first, target)
+                + tryMove(outgoing.second, target)
+                + tryMove(incoming.first, source)
+                + tryMove(incoming.second, source);
+        setHost(outgoing.first, source);
+        setHost(outgoing.second, source);
+        setHost(incoming.first, target);
+        setHost(incoming.second, target);
+        return change;
+    }
+
+    private double tryMove(int item, int host) {
+        if (item == NO_ITEM) {
+            return 0;
+        }
+        double change = computeConflictCost(item, host) - computeConflictCost(item, layout.hostByItem[item]);
+        layout.hostByItem[item] = host;
+        return change;
+    }
+
+    private void setHost(int item, int host) {
+        if (item != NO_ITEM) {
+            layout.hostByItem[item] = host;
+        }
+    }
+
+    private void moveSubset(Subset subset, int host) {
+        for (int item : new int[] {subset.first, subset.second}) {
+            if (item != NO_ITEM) {
+                layout.moveItem(item, host);
+            }
+        }
+    }
+
+    /** Returns the empty subset, and a random sample of the single items and pairs that may move. */
+    private List<Subset> listSubsets(ActiveHost host) {
+        host.items.shuffle(random);
+        List<Subset> subsets = new ArrayList<>(List.of(emptySubset));
+        for (int index = 0; index < host.items.size() && subsets.size() <= MAX_SINGLE_COUNT; index++) {
+            int item = host.items.get(index);
+            if (!model.isPinned(item)) {
+                subsets.add(new Subset(item, NO_ITEM, model.demands[item], computeConflictCost(item, host.index)));
+            }
+        }
+        int singleCount = subsets.size() - 1;
+        for (int distance = 1; distance < singleCount; distance++) {
+            for (int index = 1; index + distance <= singleCount; index++) {
+                if (subsets.size() <= singleCount + MAX_PAIR_COUNT) {
+                    subsets.add(createPair(subsets.get(index), subsets.get(index + distance)));
+                }
+            }
+        }
+        work += 100 + (20L + model.dimensionCount) * subsets.size();
+        return subsets;
+    }
+
+    private static Subset createPair(Subset first, Subset second) {
+        double[] demands = first.demands.clone();
+        Vectors.addScaled(demands, second.demands, 1);
+        return new Subset(first.first, second.first, demands, first.conflictCost + second.conflictCost);
+    }
+
+    private void raiseWeights(ActiveHost host) {
+        subsetsByHost.set(host.index, List.of());
+        for (int dimension = 0; dimension < model.dimensionCount; dimension++) {
+            if (host.loads[dimension] > host.limits[dimension]) {
+                weights[host.index][dimension] = Math.min(MAX_WEIGHT, WEIGHT_GROWTH * weights[host.index][dimension]);
+            }
+        }
+        for (int item : host.items.toArray()) {
+            for (int group : model.groupsByItem[item]) {
+                if (layout.countConflicts(item, group, host.index) > 0) {
+                    groupWeights[group] = Math.min(MAX_WEIGHT, WEIGHT_GROWTH * groupWeights[group]);
+                }
+            }
+        }
+    }
+
+    private void decayWeights(double[] values) {
+        Arrays.setAll(values, index -> 1 + WEIGHT_RETENTION * (values[index] - 1));
+        work += values.length;
+    }
+}

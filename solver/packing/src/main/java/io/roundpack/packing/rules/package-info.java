@@ -1,0 +1,5 @@
+/** Searches for assignments that meet the failure rules. See docs/rule-search.md. */
+@NullMarked
+package io.roundpack.packing.rules;
+
+import org.jspecify.annotations.NullMarked;
