@@ -126,6 +126,18 @@ class AdviceTest {
     }
 
     @Test
+    void adviceMapsTheRackToTheDomainOfSpreadGroups() throws IOException {
+        List<String> arguments = writeFiles(
+                "name,cpu,current_host,Rack anti-affinity ; a,1,h1,db ; b,2,h2,db", "name,cpu,Rack ; h1,8,A ; h2,8,B");
+        arguments.addAll(splitAdvice(getRefusal(arguments)));
+
+        Workload workload = readInput(arguments).get(0);
+
+        assertThat(workload.getVms()).allMatch(vm -> vm.spreadGroups().contains("db"));
+        assertThat(workload.getHosts()).extracting(host -> host.failureDomain()).containsExactly("A", "B");
+    }
+
+    @Test
     void oneRefusalCoversBothTables() throws IOException {
         List<String> arguments = writeFiles(
                 "Server,cpu,RAM,Node,licence,state ; a,1,4,h1,oracle,poweredOn ; b,2,4,h2,,poweredOn",

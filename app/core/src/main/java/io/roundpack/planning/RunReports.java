@@ -1,6 +1,5 @@
 package io.roundpack.planning;
 
-import io.roundpack.model.RuleRelaxation;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.primitives.Ints;
@@ -10,6 +9,7 @@ import io.roundpack.migration.MoveSummary;
 import io.roundpack.model.ConflictGroups;
 import io.roundpack.model.Instance;
 import io.roundpack.model.Plan;
+import io.roundpack.model.RuleRelaxation;
 import io.roundpack.model.Workload;
 import io.roundpack.records.ledger.NodeCertificate;
 import io.roundpack.records.packing.BoundCertificate;

@@ -1,6 +1,5 @@
 package io.roundpack.migration;
 
-import io.roundpack.model.HostAssignment;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.roundpack.migration.fleet.Fleet;
@@ -11,6 +10,7 @@ import io.roundpack.migration.proto.MoveRecord;
 import io.roundpack.migration.proto.PlanRecord;
 import io.roundpack.migration.search.HeadroomBalancer;
 import io.roundpack.model.HostAction;
+import io.roundpack.model.HostAssignment;
 import io.roundpack.model.Outcome;
 import io.roundpack.model.PackingRecords;
 import io.roundpack.model.Plan;
@@ -57,7 +57,8 @@ public record DeliveredPlan(Plan plan, Optional<MoveSummary> moves) {
             return MigrationPhase.fromRecord(completeRecord(workload, stored))
                     .computeFallback(incumbent, content, maxBudget, isTimedOut);
         }
-        Optional<HostAssignment> assignment = PackingRecords.toPlacement(incumbent.content()).getAssignment();
+        Optional<HostAssignment> assignment =
+                PackingRecords.toPlacement(incumbent.content()).getAssignment();
         if (assignment.isPresent()) {
             // Balancing would scatter the capacity that the restarts need.
             return MigrationState.newBuilder()
@@ -199,7 +200,10 @@ public record DeliveredPlan(Plan plan, Optional<MoveSummary> moves) {
 
     private static Plan createPlan(Workload workload, PlanRecord record) {
         IntFunction<String> hostNames = Plan.createHostNames(workload);
-        Plan plan = Plan.fromAssignment(workload, new HostAssignment(Ints.toArray(record.getHostsList()), Ints.toArray(record.getRestartHostsList())), hostNames);
+        Plan plan = Plan.fromAssignment(
+                workload,
+                new HostAssignment(Ints.toArray(record.getHostsList()), Ints.toArray(record.getRestartHostsList())),
+                hostNames);
         return workload.hasCurrentHosts() ? plan.withMigrations(listMigrations(workload, record, hostNames)) : plan;
     }
 

@@ -3,7 +3,6 @@ package io.roundpack.migration;
 import com.google.common.primitives.Ints;
 import io.roundpack.migration.fleet.Fleet;
 import io.roundpack.migration.order.MoveOrder;
-import io.roundpack.migration.proto.GoalRecord;
 import io.roundpack.migration.proto.Obstacle;
 import io.roundpack.migration.proto.PlanRecord;
 import io.roundpack.model.FailureRules;
@@ -14,7 +13,6 @@ import io.roundpack.packing.rules.GreedyCompletion;
 import io.roundpack.packing.rules.RuleModel;
 import io.roundpack.packing.rules.RuleRepair;
 import io.roundpack.search.WorkBudget;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -78,7 +76,8 @@ final class RuleGate {
         long attemptWork = budget.getRemaining() / BLOCKED_ATTEMPT_COUNT;
         int existingCost = IntStream.range(0, getRules().getListedCount())
                 .filter(getRules()::acceptsItems)
-                .map(host -> model.getInstance().getHostSupply().getCost(getRules().getType(host)))
+                .map(host ->
+                        model.getInstance().getHostSupply().getCost(getRules().getType(host)))
                 .sum();
         for (int attempt = 0; attempt < BLOCKED_ATTEMPT_COUNT && !budget.isExhausted(); attempt++) {
             PlanRecord selected = plans.selectPlan();
@@ -170,7 +169,9 @@ final class RuleGate {
             hasPlan |= valid.isPresent();
         }
         if (!hasPlan) {
-            addPlan(StoppedStorage.createPlanWithoutExchanges(fleet, hostByItem, random, budget).toBuilder(), assignment);
+            addPlan(
+                    StoppedStorage.createPlanWithoutExchanges(fleet, hostByItem, random, budget).toBuilder(),
+                    assignment);
         }
         totalBudget.charge(budget.getUsed());
     }

@@ -20,7 +20,6 @@ import io.roundpack.packing.strategy.Budgets;
 import io.roundpack.records.moves.MoveCertificate;
 import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.search.HeuristicTask;
-import io.roundpack.search.Refinement;
 import io.roundpack.search.RoundLimits;
 import io.roundpack.search.RoundRequest;
 import io.roundpack.search.SearchState;
@@ -93,8 +92,8 @@ final class RuleMigration implements MigrationPhase {
                 .heuristics());
         if (needsRepairs(parsed, state.incumbent())) {
             long budget = Math.max(limits.minBudget(), Budgets.scaleBudget(fleet.getItemCount(), REPAIR_TASK_BUDGET));
-            tasks.addAll(Collections.nCopies(
-                    REPAIR_TASK_COUNT, new HeuristicTask("migration_rules", REPAIR_INPUT, budget)));
+            tasks.addAll(
+                    Collections.nCopies(REPAIR_TASK_COUNT, new HeuristicTask("migration_rules", REPAIR_INPUT, budget)));
         }
         return new RoundRequest(1, tasks, 0, 0);
     }
@@ -108,7 +107,8 @@ final class RuleMigration implements MigrationPhase {
         PlanRecord relaxed = readPlans(state.getRelaxedState()).selectPlan();
         return selected.getHostCount() > Math.max(relaxed.getHostCount(), incumbent.objective())
                 || selected.getObstacleValue() > relaxed.getObstacleValue()
-                || (!readPlans(state).isWithinLimit(selected) && readPlans(state).isWithinLimit(relaxed))
+                || (!readPlans(state).isWithinLimit(selected)
+                        && readPlans(state).isWithinLimit(relaxed))
                 || Effort.isLargeGap(PlanGoal.computeMoveCost(selected), PlanGoal.computeMoveCost(relaxed));
     }
 
@@ -170,9 +170,11 @@ final class RuleMigration implements MigrationPhase {
                     .mergeResults(relaxState(state, parsed), relaxedResults)
                     .content()));
         }
-        MigrationState merged = completeState(createGate(state.incumbent(), plans.writePlans(next).build(), 0), next);
+        MigrationState merged = completeState(
+                createGate(state.incumbent(), plans.writePlans(next).build(), 0), next);
         PlanRecord selected = readPlans(merged).selectPlan();
-        boolean isStalled = relaxedResults.isEmpty() && !isMuchBetter(selected, readPlans(parsed).selectPlan());
+        boolean isStalled = relaxedResults.isEmpty()
+                && !isMuchBetter(selected, readPlans(parsed).selectPlan());
         return new Solution(
                 selected.getMovesCount(),
                 merged.toBuilder()
@@ -243,8 +245,10 @@ final class RuleMigration implements MigrationPhase {
     }
 
     private SearchState relaxState(SearchState state, MigrationState parsed) {
-        Placement placement = RelaxedPlacements.relaxAssignment(instance, relaxedInstance, toAssignment(state.incumbent()));
-        // The relaxation's objective is no higher than the incumbent's. Its tasks still see whether the search has a gap.
+        Placement placement =
+                RelaxedPlacements.relaxAssignment(instance, relaxedInstance, toAssignment(state.incumbent()));
+        // The relaxation's objective is no higher than the incumbent's. Its tasks still see whether the search has a
+        // gap.
         int objective = placement.computeObjective(relaxedInstance);
         return new SearchState(
                 new Solution(objective, PackingRecords.toRecord(placement).toByteString()),

@@ -129,8 +129,8 @@ public final class Placement {
             throw new IllegalArgumentException("The placement is infeasible: " + violation + ".");
         });
         if (computeObjective(instance) != objective) {
-            throw new IllegalArgumentException("objective (" + objective
-                    + ") differs from the placement's objective (" + computeObjective(instance) + ").");
+            throw new IllegalArgumentException("objective (" + objective + ") differs from the placement's objective ("
+                    + computeObjective(instance) + ").");
         }
     }
 

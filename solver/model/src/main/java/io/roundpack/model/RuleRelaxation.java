@@ -80,7 +80,9 @@ public final class RuleRelaxation {
         long[] headrooms = computeMaxHeadrooms();
         // An assignment without an added host has at least this many active hosts that it could replace by another.
         int optionalCount = restartHostCount - countRequiredHosts();
-        Optional<VirtualItem> standby = optionalCount > 0 && !supply.hasCosts() && Arrays.stream(headrooms).allMatch(room -> room == 0)
+        Optional<VirtualItem> standby = optionalCount > 0
+                        && !supply.hasCosts()
+                        && Arrays.stream(headrooms).allMatch(room -> room == 0)
                 ? createStandby()
                 : Optional.empty();
         if (standby.isPresent() && items.size() >= optionalCount) {

@@ -1,6 +1,5 @@
 package io.roundpack.packing;
 
-import io.roundpack.packing.rules.RuleProblem;
 import com.google.common.base.Suppliers;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
@@ -13,6 +12,7 @@ import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.node.RootTypes;
 import io.roundpack.packing.node.SeededRandom;
+import io.roundpack.packing.rules.RuleProblem;
 import io.roundpack.packing.strategy.SlotAllocator;
 import io.roundpack.packing.strategy.Strategy;
 import io.roundpack.packing.strategy.TaskContext;

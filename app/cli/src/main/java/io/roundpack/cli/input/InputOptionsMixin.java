@@ -67,6 +67,13 @@ public final class InputOptionsMixin {
             description = "Keeps at least N hosts of each cluster on, with or without VMs (default: 0).")
     private int minHostCount;
 
+    @Option(
+            names = "--tolerate-failures",
+            paramLabel = "0|1",
+            description =
+                    "With 1, the VMs of any one host can restart on the others, apart from pinned ones (default: 0).")
+    private int toleratedFailureCount;
+
     @Mixin
     private ReadOptionsMixin reading = new ReadOptionsMixin();
 
@@ -84,7 +91,7 @@ public final class InputOptionsMixin {
                 parsePairs("--headroom", headroom),
                 spareHostCount,
                 minHostCount,
-                0,
+                toleratedFailureCount,
                 decimalMark,
                 reading.toReadOptions());
     }

@@ -113,7 +113,10 @@ public final class Aliases {
                     Values.POLICY),
             createAlias("(possible|allowed|permitted)(hosts?|nodes?|owners?(nodes)?)", "allowed_hosts"),
             createAlias(
-                    ".*antiaff?init.*|(spread|replica|failover|separation|redundancy|aa)groups?|(ha|failover)pair|availabilitysets?(names?)?|(keep)?(apart|separate)(from)?|conflicts?(with|groups?)?",
+                    "(rack|domain|topology)spread(groups?)?|(rack|domain)antiaff?inity(groups?)?|spreadgroups",
+                    "spread_group"),
+            createAlias(
+                    ".*antiaff?init.*|(replica|failover|separation|redundancy|aa)groups?|(ha|failover)pair|availabilitysets?(names?)?|(keep)?(apart|separate)(from)?|conflicts?(with|groups?)?",
                     "anti_affinity_group"),
             createAlias(
                     "(cf|custom|vm)?affinity(group|rule)(name)?s?|colocat.*|(keep)?together(with)?", "affinity_group"),
@@ -255,6 +258,10 @@ public final class Aliases {
         return PLATFORMS.stream()
                 .filter(platform -> platform.matcher(text).find())
                 .findFirst();
+    }
+
+    static boolean isFailureDomainHeader(String header) {
+        return simplifyText(header).matches("(rack|enclosure|chassis|(failure|fault)domain)" + IDENTIFIER);
     }
 
     /** Returns whether a column with this header names sites, or racks within one. */

@@ -39,7 +39,6 @@ record ColumnDoubts(SuggestedFields fields) {
 
     private static final Pattern IDENTIFIER =
             Pattern.compile(".*(id|no|number|seq|item|index|year|vlan|price|cost|version|rack|ip|ipv4|mask|date)");
-    private static final Pattern FAILURE_DOMAIN = Pattern.compile("rack|enclosure|chassis|(failure|fault)domain");
     private static final Pattern USAGE =
             Pattern.compile(".*(used|usage|free|util|percent|pct|load|speed|hz|model|type|socket|thread|slot|per).*");
     private static final Pattern GUEST =
@@ -54,11 +53,12 @@ record ColumnDoubts(SuggestedFields fields) {
         }
         if (column.table() == TableKind.HOSTS
                 && column.texts().size() > 1
-                && FAILURE_DOMAIN.matcher(simplifyText(column.header())).matches()
+                && Aliases.isFailureDomainHeader(column.header())
+                && !fields.hasField(TableKind.HOSTS, "failure_domain")
                 && fields.listTexts(TableKind.VMS, "anti_affinity_group").stream()
                         .anyMatch(group -> !group.isEmpty())) {
             return Optional.of(
-                    "anti-affinity separates hosts only, so a group may end in one of these. Give its VMs allowed_hosts.");
+                    "anti-affinity separates hosts only, so a group may end in one of these. To separate them too, map this to failure_domain and the groups to spread_group.");
         }
         if (continuesColumn(column)) {
             return Optional.of("it has no header, and may continue the column before it. Join the two.");

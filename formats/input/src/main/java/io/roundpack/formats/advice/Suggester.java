@@ -76,7 +76,7 @@ public final class Suggester {
         // The columns that identify rows come first, because other suggestions depend on them.
         columns.stream()
                 .sorted(Comparator.comparing(
-                        column -> !Aliases.findField(column).matches("name|current_host|cluster")))
+                        column -> !Aliases.findField(column).matches("name|current_host|cluster|spread_group")))
                 .forEach(column -> suggestColumn(column, resourceByColumn.get(column)));
         ListMultimap<Map.Entry<TableKind, BoundColumn>, String> textsByColumn = LinkedListMultimap.create();
         for (Undeclared.Entry entry : undeclared.listEntries()) {
@@ -127,6 +127,8 @@ public final class Suggester {
                         .isPresent()) {
             // PowerCLI's NumCpu counts the cores of all sockets.
             suggestions.addMapping(column, ColumnSchema.IGNORE);
+        } else if (needsFailureDomain(column)) {
+            suggestions.addMapping(column, "failure_domain");
         } else if (field.matches("|pinned|tags|" + Aliases.REVIEW)
                 && !Aliases.isLocationHeader(column.header())
                 && isSharedLabel(column)) {
@@ -151,6 +153,17 @@ public final class Suggester {
         } else {
             suggestions.addMapping(column, field);
         }
+    }
+
+    /** Of several such columns, only the user knows which one the spread groups refer to. */
+    private boolean needsFailureDomain(Undeclared.Column column) {
+        return fields.hasField(TableKind.VMS, "spread_group")
+                && !fields.hasField(TableKind.HOSTS, "failure_domain")
+                && columns.stream()
+                        .filter(other ->
+                                other.table() == TableKind.HOSTS && Aliases.isFailureDomainHeader(other.header()))
+                        .toList()
+                        .equals(List.of(column));
     }
 
     /** A filter declares its column, unless the column has a further meaning for the rows that remain. */

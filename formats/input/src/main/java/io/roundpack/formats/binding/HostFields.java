@@ -19,6 +19,7 @@ public final class HostFields {
     public static final Field VCENTER = Field.createText("vcenter");
     public static final Field STANDALONE = Field.createFlag("standalone");
     public static final Field KEEP_ON = Field.createFlag("keep_on");
+    public static final Field FAILURE_DOMAIN = Field.createText("failure_domain");
     public static final Field LABELS = Field.createRepeatable("labels");
     public static final Field LABEL = Field.createRepeatable("label").requireDeclaration();
     public static final Field UNIFORM = Field.createRepeatable("uniform").requireDeclaration();
@@ -46,6 +47,7 @@ public final class HostFields {
     public static final List<Field> ATTRIBUTE_FIELDS = List.of(
             STANDALONE,
             KEEP_ON,
+            FAILURE_DOMAIN,
             LABELS,
             LABEL,
             UNCHECKED_CELLS,

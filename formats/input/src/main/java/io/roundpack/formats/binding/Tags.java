@@ -22,7 +22,8 @@ public final class Tags {
             VmFields.PINNED.name(),
             VmFields.PINNED_HOST.name(),
             VmFields.AFFINITY_GROUP.name(),
-            VmFields.ANTI_AFFINITY_GROUP.name());
+            VmFields.ANTI_AFFINITY_GROUP.name(),
+            VmFields.SPREAD_GROUP.name());
 
     /** Also accepts the colon and the quotes of JSON. */
     private static final Pattern ASSIGNMENT = Pattern.compile("[\"']?\\s*+[=:]\\s*+[\"']?");

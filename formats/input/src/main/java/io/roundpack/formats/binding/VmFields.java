@@ -30,6 +30,7 @@ public final class VmFields {
     public static final Field PINNED_HOST = Field.createRepeatable("pinned_host");
     public static final Field AFFINITY_GROUP = Field.createRepeatable("affinity_group");
     public static final Field ANTI_AFFINITY_GROUP = Field.createRepeatable("anti_affinity_group");
+    public static final Field SPREAD_GROUP = Field.createRepeatable("spread_group");
     public static final Field REQUIRED_LABELS = Field.createRepeatable("required_labels");
     public static final Field ALLOWED_HOSTS = Field.createRepeatable("allowed_hosts");
     public static final Field FAULT_TOLERANT = Field.createFlag("fault_tolerant");
@@ -51,6 +52,7 @@ public final class VmFields {
             PINNED_HOST,
             AFFINITY_GROUP,
             ANTI_AFFINITY_GROUP,
+            SPREAD_GROUP,
             REQUIRED_LABELS,
             ALLOWED_HOSTS,
             FAULT_TOLERANT,

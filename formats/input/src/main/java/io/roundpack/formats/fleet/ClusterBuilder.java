@@ -87,8 +87,9 @@ final class ClusterBuilder {
         inventory.replaceAll(
                 host -> excludedVms.containsKey(host.name()) ? host.withState(Host.State.UNAVAILABLE) : host);
         List<BigDecimal> noDemands = Collections.nCopies(columns.size(), BigDecimal.ZERO);
-        excludedVms.forEach((host, hostVms) -> hostVms.forEach(vm ->
-                unplannedVms.add(new UnplannedVm(vm.name(), vm.row(), UnplannedVm.Kind.IMMOVABLE, host, noDemands))));
+        excludedVms.forEach((host, hostVms) -> hostVms.forEach(
+                vm -> unplannedVms.add(new UnplannedVm(vm.name(), vm.row(), UnplannedVm.Kind.IMMOVABLE, host, noDemands)
+                        .withSpreadGroups(vm.spreadGroups()))));
         unplannedVms.sort(Comparator.comparingInt(UnplannedVm::row));
         vms.removeIf(vm -> roles.isExcluded(vm.row()) && excludedVms.containsKey(vm.currentHost()));
         checkAffinityGroups(Iterables.concat(excludedVms.values()));

@@ -63,6 +63,7 @@ public record FleetBuilder(
         List<SkippedCluster> skippedClusters = new ArrayList<>();
         HostRecords records = new HostRecords(listedRecords, clusters, unplannedVms);
         Map<Optional<String>, List<HostRecord>> recordsByCluster = new LinkedHashMap<>();
+        SharedSpreadGroups spreadGroups = new SharedSpreadGroups(vmsByCluster, clusters);
         for (Optional<String> cluster : names) {
             List<Vm> vms = vmsByCluster.getOrDefault(cluster, List.of());
             List<Host> hosts = clusters.listHosts(cluster);
@@ -86,6 +87,7 @@ public record FleetBuilder(
                             "cluster " + quoteText(cluster.orElse(""))
                                     + " has no host. Check its name, and list its hosts with --hosts.");
                 }
+                spreadGroups.checkCluster(cluster);
                 List<UnplannedVm> hostVms = unplannedVms.stream()
                         .filter(vm -> hostNames.contains(vm.host()))
                         .map(vm -> vm.withHostRules(

@@ -157,7 +157,7 @@ public final class TableReader {
                                 List.of(),
                                 rule.requiredLabels(),
                                 rule.allowedHosts(),
-                                Set.of()));
+                                rule.spreadGroups()));
             }
         }
         vmsByCluster.values().forEach(SizeLimits::checkGroupMemberships);

@@ -30,6 +30,7 @@ import io.roundpack.model.HostRecord;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.ReadOptions;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -105,6 +106,10 @@ final class HostsReader {
         List<Clusters.Location> locations = readLocations(rows, names);
         List<Optional<String>> clusters = Lists.transform(locations, Clusters.Location::formatKey);
         List<Host.State> states = readStates(rows);
+        List<Optional<String>> domains = table.readColumns(HostFields.FAILURE_DOMAIN).stream()
+                .findFirst()
+                .map(new LabelReader(reading, errors)::parseNames)
+                .orElse(Collections.nCopies(names.size(), Optional.empty()));
         List<HostVmCount> counts = HostVmCount.readCounts(rows, states, isEmpty);
         List<Integer> systemVmSizes = SystemVms.readSizes(rows, states, counts, vms);
         resources.readColumns(rows, states, isEmpty);
@@ -140,13 +145,14 @@ final class HostsReader {
             entries.add(new HostsFile.Entry(
                     "row " + row.number() + " of --hosts",
                     new Host(
-                            name,
-                            states.get(index),
-                            Lists.transform(
-                                    dimensions,
-                                    resource -> resource.capacities().get(index)),
-                            labels.get(index),
-                            keepOn.get(index)),
+                                    name,
+                                    states.get(index),
+                                    Lists.transform(
+                                            dimensions,
+                                            resource -> resource.capacities().get(index)),
+                                    labels.get(index),
+                                    keepOn.get(index))
+                            .withFailureDomain(domains.get(index).orElse("")),
                     locations.get(index),
                     count.count() > 0,
                     count));

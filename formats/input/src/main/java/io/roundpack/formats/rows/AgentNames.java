@@ -175,6 +175,7 @@ public final class AgentNames {
     private boolean endsWithReplica(List<Candidate> group) {
         int index = group.get(group.size() - 1).index;
         return rules.get(index).antiAffinityGroups().isEmpty()
+                && rules.get(index).spreadGroups().isEmpty()
                 && columns.stream()
                         .allMatch(column -> column.demands()
                                 .get(index)

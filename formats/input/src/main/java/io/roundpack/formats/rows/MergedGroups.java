@@ -44,7 +44,9 @@ public final class MergedGroups {
                 .collect(toSet());
         List<Cell> names = binding.readNames(table);
         for (BoundColumn column : Iterables.concat(
-                binding.listColumns(VmFields.AFFINITY_GROUP), binding.listColumns(VmFields.ANTI_AFFINITY_GROUP))) {
+                binding.listColumns(VmFields.AFFINITY_GROUP),
+                binding.listColumns(VmFields.ANTI_AFFINITY_GROUP),
+                binding.listColumns(VmFields.SPREAD_GROUP))) {
             findMergedCells(column.readCells(table), names, copiedRows, options)
                     .forEach(cell -> errors.addError(cell.createError(
                             "may stand for the group above it, since no group has two rows. Fill in the groups, or pass"

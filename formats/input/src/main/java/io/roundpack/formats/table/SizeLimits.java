@@ -71,8 +71,10 @@ public final class SizeLimits {
     }
 
     public static void checkGroupMemberships(List<Vm> vms) {
-        long count =
-                vms.stream().mapToLong(vm -> vm.antiAffinityGroups().size()).sum();
+        long count = vms.stream()
+                .mapToLong(vm -> (long) vm.antiAffinityGroups().size()
+                        + vm.spreadGroups().size())
+                .sum();
         if (count > MAX_GROUP_MEMBERSHIP_COUNT) {
             throw new BadInputException("the sizes of the anti-affinity groups sum to " + count
                     + ", which exceeds the limit of " + MAX_GROUP_MEMBERSHIP_COUNT

@@ -52,7 +52,8 @@ public final class RuleReader {
             List<String> antiAffinityGroups,
             boolean pinned,
             Set<String> requiredLabels,
-            Set<String> allowedHosts) {}
+            Set<String> allowedHosts,
+            Set<String> spreadGroups) {}
 
     private final Table table;
     private final Binding binding;
@@ -64,6 +65,7 @@ public final class RuleReader {
     // All by index among the rows.
     private final SetMultimap<Integer, String> affinityGroups = LinkedHashMultimap.create();
     private final SetMultimap<Integer, String> antiAffinityGroups = LinkedHashMultimap.create();
+    private final SetMultimap<Integer, String> spreadGroups = LinkedHashMultimap.create();
     private final SetMultimap<Integer, String> requiredLabels = LinkedHashMultimap.create();
     private final Map<Integer, List<String>> allowedHosts = new HashMap<>();
     private final BitSet pinnedIndexes = new BitSet();
@@ -86,9 +88,11 @@ public final class RuleReader {
     Map<Integer, RowRules> readRules(IntFunction<SourceRules.Rules> sourceRules, Map<String, String> hostNamesByKey) {
         readGroups(VmFields.AFFINITY_GROUP, affinityGroups);
         readGroups(VmFields.ANTI_AFFINITY_GROUP, antiAffinityGroups);
+        readGroups(VmFields.SPREAD_GROUP, spreadGroups);
         binding.listColumns(VmFields.TAGS).forEach(this::readTags);
         checkSpellings(VmFields.AFFINITY_GROUP, affinityGroups);
         checkSpellings(VmFields.ANTI_AFFINITY_GROUP, antiAffinityGroups);
+        checkSpellings(VmFields.SPREAD_GROUP, spreadGroups);
         visitCells(VmFields.PINNED, (cell, index) -> {
             if (cell.text().equals("true")) {
                 pinRow(cell, index, /* requiredHost= */ null);
@@ -124,7 +128,8 @@ public final class RuleReader {
                             List.copyOf(antiAffinityGroups.get(index)),
                             pinnedIndexes.get(index) && hosts.get(index).isPresent(),
                             ImmutableSet.copyOf(requiredLabels.get(index)),
-                            ImmutableSet.copyOf(allowedHosts.getOrDefault(index, List.of()))));
+                            ImmutableSet.copyOf(allowedHosts.getOrDefault(index, List.of())),
+                            ImmutableSet.copyOf(spreadGroups.get(index))));
         }
         return rules;
     }
@@ -163,7 +168,7 @@ public final class RuleReader {
         for (BoundColumn column : binding.listColumns(field)) {
             List<Cell> cells = column.readCells(table);
             List<List<String>> groups =
-                    new LabelReader(options, errors).parseGroups(cells, field.equals(VmFields.ANTI_AFFINITY_GROUP));
+                    new LabelReader(options, errors).parseGroups(cells, !field.equals(VmFields.AFFINITY_GROUP));
             new PartnerGroups(names, options, errors).checkColumn(column.header(), cells, groups);
             for (int index = 0; index < groups.size(); index++) {
                 groupsByIndex.putAll(index, groups.get(index));
@@ -184,6 +189,7 @@ public final class RuleReader {
                         case "pinned_host" -> pinRow(cell, index, effect.argument());
                         case "affinity_group" -> affinityGroups.put(index, effect.argument());
                         case "anti_affinity_group" -> antiAffinityGroups.put(index, effect.argument());
+                        case "spread_group" -> spreadGroups.put(index, effect.argument());
                         default -> {}
                     }
                 }

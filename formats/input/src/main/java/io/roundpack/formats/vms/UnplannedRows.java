@@ -369,7 +369,8 @@ public final class UnplannedRows {
                                 isStopped && isPinned(vm.row()))
                         .withHostRules(
                                 isStopped ? getRules(vm.row()).requiredLabels() : Set.of(),
-                                isStopped ? getRules(vm.row()).allowedHosts() : Set.of()));
+                                isStopped ? getRules(vm.row()).allowedHosts() : Set.of())
+                        .withSpreadGroups(hasRules ? getRules(vm.row()).spreadGroups() : Set.of()));
             }
         }
         return result;

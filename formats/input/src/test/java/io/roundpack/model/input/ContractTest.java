@@ -64,7 +64,7 @@ class ContractTest {
             name,cpu,/a,1,spare => '' => column "column 3" of the VM table
             ,name,cpu/3,a,1 => '' => column "column 1" of the VM table
             name,cpu,memory/a,1,4 => '' => column "memory" of the VM table, for which no host has a capacity
-            name,cpu,spread_group/a,1,db => '' => column "spread_group"
+            name,cpu,replica_group/a,1,db => '' => column "replica_group"
             name,cpu,vCPUs/a,1,1 => vms: {vCPUs: cpu} => column "cpu" of the VM table
             name,cpu,state/a,1,running/b,1,poweredOff => '' => values in column "state" of the VM table: "poweredOff"
             name,cpu,current_host,pinned/a,1,h1,maybe => '' => values in column "pinned" of the VM table: "maybe"

@@ -36,16 +36,7 @@ class HostsTableTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {
-                "licence",
-                "enclosure",
-                "hosttags",
-                "power_on_mode",
-                "quorum_votes",
-                "Status",
-                "Cores",
-                "failure_domain"
-            })
+            strings = {"licence", "enclosure", "hosttags", "power_on_mode", "quorum_votes", "Status", "Cores", "rack"})
     void undeclaredColumnIsRefusedUntilItIsIgnored(String header) throws IOException {
         String hosts = "name," + header + " / h1,sample / h2,";
 

@@ -66,6 +66,9 @@ public final class SchemaTree {
         if (policy.spareHosts() != null) {
             tree.put("spare_hosts", policy.spareHosts().toString());
         }
+        if (policy.toleratedFailures() != null) {
+            tree.put("tolerate_failures", policy.toleratedFailures().toString());
+        }
         return tree;
     }
 
@@ -119,13 +122,13 @@ public final class SchemaTree {
     }
 
     private static ClusterPolicy parsePolicy(Node policy) {
-        policy.checkKeys("overcommit", "headroom", "min_hosts", "spare_hosts");
+        policy.checkKeys("overcommit", "headroom", "min_hosts", "spare_hosts", "tolerate_failures");
         return new ClusterPolicy(
                 policy.getChild("overcommit").getTextMap(),
                 policy.getChild("headroom").getTextMap(),
                 policy.getChild("min_hosts").findCount(),
                 policy.getChild("spare_hosts").findCount(),
-                null);
+                policy.getChild("tolerate_failures").findCount());
     }
 
     /** A missing node has the empty text, which is also an empty mapping and an empty list. */

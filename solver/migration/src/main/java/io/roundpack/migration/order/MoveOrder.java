@@ -1,6 +1,5 @@
 package io.roundpack.migration.order;
 
-import java.util.HashSet;
 import com.google.common.primitives.Ints;
 import io.roundpack.migration.fleet.Fleet;
 import io.roundpack.migration.fleet.HostTable;
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 

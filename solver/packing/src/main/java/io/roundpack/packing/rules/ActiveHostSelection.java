@@ -57,7 +57,8 @@ public final class ActiveHostSelection {
                 .limit(MAX_RESTRICTION_COUNT)
                 .forEachOrdered(restriction -> addRows(restriction, hosts, rows));
         shares = new double[hostByType.length][];
-        Arrays.setAll(shares, type -> rows.stream().mapToDouble(row -> row[type]).toArray());
+        Arrays.setAll(
+                shares, type -> rows.stream().mapToDouble(row -> row[type]).toArray());
     }
 
     /** @param hosts one of each type */
@@ -101,7 +102,12 @@ public final class ActiveHostSelection {
      * @param exchangeCount the further hosts that leave and are replaced
      */
     public int[] selectHosts(
-            int[] hosts, int[] hostByItem, int maxObjective, int exchangeCount, SeededRandom random, WorkBudget budget) {
+            int[] hosts,
+            int[] hostByItem,
+            int maxObjective,
+            int exchangeCount,
+            SeededRandom random,
+            WorkBudget budget) {
         int existingCost = Arrays.stream(model.existingHosts).map(this::getCost).sum();
         int addedCount = (maxObjective - existingCost) / getCost(model.rules.getListedCount());
         double[] loads = new double[Arrays.stream(hosts).reduce(model.rules.getListedCount(), Math::max) + 1];
@@ -117,7 +123,8 @@ public final class ActiveHostSelection {
                     .sorted(Comparator.comparingDouble(host -> -loads[host]))
                     .mapToInt(Integer::intValue);
             IntStream candidates = IntStream.concat(
-                    addedHosts, IntStream.range(model.rules.getListedCount(), model.rules.getListedCount() + addedCount));
+                    addedHosts,
+                    IntStream.range(model.rules.getListedCount(), model.rules.getListedCount() + addedCount));
             return IntStream.concat(
                             Arrays.stream(model.existingHosts),
                             candidates.distinct().limit(addedCount))

@@ -84,7 +84,8 @@ final class DomainAssignment {
                 nextIndexes[type]++;
             }
             if (hostByPattern[pattern] == NO_HOST) {
-                assignPattern(pattern, nextIndexes[type] < hosts.size() ? hosts.get(nextIndexes[type]) : nextAddedHost++);
+                assignPattern(
+                        pattern, nextIndexes[type] < hosts.size() ? hosts.get(nextIndexes[type]) : nextAddedHost++);
             }
         }
     }

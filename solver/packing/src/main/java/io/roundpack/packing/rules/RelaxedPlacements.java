@@ -101,7 +101,8 @@ public final class RelaxedPlacements {
             }
         }
         OptionalInt freeHost = countedHosts.stream()
-                .filter(host -> acceptsItem(host, item) && fitsItem(residuals.computeIfAbsent(host, this::copyCapacities), item))
+                .filter(host -> acceptsItem(host, item)
+                        && fitsItem(residuals.computeIfAbsent(host, this::copyCapacities), item))
                 .findFirst();
         if (freeHost.isPresent()) {
             return freeHost.getAsInt();

@@ -70,7 +70,8 @@ public final class RuleProblem implements SearchProblem {
         model = Suppliers.memoize(() -> new RuleModel(
                 instance, origins, Arrays.stream(origins).map(host -> 1).toArray()));
         selection = Suppliers.memoize(() -> new ActiveHostSelection(model.get()));
-        relaxation = relaxationFactory.apply(RelaxedPlacements.relaxRecord(record, RuleRelaxation.relaxInstance(instance)));
+        relaxation =
+                relaxationFactory.apply(RelaxedPlacements.relaxRecord(record, RuleRelaxation.relaxInstance(instance)));
     }
 
     @Override
@@ -124,7 +125,8 @@ public final class RuleProblem implements SearchProblem {
         List<HeuristicTask> tasks = new ArrayList<>(request.heuristics());
         tasks.addAll(Collections.nCopies(
                 taskCount, new HeuristicTask(KIND_NAME, RuleTask.INPUT, Math.max(budget, limits.minBudget()))));
-        // The packing tree could close its nodes only with the relaxed solution's objective, which is below the incumbent's.
+        // The packing tree could close its nodes only with the relaxed solution's objective, which is below the
+        // incumbent's.
         return new RoundRequest(request.budget(), tasks, 0, request.boundTreeSlotCount());
     }
 
@@ -194,7 +196,8 @@ public final class RuleProblem implements SearchProblem {
             // Without an objective, the round counts as a change.
             next.setRelaxedSolution(toRecord(merged.incumbent())).clearObjective();
         }
-        return new SearchState(state.incumbent(), state.lowerBound(), next.build().toByteString());
+        return new SearchState(
+                state.incumbent(), state.lowerBound(), next.build().toByteString());
     }
 
     @Override
@@ -216,12 +219,17 @@ public final class RuleProblem implements SearchProblem {
                 .setRelaxedSolution(toRecord(relaxed.incumbent()))
                 .setObjective(state.incumbent().objective())
                 .setLowerBound(state.lowerBound());
-        if (!hasImproved && next.getObjective() == hints.getObjective() && state.lowerBound() == hints.getLowerBound()) {
+        if (!hasImproved
+                && next.getObjective() == hints.getObjective()
+                && state.lowerBound() == hints.getLowerBound()) {
             next.setStalledRoundCount(hints.getStalledRoundCount() + Long.signum(parsed.getWork()))
                     .setStalledWork(hints.getStalledWork() + parsed.getWork());
         }
         return new RoundConclusion(
-                next.build().toByteString(), conclusion.openedTrees(), conclusion.abandonedTrees(), conclusion.estimates());
+                next.build().toByteString(),
+                conclusion.openedTrees(),
+                conclusion.abandonedTrees(),
+                conclusion.estimates());
     }
 
     /** After an upgrade has dropped the hints, the relaxation starts anew. */

@@ -66,8 +66,9 @@ final class RuleSearch {
         for (int attempt = 0; objective > target && !budget.isExhausted(); attempt++) {
             int maxObjective = Math.max(target, objective - step);
             WorkBudget slice = budget.createSlice((long) attemptWork);
-            Optional<HostAssignment> repaired =
-                    attempt % 2 == 0 ? repairRelaxed(relaxed, maxObjective, attempt, slice) : emptyHosts(maxObjective, slice);
+            Optional<HostAssignment> repaired = attempt % 2 == 0
+                    ? repairRelaxed(relaxed, maxObjective, attempt, slice)
+                    : emptyHosts(maxObjective, slice);
             int startObjective = objective;
             repaired.ifPresent(this::offerAssignment);
             if (objective < startObjective) {
@@ -87,7 +88,8 @@ final class RuleSearch {
         return domains;
     }
 
-    private Optional<HostAssignment> repairRelaxed(Placement relaxed, int maxObjective, int attempt, WorkBudget budget) {
+    private Optional<HostAssignment> repairRelaxed(
+            Placement relaxed, int maxObjective, int attempt, WorkBudget budget) {
         DomainAssignment domains = assignDomains(relaxed, budget);
         return repairOnHosts(
                 new HostAssignment(domains.listItemHosts(), new int[0]),

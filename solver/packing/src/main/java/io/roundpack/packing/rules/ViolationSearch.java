@@ -129,7 +129,8 @@ final class ViolationSearch {
                     changed.add(layout.getHost(bestTarget));
                 }
             }
-            violated = listViolatedHosts(scansAll ? layout.hosts : changed.stream().distinct().toList());
+            violated = listViolatedHosts(
+                    scansAll ? layout.hosts : changed.stream().distinct().toList());
         }
         chargeWork(budget);
         return true;

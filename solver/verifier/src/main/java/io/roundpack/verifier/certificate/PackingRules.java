@@ -1,6 +1,5 @@
 package io.roundpack.verifier.certificate;
 
-import io.roundpack.model.RuleRelaxation;
 import static io.roundpack.verifier.VerificationException.checkCondition;
 import static io.roundpack.verifier.VerificationException.checkValue;
 
@@ -14,6 +13,7 @@ import com.google.protobuf.Parser;
 import io.roundpack.model.Instance;
 import io.roundpack.model.PackingRecords;
 import io.roundpack.model.Placement;
+import io.roundpack.model.RuleRelaxation;
 import io.roundpack.records.ledger.NodeCertificate;
 import io.roundpack.records.packing.BoundCertificate;
 import io.roundpack.records.packing.PlacementRecord;

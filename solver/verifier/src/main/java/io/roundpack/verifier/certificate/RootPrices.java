@@ -1,10 +1,10 @@
 package io.roundpack.verifier.certificate;
 
-import io.roundpack.model.RuleRelaxation;
 import com.fasterxml.jackson.jr.ob.JSON;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.primitives.Ints;
 import io.roundpack.model.Instance;
+import io.roundpack.model.RuleRelaxation;
 import io.roundpack.records.ledger.NodeCertificate;
 import io.roundpack.records.packing.BoundCertificate;
 import io.roundpack.records.packing.HostTypeArgument;

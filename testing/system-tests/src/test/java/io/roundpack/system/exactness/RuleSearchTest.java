@@ -40,10 +40,10 @@ class RuleSearchTest {
                     .as("seed %d", seed)
                     .isLessThanOrEqualTo(optimum.computeObjective(instance));
             if (relaxation.getItemCount() <= 8) {
-                strongerCount +=
-                        BruteForce.computeOptimum(relaxation) > BruteForce.computeOptimum(instance.withoutFailureRules())
-                                ? 1
-                                : 0;
+                strongerCount += BruteForce.computeOptimum(relaxation)
+                                > BruteForce.computeOptimum(instance.withoutFailureRules())
+                        ? 1
+                        : 0;
             }
         }
         assertThat(strongerCount).isGreaterThan(trialCount / 5);
