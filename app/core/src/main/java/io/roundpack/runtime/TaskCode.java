@@ -5,6 +5,8 @@ import com.google.common.io.Resources;
 import io.roundpack.engine.SearchTaskFunction;
 import io.roundpack.migration.MigrationProblem;
 import io.roundpack.packing.PackingProblem;
+import io.roundpack.packing.region.ShardTask;
+import io.roundpack.search.StandaloneFunction;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.module.ModuleDescriptor;
@@ -57,7 +59,8 @@ public final class TaskCode {
 
     public static SearchTaskFunction createTaskFunction() {
         return new SearchTaskFunction(
-                VERSION, PackingProblem::parse, VerifierChecks::parseProblem, MigrationProblem::parse);
+                        VERSION, PackingProblem::parse, VerifierChecks::parseProblem, MigrationProblem::parse)
+                .withStandaloneFunctions(ShardTask::runTask, StandaloneFunction.UNSUPPORTED);
     }
 
     private static String computeVersion() {

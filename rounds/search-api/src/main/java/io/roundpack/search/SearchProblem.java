@@ -36,7 +36,7 @@ public interface SearchProblem {
      * Merges the outputs of a round's complete standalone tasks, of which there is at least one. Any subset of the planned
      * tasks may be complete.
      *
-     * @param state the best solution of the other tasks, with the bound and the hints that the round started from
+     * @param state that from which the round was planned
      * @param outputs in task order
      * @return a solution that is at least as good, and the hints for {@link #concludeRound}. Its bound is ignored.
      */

@@ -12,11 +12,15 @@ import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.node.RootTypes;
 import io.roundpack.packing.node.SeededRandom;
+import io.roundpack.packing.region.ShardTasks;
 import io.roundpack.packing.rules.RuleProblem;
+import io.roundpack.packing.strategy.PlanningContext;
+import io.roundpack.packing.strategy.Rule;
 import io.roundpack.packing.strategy.SlotAllocator;
 import io.roundpack.packing.strategy.Strategy;
 import io.roundpack.packing.strategy.TaskContext;
 import io.roundpack.packing.tasks.Escalation;
+import io.roundpack.packing.tasks.RegionRules;
 import io.roundpack.records.packing.BoundCertificate;
 import io.roundpack.records.packing.PlacementRecord;
 import io.roundpack.records.packing.ProblemRecord;
@@ -41,12 +45,19 @@ public final class PackingProblem implements SearchProblem {
     /** The root of a search that adds hosts to all existing ones. With identical hosts it equals the root. */
     private final PackingNode addingRoot;
 
+    private final ShardTasks shards;
+    private final List<Rule> rules;
+
     public PackingProblem(ProblemRecord record) {
         this.record = record;
         instance = PackingRecords.toInstance(record);
         rootTypes = new RootTypes(instance);
         addingRoot =
                 rootTypes.getNode().withHosts(rootTypes.getNode().getHosts().allowAddedHosts());
+        shards = new ShardTasks(record, instance);
+        rules = PlanningContext.isRegion(rootTypes.getNode(), record.getParameters())
+                ? RegionRules.createRules(shards)
+                : Escalation.RULES;
     }
 
     /** Creates the problem from a serialized {@link ProblemRecord}. */
@@ -108,6 +119,11 @@ public final class PackingProblem implements SearchProblem {
     }
 
     @Override
+    public SearchState mergeStandaloneOutputs(SearchState state, List<ByteString> outputs) {
+        return shards.mergeOutputs(state, parseHints(state), outputs);
+    }
+
+    @Override
     public RoundConclusion concludeRound(SearchState state, FrontierSummary frontier, ByteString summary) {
         TaskSummary parsed = parseSummary(summary);
         if (parsed.getAddsHosts() && !addsHosts(state)) {
@@ -130,7 +146,7 @@ public final class PackingProblem implements SearchProblem {
     }
 
     private Strategy createStrategy(boolean addsHosts) {
-        return new Strategy(getRoot(addsHosts), record.getParameters(), Escalation.RULES);
+        return new Strategy(getRoot(addsHosts), record.getParameters(), rules);
     }
 
     /** @param hosts a feasible placement without an empty host */

@@ -190,8 +190,7 @@ public final class RoundMerger {
         if (standaloneOutputs.isEmpty()) {
             return;
         }
-        SearchState merged = problem.mergeStandaloneOutputs(
-                new SearchState(incumbent, previous.search().lowerBound(), hints), standaloneOutputs);
+        SearchState merged = problem.mergeStandaloneOutputs(previous.search(), standaloneOutputs);
         hints = merged.hints();
         if (merged.incumbent().objective() < incumbent.objective()) {
             incumbent = merged.incumbent();

@@ -105,7 +105,7 @@ final class DiveNode {
     }
 
     /** Returns the fixed hosts followed by {@code patterns}, over root types. */
-    private List<Pattern> appendHosts(List<Pattern> patterns) {
+    List<Pattern> appendHosts(List<Pattern> patterns) {
         List<Pattern> hosts = new ArrayList<>(fixedHosts);
         for (Pattern pattern : patterns) {
             hosts.add(pattern.mapTypes(type -> rootTypes[type]));

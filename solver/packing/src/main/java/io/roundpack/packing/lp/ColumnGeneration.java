@@ -15,6 +15,8 @@ public final class ColumnGeneration {
     private static final int KEPT_COLUMNS_PER_TYPE = 8;
     private static final double MIN_COLUMN_DUAL_VALUE = 0.99;
     private static final int CENTER_UPDATE_COUNT = 12;
+    private static final int MAX_MOVE_COUNT = 10;
+    private static final double FINAL_STEP_SIZE = 0.001;
     private static final int COLUMN_COPY_WORK = 100;
     private static final long MAX_OVERRUN_WORK_PER_MOVE = 25_000;
 
@@ -71,6 +73,28 @@ public final class ColumnGeneration {
     public void runIteration(double stepSize, int moveCount, WorkBudget budget) {
         generateColumns(moveCount, budget);
         solveMaster(stepSize, CENTER_UPDATE_COUNT, budget);
+    }
+
+    /**
+     * Runs at least one iteration, with a falling step size, and returns their number. Small nodes stop before {@code budget} is
+     * exhausted.
+     *
+     * @param priorIterationCount the iterations behind the warm start
+     */
+    public int runIterations(double firstStepSize, int priorIterationCount, WorkBudget budget) {
+        int maxCount = 100 + node.getTypeCount();
+        double totalWork = Math.max(1, budget.getRemaining());
+        int count = 0;
+        do {
+            // Shifting dual value between resources needs large steps, and precise prices need small ones.
+            double progress = Math.max(1 - budget.getRemaining() / totalWork, (double) count / maxCount);
+            double stepSize = firstStepSize * StrictMath.pow(FINAL_STEP_SIZE / firstStepSize, progress * progress);
+            int iteration = priorIterationCount + count;
+            // While the columns are poor, long walks are wasted.
+            generateColumns(Math.min(MAX_MOVE_COUNT, 1 + iteration / 30), budget);
+            solveMaster(stepSize, Math.min(CENTER_UPDATE_COUNT, 8 + iteration / 10), budget);
+        } while (++count < maxCount && !budget.isExhausted());
+        return count;
     }
 
     /** Walks once for each type, from one of its columns drawn in proportion to their values. A pass may exceed {@code budget}, but skips its remaining walks once it has done so by several times its usual work. */

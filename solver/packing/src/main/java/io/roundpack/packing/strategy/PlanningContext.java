@@ -32,6 +32,15 @@ public record PlanningContext(
     /** An estimate that rose in its last round may rise by this many times as much again. */
     private static final double REMAINING_RISE_RATIO = 4;
 
+    /** Returns whether {@code root} is too large for the LP of one task, so that the search runs on shards. */
+    public static boolean isRegion(PackingNode root, SolverParameters parameters) {
+        return root.countItems() >= parameters.getMinRegionItemCount();
+    }
+
+    public boolean isRegion() {
+        return isRegion(root, parameters);
+    }
+
     public Phase getPhase() {
         return hints.getPhase();
     }
@@ -119,6 +128,9 @@ public record PlanningContext(
 
     /** Returns the work units per slot, unless a kind needs more. Heuristics limit the engine's, since their results wait. */
     long getRoundBudget() {
+        if (isRegion()) {
+            return Math.max(1, limits.minBudget());
+        }
         long budget = switch (getPhase()) {
             case OPENING -> Budgets.scaleLpBudget(root, parameters.getOpeningBudget());
             case RELAXATION, SEARCH ->

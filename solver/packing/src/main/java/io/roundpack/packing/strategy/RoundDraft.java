@@ -68,6 +68,12 @@ public final class RoundDraft {
         heuristicSlotCount++;
     }
 
+    /** Fills one slot with a task that reads only {@code task}'s input. */
+    public void addStandaloneTask(HeuristicTask task) {
+        heuristics.add(task);
+        heuristicSlotCount++;
+    }
+
     /** Makes the round nothing but the visit of one node of the main tree, so that it ends at once. */
     public void limitToOneNode() {
         hasOneNode = true;

@@ -26,7 +26,9 @@ final class SpeculativeWidth {
     /** Returns the slots that the work so far justifies, whether or not the search has stalled. */
     static int countEarnedSlots(PlanningContext context) {
         int slotCount = context.limits().slotCount();
-        if (context.hasSlowLaunches() || context.parameters().getUseAllWorkers()) {
+        if (context.hasSlowLaunches()
+                || context.isRegion()
+                || context.parameters().getUseAllWorkers()) {
             return slotCount;
         }
         double earnedCount = WORK_GROWTH * context.hints().getTotalWork() / context.getRoundBudget();

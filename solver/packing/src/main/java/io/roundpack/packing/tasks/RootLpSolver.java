@@ -14,7 +14,6 @@ import java.util.Optional;
 
 /** One task's copy of the shared root LP. */
 final class RootLpSolver {
-    private static final double FINAL_STEP_SIZE = 0.001;
     private static final double RESTART_STEP_SIZE = 0.25;
 
     /** An estimate below the volume shows that the prices lag far behind. */
@@ -23,8 +22,6 @@ final class RootLpSolver {
     private static final int MATURE_ITERATION_COUNT = 400;
 
     private static final double MATURE_STEP_SIZE = 0.02;
-    private static final int MAX_MOVE_COUNT = 10;
-    private static final int MAX_UPDATE_COUNT = 12;
     private static final int REPORTED_COLUMNS_PER_TYPE = 2;
 
     /** Each LP of a proof gets this many times the work of the one before. */
@@ -42,21 +39,7 @@ final class RootLpSolver {
 
     /** Runs column generation with a falling step size. Small instances stop before {@code budget} is exhausted. */
     void improveSolution(WorkBudget budget) {
-        int priorIterationCount = iterationCount;
-        int maxIterationCount = 100 + task.root.getTypeCount();
-        double firstStepSize = selectFirstStepSize();
-        double totalWork = Math.max(1, budget.getRemaining());
-        do {
-            // Shifting dual value between resources needs large steps, and precise prices need small ones.
-            double progress = Math.max(
-                    1 - budget.getRemaining() / totalWork,
-                    (double) (iterationCount - priorIterationCount) / maxIterationCount);
-            double stepSize = firstStepSize * StrictMath.pow(FINAL_STEP_SIZE / firstStepSize, progress * progress);
-            // While the columns are poor, long walks are wasted.
-            lp.generateColumns(Math.min(MAX_MOVE_COUNT, 1 + iterationCount / 30), budget);
-            lp.solveMaster(stepSize, Math.min(MAX_UPDATE_COUNT, 8 + iterationCount / 10), budget);
-            iterationCount++;
-        } while (!budget.isExhausted() && iterationCount - priorIterationCount < maxIterationCount);
+        iterationCount += lp.runIterations(selectFirstStepSize(), iterationCount, budget);
     }
 
     private double selectFirstStepSize() {

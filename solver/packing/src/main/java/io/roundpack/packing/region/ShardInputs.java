@@ -1,0 +1,70 @@
+package io.roundpack.packing.region;
+
+import io.roundpack.model.HostSupply;
+import io.roundpack.model.Instance;
+import io.roundpack.packing.hints.ShardInput;
+import io.roundpack.records.packing.ItemRecord;
+import io.roundpack.records.packing.ProblemRecord;
+import io.roundpack.records.packing.RestrictionRecord;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+
+/** Extracts a shard as a problem of its own, whose groups, restrictions and host types are renumbered. */
+final class ShardInputs {
+    private ShardInputs() {}
+
+    /** @param instance that of {@code record} */
+    static ShardInput.Builder createInput(
+            ProblemRecord record,
+            Instance instance,
+            List<PricedHost> hosts,
+            SortedMap<Integer, HostQuotas.Quota> quotas) {
+        ShardInput.Builder input = ShardInput.newBuilder()
+                .setPlacement(PricedHost.toRecord(hosts))
+                .addHostTypes(HostSupply.UNLIMITED_TYPE)
+                .addAllHostTypes(quotas.keySet());
+        ProblemRecord.Builder problem = ProblemRecord.newBuilder().addAllCapacities(record.getCapacitiesList());
+        quotas.forEach((type, quota) -> problem.addHostTypes(record.getHostTypes(type - 1).toBuilder()
+                .setMinCount(quota.minCount())
+                .setMaxCount(quota.maxCount())));
+        List<ItemRecord> items = input.getPlacement().getItemsList().stream()
+                .map(record::getItems)
+                .toList();
+        Map<Integer, Integer> sizeByGroup = new HashMap<>();
+        items.forEach(item -> item.getConflictGroupsList().forEach(group -> sizeByGroup.merge(group, 1, Integer::sum)));
+        Map<Integer, Integer> newIdByGroup = new HashMap<>();
+        Map<Integer, Integer> newIdByRestriction =
+                new HashMap<>(Map.of(HostSupply.UNRESTRICTED, HostSupply.UNRESTRICTED));
+        for (ItemRecord item : items) {
+            if (item.getConflictGroupsCount() == 0 && item.getRestriction() == HostSupply.UNRESTRICTED) {
+                problem.addItems(item);
+                continue;
+            }
+            ItemRecord.Builder copy = item.toBuilder().clearConflictGroups();
+            for (int group : item.getConflictGroupsList()) {
+                // A group with one member in the shard would only keep equal items from being one type.
+                if (sizeByGroup.getOrDefault(group, 0) > 1) {
+                    copy.addConflictGroups(newIdByGroup.computeIfAbsent(group, unused -> newIdByGroup.size()));
+                }
+            }
+            problem.addItems(copy.setRestriction(newIdByRestriction.computeIfAbsent(
+                    item.getRestriction(), restriction -> {
+                        problem.addRestrictions(selectHostTypes(instance.getHostSupply(), restriction, input));
+                        return problem.getRestrictionsCount();
+                    })));
+        }
+        return input.setProblem(problem);
+    }
+
+    private static RestrictionRecord selectHostTypes(HostSupply supply, int restriction, ShardInput.Builder input) {
+        RestrictionRecord.Builder selected = RestrictionRecord.newBuilder();
+        for (int type = 1; type < input.getHostTypesCount(); type++) {
+            if (supply.isTypeAllowed(restriction, input.getHostTypes(type))) {
+                selected.addHostTypes(type);
+            }
+        }
+        return selected.build();
+    }
+}

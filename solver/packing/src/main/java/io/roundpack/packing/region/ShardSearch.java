@@ -1,0 +1,154 @@
+package io.roundpack.packing.region;
+
+import com.google.common.primitives.Doubles;
+import io.roundpack.model.HostSupply;
+import io.roundpack.packing.dive.PacedDive;
+import io.roundpack.packing.local.LocalSearch;
+import io.roundpack.packing.lp.ColumnGeneration;
+import io.roundpack.packing.lp.WarmStart;
+import io.roundpack.packing.node.AvailableHosts;
+import io.roundpack.packing.node.PackingNode;
+import io.roundpack.packing.node.Pattern;
+import io.roundpack.packing.node.SeededRandom;
+import io.roundpack.packing.node.VolumeBound;
+import io.roundpack.search.WorkBudget;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Places the items of one shard anew, and prices them. A new placement with as many hosts replaces the old one too: a dive leaves
+ * the fraction of a host that it has gained in its last hosts, whose waste then takes them to a shard with those of other dives.
+ */
+final class ShardSearch {
+    /** From this number of items per host on, local search beats the LP. */
+    private static final double MIN_LOCAL_SEARCH_PATTERN_SIZE = 14;
+
+    /** With less, as before a deadline, the LP is too rough for a dive. */
+    private static final long MIN_LP_WORK_PER_TYPE = 60_000;
+
+    private static final double LP_BUDGET_SHARE = 0.35;
+    private static final double COLD_STEP_SIZE = 0.25;
+    private static final double WARM_STEP_SIZE = 0.05;
+
+    /** The prices of earlier shards count as this many iterations. */
+    private static final int WARM_ITERATION_COUNT = 90;
+
+    private static final int COLUMNS_PER_TYPE = 8;
+
+    /** Without an LP, the price of a dimension grows with this power of its total demand. */
+    private static final int VOLUME_EXPONENT = 16;
+
+    private final PackingNode node;
+    private final SeededRandom random;
+    private List<Pattern> hosts;
+    private double[] prices;
+    private double[] thresholds;
+    private double estimate;
+
+    /** @param start a feasible placement of {@code root} */
+    ShardSearch(PackingNode root, List<Pattern> start, SeededRandom random) {
+        boolean addsHosts =
+                root.hasHostTypes() && start.stream().anyMatch(host -> host.getHostType() == HostSupply.UNLIMITED_TYPE);
+        node = addsHosts ? root.withHosts(root.getHosts().allowAddedHosts()) : root;
+        this.random = random;
+        hosts = start;
+        prices = new double[node.getTypeCount()];
+        thresholds = new double[node.getHosts().getTypeCount()];
+    }
+
+    /** @param startPrices by type, or empty */
+    void searchPlacement(double[] startPrices, WorkBudget budget) {
+        if (node.countItems() >= MIN_LOCAL_SEARCH_PATTERN_SIZE * hosts.size()
+                || budget.getRemaining() < MIN_LP_WORK_PER_TYPE * node.getTypeCount()) {
+            runLocalSearch(budget);
+            computeVolumePrices();
+            return;
+        }
+        WarmStart solution = solveLp(startPrices, budget.createSlice((long) (LP_BUDGET_SHARE * budget.getRemaining())));
+        prices = solution.copyPrices();
+        thresholds = solution.copyThresholds();
+        List<Pattern> dived = PacedDive.findPlacement(node, solution, random, budget);
+        if (computeObjective(dived) <= computeObjective(hosts)) {
+            hosts = dived;
+        }
+        estimate = solution.computeObjective(node);
+    }
+
+    private int computeObjective(List<Pattern> patterns) {
+        AvailableHosts available = node.getHosts();
+        return available.getSupply().computeObjective(available.countByType(patterns));
+    }
+
+    private void runLocalSearch(WorkBudget budget) {
+        LocalSearch.reduceHosts(node, hosts, VolumeBound.createCertificate(node).getBound(), random.nextLong(), budget)
+                .ifPresent(patterns -> hosts = patterns);
+    }
+
+    private void computeVolumePrices() {
+        double[] volumes = node.computeVolumes();
+        double maxVolume = Math.max(Double.MIN_NORMAL, Doubles.max(volumes));
+        double[] weights = Arrays.stream(volumes)
+                .map(volume -> StrictMath.pow(volume / maxVolume, VOLUME_EXPONENT))
+                .toArray();
+        double totalWeight = Math.max(1, Arrays.stream(weights).reduce(0, Double::sum));
+        for (int dimension = 0; dimension < weights.length; dimension++) {
+            double weight = weights[dimension] / totalWeight / node.getCapacity(dimension);
+            for (int type = 0; type < prices.length; type++) {
+                prices[type] += weight * node.getDemand(type, dimension);
+            }
+            for (int hostType = 0; hostType < thresholds.length; hostType++) {
+                thresholds[hostType] += weight * node.getHostCapacity(hostType, dimension);
+            }
+        }
+    }
+
+    private WarmStart solveLp(double[] startPrices, WorkBudget budget) {
+        boolean isWarm = startPrices.length > 0;
+        WarmStart start = (isWarm ? createWarmStart(startPrices) : WarmStart.createCold(node))
+                .withColumns(hosts.stream()
+                        .map(host -> new WarmStart.Column(host, 1))
+                        .toList());
+        ColumnGeneration lp = new ColumnGeneration(node, start, random);
+        lp.runIterations(isWarm ? WARM_STEP_SIZE : COLD_STEP_SIZE, isWarm ? WARM_ITERATION_COUNT : 0, budget);
+        return lp.createSnapshot(COLUMNS_PER_TYPE);
+    }
+
+    /** The threshold of a host type is the mean value of its hosts, which the last LPs had filled. */
+    private WarmStart createWarmStart(double[] startPrices) {
+        double[] startThresholds = WarmStart.createCold(node).copyThresholds();
+        int[] counts = node.getHosts().countByType(hosts);
+        double[] sums = new double[counts.length];
+        hosts.forEach(host -> sums[host.getHostType()] += sumPrices(host, startPrices));
+        for (int hostType = 1; hostType < counts.length; hostType++) {
+            if (counts[hostType] > 0) {
+                startThresholds[hostType] = sums[hostType] / counts[hostType];
+            }
+        }
+        return new WarmStart(List.of(), startPrices, startThresholds);
+    }
+
+    private static double sumPrices(Pattern host, double[] typePrices) {
+        double sum = 0;
+        for (int index = 0; index < host.size(); index++) {
+            sum += typePrices[host.getType(index)];
+        }
+        return sum;
+    }
+
+    /** Returns the best placement, which has no empty host. */
+    List<Pattern> getHosts() {
+        return hosts;
+    }
+
+    double getPrice(int type) {
+        return prices[type];
+    }
+
+    double computeWaste(Pattern host) {
+        return thresholds[host.getHostType()] - sumPrices(host, prices);
+    }
+
+    double getEstimate() {
+        return estimate;
+    }
+}

@@ -1,0 +1,110 @@
+package io.roundpack.system.exactness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roundpack.engine.RoundReport;
+import io.roundpack.engine.RunLimits;
+import io.roundpack.engine.RunOptions;
+import io.roundpack.engine.SearchTaskFunction;
+import io.roundpack.engine.plan.PlanningOptions;
+import io.roundpack.engine.testing.InProcessBackend;
+import io.roundpack.engine.testing.InProcessBackend.Faults;
+import io.roundpack.model.Instance;
+import io.roundpack.model.PackingRecords;
+import io.roundpack.records.packing.SolverParameters;
+import io.roundpack.runtime.TaskCode;
+import io.roundpack.store.InMemoryRunStore;
+import io.roundpack.verifier.ledger.LedgerAudit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Runs the search on shards on small instances, with shards of a few items. The audit checks every committed placement. */
+class RegionSearchTest {
+    private static final int SLOT_COUNT = 4;
+    private static final long CAPACITY = 1000;
+
+    @Test
+    void everyRoundIsFeasibleWhicheverShardsAreLost() throws Exception {
+        int improvedCount = 0;
+        for (int seed = 0; seed < 60; seed++) {
+            Random random = new Random(new SplittableRandom(seed).nextLong());
+            InstanceFamily family = InstanceFamily.values()[seed % InstanceFamily.values().length];
+            Instance instance = RandomSupplies.addHostSupply(family.generateInstance(random), random);
+
+            List<RoundReport> rounds = runRounds(
+                    instance, 1 + seed % 4, 3_000_000, new InMemoryRunStore(), 4, new Faults(seed, 0, 0.3, 0));
+
+            RoundReport last = rounds.get(rounds.size() - 1);
+            assertThat(BruteForce.computeOptimum(instance))
+                    .as("seed %d", seed)
+                    .isBetween(last.lowerBound(), last.incumbentObjective());
+            improvedCount += last.incumbentObjective() < rounds.get(0).incumbentObjective() ? 1 : 0;
+        }
+        assertThat(improvedCount).isPositive();
+    }
+
+    @Test
+    void laterRoundsGainWhatNoSingleShardCan() throws Exception {
+        List<RoundReport> rounds =
+                runRounds(createMeasuredInstance(), 50, 40_000_000, new InMemoryRunStore(), 8, Faults.NONE);
+
+        assertThat(rounds.get(1).incumbentObjective()).isLessThan(rounds.get(0).incumbentObjective());
+        assertThat(rounds.get(rounds.size() - 1).incumbentObjective())
+                .isLessThan(rounds.get(1).incumbentObjective());
+    }
+
+    @Test
+    void duplicatesAndANewDriverLeaveTheDigestsEqual() throws Exception {
+        Instance instance = createMeasuredInstance();
+        List<RoundReport> clean = runRounds(instance, 50, 20_000_000, new InMemoryRunStore(), 3, Faults.NONE);
+
+        InMemoryRunStore store = new InMemoryRunStore();
+        runRounds(instance, 50, 20_000_000, store, 2, new Faults(1, 0.5, 0, 0));
+        List<RoundReport> resumed = runRounds(instance, 50, 20_000_000, store, 3, Faults.NONE);
+
+        assertThat(resumed.get(resumed.size() - 1).stateDigest())
+                .isEqualTo(clean.get(3).stateDigest());
+    }
+
+    /** Every fourth item is in a conflict group of five. */
+    private static Instance createMeasuredInstance() {
+        Random random = new Random(1);
+        int itemCount = 300;
+        return new Instance(
+                new long[] {CAPACITY, CAPACITY, CAPACITY},
+                IntStream.range(0, itemCount)
+                        .mapToObj(item -> random.longs(3, 50, 550).toArray())
+                        .toArray(long[][]::new),
+                IntStream.range(0, itemCount)
+                        .mapToObj(item -> item % 4 == 0 ? new int[] {item / 20} : new int[0])
+                        .toArray(int[][]::new));
+    }
+
+    private static List<RoundReport> runRounds(
+            Instance instance, int shardItemCount, long budget, InMemoryRunStore store, int maxRound, Faults faults)
+            throws Exception {
+        SearchTaskFunction function = TaskCode.createTaskFunction();
+        List<RoundReport> rounds = new ArrayList<>();
+        new InProcessBackend(function, SLOT_COUNT, faults)
+                .createDriver(store)
+                .startRun(
+                        new RunOptions(
+                                PackingRecords.toRecord(instance).toBuilder()
+                                        .setParameters(SolverParameters.newBuilder()
+                                                .setMinRegionItemCount(1)
+                                                .setMinShardItemCount(shardItemCount))
+                                        .build()
+                                        .toByteString(),
+                                1,
+                                SLOT_COUNT,
+                                PlanningOptions.DEFAULT.withBudgetRange(budget, budget)),
+                        RunLimits.NONE.withMaxRound(maxRound),
+                        rounds::add);
+        LedgerAudit.auditRun(store);
+        return rounds;
+    }
+}
