@@ -60,6 +60,8 @@ def measure_instance(instance: Instance, options: RunOptions) -> Measurement:
     solve_arguments = ["solve", instance.path, "--output", run_directory, "--deadline", f"{options.deadline_seconds}s"]
     if host := instance.reference.get("host"):
         solve_arguments += ["--host", host]
+    if objective := instance.reference.get("minimize"):
+        solve_arguments += ["--minimize", objective]
     if time_series := instance.reference.get("time_series"):
         solve_arguments += ["--time-series", time_series]
     if failure_count := instance.reference.get("tolerate_failures"):

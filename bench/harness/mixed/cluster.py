@@ -10,6 +10,10 @@ from pathlib import Path
 
 # The number of random hosts among which a VM takes the least loaded.
 CANDIDATE_COUNT = 24
+BASE_WATTS = 100
+# For the smallest capacity of the first and of the second resource.
+SIZE_WATTS = (170, 80)
+EFFICIENCY_RANGE = (0.85, 1.15)
 
 
 @dataclass(eq=False)
@@ -18,6 +22,7 @@ class Host:
     name: str = ""
     labels: set[str] = field(default_factory=set)
     keep_on: bool = False
+    cost: int | None = None
     failure_domain: str = ""
 
     def __post_init__(self) -> None:
@@ -82,6 +87,20 @@ class Cluster:
             self.hosts.append(draw_host())
             capacities = sum_vectors([capacities, self.hosts[-1].capacities])
 
+    def assign_costs(self, rng: random.Random) -> None:
+        """Gives the hosts of each size their watts: a base, and a part in proportion to the first two resources."""
+        sizes = sorted({tuple(host.capacities) for host in self.hosts})
+        min_capacities = [min(column) for column in zip(*sizes)]
+        costs = {
+            size: round(
+                (BASE_WATTS + sum(watts * have / least for watts, have, least in zip(SIZE_WATTS, size, min_capacities)))
+                * rng.uniform(*EFFICIENCY_RANGE)
+            )
+            for size in sizes
+        }
+        for host in self.hosts:
+            host.cost = costs[tuple(host.capacities)]
+
     def spread_vms(self, draw_host: Callable[[], Host], rng: random.Random) -> None:
         """Gives each VM without one a current host, as a load balancer would. Adds a host if a VM fits on none."""
         max_capacities = list(self.find_max_capacities().values())
@@ -110,6 +129,7 @@ class Cluster:
             **dict(zip(self.resources, host.capacities)),
             "labels": ";".join(sorted(host.labels)),
             "keep_on": "true" if host.keep_on else "",
+            "cost": host.cost or "",
             "failure_domain": host.failure_domain,
         }
 

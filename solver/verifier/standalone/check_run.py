@@ -93,11 +93,40 @@ def list_open_hosts(instance):
     return list_host_states(instance).keys() - list_closed_hosts(instance)
 
 
-def get_policy_count(instance: dict, option: str) -> int:
-    """Returns min_hosts, spare_hosts or tolerate_failures. The schema's policy replaces the option."""
+def get_policy(instance: dict, option: str, default):
+    """Returns the value of an option, which the schema's policy for the cluster replaces."""
     source = instance["source"]
     policy = source["options"].get("schema", {}).get("clusters", {}).get(source.get("cluster"), {})
-    return int(policy.get(option, source["options"].get(option, 0)))
+    return policy.get(option, source["options"].get(option, default))
+
+
+def get_policy_count(instance: dict, option: str) -> int:
+    """Returns min_hosts, spare_hosts or tolerate_failures."""
+    return int(get_policy(instance, option, 0))
+
+
+class HostCosts:
+    """What each host adds to the objective: 1, or its cost. The certificates count in multiples of `unit`."""
+
+    def __init__(self, instance: dict) -> None:
+        self.is_minimized, open_hosts = get_policy(instance, "minimize", "hosts") == "cost", list_open_hosts(instance)
+        texts = {host["name"]: host["cost"] for host in instance.get("hosts", [])
+                 if self.is_minimized and host["name"] in open_hosts}
+        self.scale = 10 ** max((len(text.partition(".")[2]) for text in texts.values()), default=0)
+        self.cost_by_host = {host: Fraction(text) for host, text in texts.items()}
+        check_condition(all(cost > 0 for cost in self.cost_by_host.values()), "a host's cost is not positive")
+        scaled_costs = [int(cost * self.scale) for cost in self.cost_by_host.values()]
+        self.unit = Fraction(reduce(math.gcd, scaled_costs, 0) or 1, self.scale)
+        self.max_cost = max(self.cost_by_host.values(), default=Fraction(1))
+
+    def get_cost(self, host) -> Fraction:
+        """An added host costs as much as the most expensive one."""
+        return self.cost_by_host.get(host, self.max_cost)
+
+    def describe_bound(self, bound: int) -> str:
+        if self.is_minimized:
+            return f"The cost is at least {float(bound * self.unit):.15g}"
+        return f"At least {bound} hosts are needed"
 
 
 def list_real_resources(instance):
@@ -621,6 +650,7 @@ class HostTypes:
 
     def __init__(self, instance: dict) -> None:
         self.instance, self.rules, self.vms_by_item = instance, HostRules(instance), list_item_vms(instance)
+        self.costs = HostCosts(instance)
         self.demands = [list(map(sum, zip(*(vm["demands"] for vm in vms)))) for vms in self.vms_by_item]
         open_hosts, named_hosts = list_open_hosts(instance), [each["hosts"] for each in instance.get("host_types", [])]
         is_partition = not named_hosts or sorted(host for hosts in named_hosts for host in hosts) == sorted(open_hosts)
@@ -654,6 +684,8 @@ class HostTypes:
         host_types = range(len(self.capacities))
         factors = cut.get("multipliers") or cut.get("weights") or cut.get("item_prices") or []
         check_condition(min(factors, default=0) >= 0, f"a {cut['kind']} cut has a negative factor")
+        if cut["kind"] == "min_host_count":
+            return get_policy_count(self.instance, "min_hosts"), [1] * len(host_types)
         if cut["kind"] == "sum":
             terms = [earlier_cuts[index] for index in cut["cuts"]]
             thresholds = [weigh_values(factors, [term[1][index] for term in terms]) for index in host_types]
@@ -693,10 +725,11 @@ def weigh_values(weights, values):
     return sum(weight * value for weight, value in zip(weights, values))
 
 
-def check_host_counts(types, cuts, steps, max_count):
-    """Checks that no counts of the host types with a sum of at most `max_count` satisfy all cuts."""
+def check_host_counts(types, cuts, steps, max_objective):
+    """Checks that no counts of the host types with a cost of at most `max_objective` satisfy all cuts."""
     existing_types = types.hosts_by_type[1:]
-    root = [(0, max(0, max_count - sum(map(len, existing_types))))]
+    costs = [int(min(map(types.costs.get_cost, hosts)) / types.costs.unit) for hosts in types.hosts_by_type]
+    root = [(0, max(0, max_objective - weigh_values(costs[1:], map(len, existing_types))) // costs[0])]
     open_nodes = [root + [(len(types.required_hosts.intersection(hosts)), len(hosts)) for hosts in existing_types]]
     for step in steps:
         check_condition(open_nodes, "the steps continue after their last leaf")
@@ -707,20 +740,21 @@ def check_host_counts(types, cuts, steps, max_count):
             for child_range in ((count + 1, ranges[index][1]), (ranges[index][0], count)):
                 open_nodes.append([*ranges[:index], child_range, *ranges[index + 1:]])
             continue
-        free_count, max_sum = max_count - sum(lower for lower, _ in ranges), 0
-        if free_count >= 0:
+        free_cost, max_sum = max_objective - weigh_values(costs, [lower for lower, _ in ranges]), 0
+        if free_cost >= 0:
             total, thresholds = cuts[step["cut"]]
-            for threshold, (lower, upper) in sorted(zip(thresholds, ranges), reverse=True):
-                added_count = min(free_count, upper - lower)
-                free_count, max_sum = free_count - added_count, max_sum + threshold * (lower + added_count)
-            check_condition(max_sum < total, f"bound {max_count + 1} does not follow from cut {step['cut']}")
+            rates = map(Fraction, thresholds, costs)
+            for rate, cost, (lower, upper) in sorted(zip(rates, costs, ranges), reverse=True):
+                added_cost = min(free_cost, cost * (upper - lower))
+                free_cost, max_sum = free_cost - added_cost, max_sum + rate * (cost * lower + added_cost)
+            check_condition(max_sum < total, f"bound {max_objective + 1} does not follow from cut {step['cut']}")
     check_condition(not open_nodes, "the steps end with an open node")
 
 
 def check_host_type_bound(instance, certificate, rows):
     types, bound, cuts = HostTypes(instance), certificate["bound"], []
     if bound <= max(get_policy_count(instance, "min_hosts"), len(types.required_hosts)):
-        return f"At least {bound} hosts are needed: the rules keep that many on."
+        return f"{types.costs.describe_bound(bound)}: the rules keep that many on."
     host_by_name, items_by_host = dict(rows), defaultdict(set)
     for vm, item in zip(instance["vms"], instance["vm_items"]):
         items_by_host[host_by_name[vm["name"]]].add(item)
@@ -732,18 +766,31 @@ def check_host_type_bound(instance, certificate, rows):
             check_condition(value <= threshold, f"host {host!r} has the dual value {value}, above {threshold}")
     check_host_counts(types, cuts, certificate["steps"], bound - 1)
     if not any(cut.get("claims") for cut in certificate["host_cuts"]):
-        return f"At least {bound} hosts are needed: no fewer hosts have room for the VMs that they accept."
+        hosts = "cheaper" if types.costs.is_minimized else "fewer"
+        return f"{types.costs.describe_bound(bound)}: no {hosts} hosts have room for the VMs that they accept."
     return (
-        f"At least {bound} hosts are needed if no feasible pattern has a dual value above its host type's threshold.\n"
+        f"{types.costs.describe_bound(bound)} if no feasible pattern has a dual value above its host type's "
+        "threshold.\n"
         "Not checked: patterns that the placement does not use. `roundpack verify --full` searches them all."
     )
 
 
-def check_result(result, host_count, is_complete=True):
-    gap = host_count - result["lower_bound"]
+def check_cost(directory, instance, result, costs: HostCosts) -> int:
+    """Checks the cost of the hosts that hosts.csv keeps on, without the spares, and returns the gap."""
+    on_hosts = [host for host, action in read_rows(directory / "hosts.csv") if action in ("keep", "power_on", "add")]
+    cost = sum(map(costs.get_cost, on_hosts[:result["hosts"]]))
+    check_condition(result["cost"] == cost, f"result.json: cost is not that of the hosts ({float(cost)})")
+    check_condition(result["cost_lower_bound"] <= cost, "result.json: cost_lower_bound exceeds cost")
+    required_hosts = list_kept_hosts(instance) | {host for _, host in read_rows(directory / "placement.csv")}
+    check_condition(required_hosts <= set(on_hosts[:result["hosts"]]), "the cost omits a host that must be on")
+    return (cost - result["cost_lower_bound"]) * costs.scale
+
+
+def check_result(result, host_count, gap, is_complete=True):
     status = "optimal" if is_complete and not gap else "feasible"
     check_fields(result, {"hosts": host_count, "gap": gap, "status": status})
-    check_condition(gap >= 0, f"result.json: lower_bound ({result['lower_bound']}) exceeds hosts ({host_count})")
+    bound = result["lower_bound"]
+    check_condition(bound <= host_count, f"result.json: lower_bound ({bound}) exceeds hosts ({host_count})")
 
 
 def has_unused_room(instance):
@@ -789,7 +836,9 @@ def check_run(directory):
     check_placement(instance, rows)
     restart_loads = check_restarts(directory, instance, result, rows)
     host_count = count_hosts(instance, {*dict(rows).values(), *restart_loads})
-    check_result(result, host_count)
+    costs = HostCosts(instance)
+    gap = check_cost(directory, instance, result, costs) if costs.is_minimized else host_count - result["lower_bound"]
+    check_result(result, host_count, gap)
     check_largest_size(instance)
     print(f"The placement of {len(rows)} VMs on {host_count} hosts is feasible.")
     check_plan(directory, instance, result, rows, restart_loads)
@@ -809,8 +858,9 @@ def check_run(directory):
         print(f"Not checked: the pattern pool behind the bound {certificate['bound']}. `roundpack verify --full` does.")
     else:
         print(check_price_bound(instance, certificate, rows))
-    if result["lower_bound"] > certificate["bound"]:
-        print(f"Not checked: the branching that raises the bound to {result['lower_bound']}.")
+    bound = result["cost_lower_bound" if costs.is_minimized else "lower_bound"]
+    if bound > certificate["bound"] * costs.unit:
+        print(f"Not checked: the branching that raises the bound to {float(bound):.15g}.")
 
 
 def check_fleet(directory):
@@ -846,7 +896,11 @@ def check_fleet(directory):
     result = read_json(directory / "result.json")
     check_condition(result["lower_bound"] == bound, f"result.json: lower_bound is not the clusters' sum ({bound})")
     host_count = sum(read_json(path / "result.json")["hosts"] for path in clusters.values())
-    check_result(result, host_count, is_complete=not refused_names)
+    results = [read_json(path / "result.json") for path in clusters.values()]
+    for name in ("cost", "cost_lower_bound"):
+        total = sum(each[name] for each in results) if all(name in each for each in results) else None
+        check_condition(result.get(name) == total, f"result.json: {name} is not the clusters' sum")
+    check_result(result, host_count, sum(each["gap"] for each in results), is_complete=not refused_names)
     check_caveat(result, any("bound_caveat" in read_json(path / "result.json") for path in clusters.values()))
     for name in refused_names:
         print(f"Cluster {name!r} was refused, and has no plan.")

@@ -1,5 +1,8 @@
 package io.roundpack.api;
 
+import com.google.common.math.IntMath;
+import java.util.function.Function;
+import java.math.BigDecimal;
 import io.roundpack.migration.MoveSummary;
 import io.roundpack.model.Outcome;
 import io.roundpack.model.Plan;
@@ -56,9 +59,7 @@ public record FleetResult(List<RunResult> clusterResults, SiteLimits limits) {
 
     private SiteLimits.Totals sumTotals() {
         return new SiteLimits.Totals(
-                getHostCount(),
-                getLowerBound(),
-                clusterResults.stream()
+                getHostCount(), getGap(), clusterResults.stream()
                         .mapToInt(RunResult::getAnySizeLowerBound)
                         .sum(),
                 countSpareHosts(),
@@ -93,7 +94,20 @@ public record FleetResult(List<RunResult> clusterResults, SiteLimits limits) {
                         .sum());
     }
 
+    /** Returns the sum of the clusters' gaps. */
     public int getGap() {
-        return getHostCount() - getLowerBound();
+        return clusterResults.stream().mapToInt(RunResult::getGap).reduce(0, IntMath::saturatedAdd);
     }
+
+    /** Returns the total cost, if every cluster minimizes its cost. */
+    public Optional<BigDecimal> getCost() {
+        return RunResult.sumCosts(clusterResults, RunResult::getCost);
+    }
+
+    /** Returns the total of the bounds on the cost, if every cluster minimizes its cost. */
+    public Optional<BigDecimal> getCostLowerBound() {
+        return RunResult.sumCosts(clusterResults, RunResult::getCostLowerBound);
+    }
+
+    
 }

@@ -1,5 +1,6 @@
 package io.roundpack.api;
 
+import io.roundpack.model.ObjectiveUnit;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.roundpack.api.ClusterTasks.runForEachCluster;
 import static java.util.Objects.requireNonNull;
@@ -236,6 +237,13 @@ public final class FleetRun implements Closeable {
     /** Returns the id of each cluster's run that could be opened. */
     public List<String> listRunIds() {
         return runs.values().stream().map(Run::getId).toList();
+    }
+
+    /** Returns what the objective and the bound in the rounds of a cluster stand for. Its run must have been opened. */
+    public ObjectiveUnit getObjectiveUnit(String clusterName) {
+        Run run = runs.get(directory.getIndex().clusterNames().indexOf(clusterName));
+        checkArgument(run != null, "clusterName (%s) has no run.", clusterName);
+        return run.getObjectiveUnit();
     }
 
     /** Starts all runs on their cluster, as {@link Run#submit} does. */

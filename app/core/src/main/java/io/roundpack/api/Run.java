@@ -1,5 +1,6 @@
 package io.roundpack.api;
 
+import io.roundpack.model.ObjectiveUnit;
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Futures;
 import io.grpc.Deadline;
@@ -105,6 +106,11 @@ public final class Run implements Closeable {
     /** Returns whether {@code text} has the form of a run id. */
     public static boolean isRunId(String text) {
         return text.matches(RunFiles.RUN_ID_PATTERN);
+    }
+
+    /** Returns what the objective and the bound in the rounds of this run stand for. */
+ public ObjectiveUnit getObjectiveUnit() {
+        return setup.workload().getObjectiveUnit();
     }
 
     public String getId() {

@@ -63,6 +63,9 @@ record RunSetup(
         long deadlineMillis = toUnixMillis(options.deadline.orElse(SolveOptions.DEFAULT_DEADLINE), options);
         JavaCommand.checkVectorModule();
         options.moveLimits.checkWorkload(workload);
+        if (options.maxHosts.isPresent() && workload.getObjectiveUnit().isCost()) {
+            throw new BadInputException("max-hosts asks for a number of hosts, so it excludes --minimize cost.");
+        }
         OutputDirectory.checkAvailable(outputDirectory);
         Backend backend = options.backendSelector.selectBackend(Backend.createDefault());
         NewRun newRun = new NewRun(RunFiles.generateRunId(), workload, options.copyOptions(), deadlineMillis);

@@ -9,6 +9,7 @@ import java.time.Duration;
 /**
  * The lower bound that a result states. It holds for the exact demands.
  *
+ * @param hostCount the bound on the objective, which is a multiple of the unit of the costs under --minimize cost
  * @param defect why the check failed; empty unless {@code status} is {@code FAILED}
  * @param checkTime the wall time of the check
  * @param isMoveProofOwed whether the bound on moves rests on searches that the verifier has not repeated

@@ -89,6 +89,7 @@ public final class PlanCheck {
             Plan plan = plans.get(index);
             try {
                 checkValue("hosts", row.hostCount(), plan.getHostCount());
+ checkValue("the objective", row.objective(), plan.getObjective());
                 checkValue("migrations", row.moveCount(), plan.listMigrations().size());
                 // A host that ends as a spare is not listed as temporary.
                 checkCondition(
@@ -123,14 +124,12 @@ public final class PlanCheck {
                 plan,
                 Optional.of(new MoveSummary(
                         moves.limits(),
-                        bounds.computeBound(plan.getHostCount()),
+                        bounds.computeBound(plan.getObjective()),
                         bounds.computeBound(Integer.MAX_VALUE),
                         moves.headroomMoveCount(),
                         moves.tradeOffs().stream()
                                 .map(row -> new MoveSummary.TradeOff(
-                                        row.hostCount(),
-                                        row.moveCount(),
-                                        bounds.computeBound(row.hostCount()),
+                                        row.hostCount(), row.objective(), row.moveCount(), bounds.computeBound(row.objective()),
                                         row.temporaryHostCount(),
                                         row.delivered()))
                                 .toList())));

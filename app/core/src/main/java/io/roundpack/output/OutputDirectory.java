@@ -1,5 +1,6 @@
 package io.roundpack.output;
 
+import io.roundpack.model.ObjectiveUnit;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import io.roundpack.formats.output.FleetIndex;
@@ -58,7 +59,7 @@ public final class OutputDirectory implements Closeable {
             store = new LockedRunStore(DirectoryRunStore.open(path.resolve(STORE_NAME)), lock);
             stepListener.run();
             // It audits the store, so a damaged run is refused before its settings change.
-            roundLog = new RoundLog(path, lock, store, StoredRounds.countReportedRounds(path));
+            roundLog = new RoundLog(path, lock, store, StoredRounds.countReportedRounds(path), ObjectiveUnit.parseCostUnit(runFile.getDefinition().getCostUnit()));
             stepListener.run();
             writeRunFile(runFile);
             AtomicFiles.updateFile(

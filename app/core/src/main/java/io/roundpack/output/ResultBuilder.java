@@ -217,7 +217,7 @@ public final class ResultBuilder {
             Optional<ResultRecord> earlier)
             throws IOException {
         DeliveredPlan delivered = earlier.filter(kept -> DeliveredResult.hasPlan(
-                        kept, plan.content(), plan.delivered().plan().getHostCount()))
+                        kept, plan.content(), plan.delivered().plan().getObjective()))
                 .map(kept -> DeliveredResult.restoreUnplannedActions(plan.delivered(), kept))
                 .orElse(plan.delivered());
         List<RoundReport> ownRounds = rounds.subList(0, record.getRound() + 1);
@@ -237,7 +237,7 @@ public final class ResultBuilder {
                 .setSearchWaived(isSearchWaived)
                 .setUsableHostSearchMissing(fewestHostCount > bound.hostCount()
                         && RunOutcomes.isUsableHostSearchMissing(directory.getRunFile(), ownRounds, fewestHostCount))
-                .setHostCount(delivered.plan().getHostCount())
+                .setHostCount(delivered.plan().getObjective())
                 .setBound(retainProvedBound(DeliveredResult.encodeBound(bound), earlier))
                 .setPlans(plan.content())
                 .addAllUnplannedActions(DeliveredResult.encodeUnplannedActions(delivered.plan()))
@@ -289,7 +289,7 @@ public final class ResultBuilder {
         }
         boolean isSearched = delivered.moves().stream()
                         .flatMap(moves -> moves.tradeOffs().stream())
-                        .anyMatch(tradeOff -> tradeOff.hostCount() == earlier.getHostCount())
+                        .anyMatch(tradeOff -> tradeOff.objective() == earlier.getHostCount())
                 && !decodeRecord(earlier).result().moveSearchMissing();
         return isSearched ? OptionalInt.of(earlier.getHostCount()) : OptionalInt.empty();
     }
@@ -330,7 +330,7 @@ public final class ResultBuilder {
                                 && result.getPlannedSizeAnswer().orElseThrow() != RunResult.Answer.UNKNOWN
                         ? stop
                         : stop.limitClaim(
-                                round, result.getHostCount(), result.getLowerBound(), ClaimLimits.limitsMoves(problem));
+                                round, result.plan().getObjective(), result.bound().hostCount(), ClaimLimits.limitsMoves(problem));
         };
     }
 
@@ -371,7 +371,7 @@ public final class ResultBuilder {
     private static int countFewestHosts(DeliveredPlan delivered) {
         return delivered
                 .moves()
-                .map(moves -> moves.tradeOffs().get(0).hostCount())
-                .orElse(delivered.plan().getHostCount());
+                .map(moves -> moves.tradeOffs().get(0).objective())
+.orElse(delivered.plan().getObjective());
     }
 }

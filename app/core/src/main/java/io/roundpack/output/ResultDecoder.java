@@ -60,7 +60,7 @@ record ResultDecoder(RunDefinition definition, Workload workload, List<RoundRepo
         // A run of release 0.1.0 has no migration phase that could be continued.
         boolean isMoveSearchMissing = moves.isPresent()
                 && moves.get().limits().maxMoves().isEmpty()
-                && record.getSearchedHostCount() != delivered.plan().getHostCount()
+                && record.getSearchedHostCount() != delivered.plan().getObjective()
                 && phase.needsSearch(
                         delivered.plan().listMigrations().size() - moves.get().lowerBound(),
                         workload.getVms().size())

@@ -1,5 +1,6 @@
 package io.roundpack.output;
 
+import io.roundpack.model.ObjectiveUnit;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.hash.Hashing;
@@ -37,6 +38,8 @@ final class ResultJson {
         fields.put("status", result.isOptimal() ? "optimal" : "feasible");
         fields.put("hosts", result.getHostCount());
         fields.put("lower_bound", result.getLowerBound());
+        result.getCost().ifPresent(cost -> fields.put("cost", cost));
+        result.getCostLowerBound().ifPresent(bound -> fields.put("cost_lower_bound", bound));
         fields.put("gap", result.getGap());
         result.maxGap().ifPresent(maxGap -> fields.put("max_gap", maxGap));
         fields.put("proof_check", Ascii.toLowerCase(result.bound().status().name()));
@@ -44,7 +47,7 @@ final class ResultJson {
             fields.put("bound_caveat", text);
             fields.put(FleetFiles.ANY_SIZE_BOUND_FIELD, result.getAnySizeLowerBound());
         });
-        RoundLog.putEstimates(round.estimates(), fields);
+        RoundLog.putEstimates(round.estimates(), workload.getObjectiveUnit(), fields);
         result.maxHosts().ifPresent(hostCount -> fields.put("max_hosts", hostCount));
         result.getAnswer().ifPresent(answer -> fields.put("max_hosts_answer", Ascii.toLowerCase(answer.name())));
         fields.put("spare_hosts", workload.getSpareHostCount());
@@ -117,11 +120,16 @@ final class ResultJson {
         fields.put(
                 "trade_offs",
                 moves.tradeOffs().stream()
-                        .map(row -> ImmutableMap.of(
-                                "hosts", row.hostCount(),
-                                "migrations", row.moveCount(),
-                                "migrations_lower_bound", row.lowerBound(),
-                                "temporary_hosts", row.temporaryHostCount()))
-                        .toList());
+                        .map(row -> describeTradeOff(row, plan.getWorkload().getObjectiveUnit())).toList());
+    }
+
+    private static Map<String, Object> describeTradeOff(MoveSummary.TradeOff row, ObjectiveUnit unit) {
+        Map<String, Object> fields = new LinkedHashMap<>();
+        fields.put("hosts", row.hostCount());
+        fields.put(unit.objective().formatName(), unit.toNumber(row.objective()));
+        fields.put("migrations", row.moveCount());
+        fields.put("migrations_lower_bound", row.lowerBound());
+        fields.put("temporary_hosts", row.temporaryHostCount());
+        return fields;
     }
 }

@@ -1,5 +1,6 @@
 package io.roundpack.output;
 
+import io.roundpack.model.ObjectiveUnit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.ImmutableMap;
@@ -34,6 +35,7 @@ public final class RoundLog {
     private final DirectoryLock lock;
     private final CommittedRun run;
     private final RunReader store;
+ private final ObjectiveUnit unit;
     private AuditedRounds audit;
     private @Nullable BlobId initialManifestId;
     private final List<RoundReport> reports = new ArrayList<>();
@@ -44,7 +46,8 @@ public final class RoundLog {
     private boolean finished;
 
     /** Changes no file if it throws because one of the first {@code reportedCount} rounds is unreadable or rejected. */
-    RoundLog(Path directory, DirectoryLock lock, RunReader store, int reportedCount) throws IOException {
+    RoundLog(Path directory, DirectoryLock lock, RunReader store, int reportedCount, ObjectiveUnit unit) throws IOException {
+ this.unit = unit;
         this.lock = lock;
         this.store = store;
         file = directory.resolve(FILE_NAME);
@@ -63,7 +66,7 @@ public final class RoundLog {
                     + " were reported, but are not accepted. "
                     + audit.getRejection().orElse("") + " No data has changed.");
         }
-        byte[] lines = formatLines(reports).getBytes(UTF_8);
+        byte[] lines = formatLines(reports, unit).getBytes(UTF_8);
         AtomicFiles.updateFile(file, lines);
         byteCount = lines.length;
     }
@@ -73,7 +76,7 @@ public final class RoundLog {
         int reportedCount = reports.size();
         List<RoundReport> newReports = finished ? List.of() : readNewReports();
         if (!newReports.isEmpty()) {
-            lock.runWrite(() -> appendLines(formatLines(newReports).getBytes(UTF_8)));
+            lock.runWrite(() -> appendLines(formatLines(newReports, unit).getBytes(UTF_8)));
             reports.addAll(newReports);
         }
         return List.copyOf(reports.subList(Math.min(reportedCount, reports.size()), reports.size()));
@@ -83,7 +86,7 @@ public final class RoundLog {
     private void appendLines(byte[] lines) throws IOException {
         if (!replaced) {
             // A snapshot of the directory may share the file through a hard link, and a result may need its round 0.
-            byte[] content = Bytes.concat(formatLines(reports).getBytes(UTF_8), lines);
+            byte[] content = Bytes.concat(formatLines(reports, unit).getBytes(UTF_8), lines);
             AtomicFiles.writeFile(file, content);
             byteCount = content.length;
             replaced = true;
@@ -140,20 +143,20 @@ public final class RoundLog {
     }
 
     /** Returns the lines of rounds.jsonl for {@code reports}. */
-    public static String formatLines(List<RoundReport> reports) throws IOException {
+    public static String formatLines(List<RoundReport> reports, ObjectiveUnit unit) throws IOException {
         StringBuilder text = new StringBuilder();
         for (RoundReport report : reports) {
-            text.append(Json.formatLine(describeRound(report)));
+            text.append(Json.formatLine(describeRound(report, unit)));
         }
         return text.toString();
     }
 
-    private static Map<String, Object> describeRound(RoundReport report) {
+    private static Map<String, Object> describeRound(RoundReport report, ObjectiveUnit unit) {
         Map<String, Object> fields = new LinkedHashMap<>();
         fields.put("round", report.round());
-        fields.put("hosts", report.incumbentObjective());
-        fields.put("lower_bound", report.lowerBound());
-        putEstimates(report.estimates(), fields);
+        fields.put(unit.objective().formatName(), unit.toNumber(report.incumbentObjective()));
+        fields.put(unit.getBoundField(), unit.toNumber(report.lowerBound()));
+        putEstimates(report.estimates(), unit, fields);
         TreeForecast.fromRound(report).ifPresent(forecast -> forecast.putFields(fields));
         report.findRefinementObjective().ifPresent(moveCount -> fields.put("migrations", moveCount));
         fields.put("tasks", report.taskCount());
@@ -176,8 +179,8 @@ public final class RoundLog {
         return fields;
     }
 
-    static void putEstimates(Estimates estimates, Map<String, Object> fields) {
-        estimates.relaxationValue().ifPresent(value -> fields.put("lp_estimate", value));
+    static void putEstimates(Estimates estimates, ObjectiveUnit unit, Map<String, Object> fields) {
+        estimates.relaxationValue().ifPresent(value -> fields.put("lp_estimate", value * unit.value().doubleValue()));
     }
 
     private static Map<String, Object> describeTaskKinds(List<TaskKindRecord> taskKinds) {

@@ -1,5 +1,8 @@
 package io.roundpack.output;
 
+import java.util.function.Function;
+import java.math.BigDecimal;
+import io.roundpack.model.ObjectiveUnit;
 import io.roundpack.check.CheckedBound;
 import io.roundpack.engine.RoundReport;
 import io.roundpack.migration.MoveSummary;
@@ -99,7 +102,7 @@ public record RunResult(
 
     /** Returns a number of hosts that every feasible placement needs. */
     public int getLowerBound() {
-        return bound.hostCount();
+        return ArithmeticBound.convertToHosts(plan.getWorkload(), bound.hostCount());
     }
 
     /** Returns a bound that also holds if hosts that are larger than the planned size are filled. */
@@ -107,8 +110,31 @@ public record RunResult(
         return ArithmeticBound.limitToAnySize(plan.getWorkload(), getLowerBound());
     }
 
+    /** Returns the cost of the hosts of {@link #getHostCount}, if the run minimizes it. */
+    public Optional<BigDecimal> getCost() {
+        return convertToCost(plan.getObjective());
+    }
+
+    /** Returns a cost that no feasible placement is below, if the run minimizes the cost. */
+    public Optional<BigDecimal> getCostLowerBound() {
+        return convertToCost(bound.hostCount());
+    }
+
+    /** Returns the sum of a cost over {@code results}, if all have it. */
+    public static Optional<BigDecimal> sumCosts(List<RunResult> results, Function<RunResult, Optional<BigDecimal>> getter) {
+        return results.stream()
+                .map(getter)
+                .reduce(Optional.of(BigDecimal.ZERO), (sum, cost) -> sum.flatMap(value -> cost.map(value::add)));
+    }
+
+    private Optional<BigDecimal> convertToCost(int objective) {
+        ObjectiveUnit unit = plan.getWorkload().getObjectiveUnit();
+        return unit.isCost() ? Optional.of(unit.toQuantity(objective)) : Optional.empty();
+    }
+
+    /** Returns the hosts above their lower bound, or else the cost above its own in units of the costs' last decimal place. */
     public int getGap() {
-        return getHostCount() - getLowerBound();
+        return plan.getWorkload().getObjectiveUnit().toScaledInteger(plan.getObjective() - bound.hostCount());
     }
 
     public boolean isOptimal() {
@@ -122,7 +148,7 @@ public record RunResult(
             caveats.add(inputDefect);
         }
         if (bound.status() != CheckedBound.Status.FAILED) {
-            ClaimText.describeRounding(plan.getWorkload(), getLowerBound(), lastRound.lowerBound())
+            ClaimText.describeRounding(plan.getWorkload(), bound.hostCount(), lastRound.lowerBound())
                     .ifPresent(caveats::add);
         }
         if (moves.isEmpty() || plan.listMigrations().size() > moves.get().lowerBound()) {

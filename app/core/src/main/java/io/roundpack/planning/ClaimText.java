@@ -1,5 +1,6 @@
 package io.roundpack.planning;
 
+import io.roundpack.model.ObjectiveUnit;
 import com.google.common.collect.Lists;
 import io.roundpack.check.CheckedBound;
 import io.roundpack.model.Workload;
@@ -30,8 +31,14 @@ public final class ClaimText {
                 .map(text -> text
                         + (lowerBound == ledgerBound
                                 ? " The lower bound holds for them too."
-                                : " The rounded demands need " + ledgerBound + " hosts, but for the exact ones only "
-                                        + lowerBound + " are proven."));
+                                : " The rounded demands need " + describeObjective(workload, ledgerBound) + ", but for the exact ones only "
+                                        + workload.getObjectiveUnit().formatQuantity(lowerBound) + " are proven."));
+    }
+
+    /** Returns a phrase such as {@code 12 hosts} or {@code a cost of 4200}. */
+    public static String describeObjective(Workload workload, int objective) {
+        ObjectiveUnit unit = workload.getObjectiveUnit();
+        return unit.isCost() ? "a cost of " + unit.formatQuantity(objective) : objective + " hosts";
     }
 
     /** Returns a warning if the migration phase is not complete. */

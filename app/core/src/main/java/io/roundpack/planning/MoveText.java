@@ -1,5 +1,6 @@
 package io.roundpack.planning;
 
+import io.roundpack.model.ObjectiveUnit;
 import io.roundpack.formats.output.PlanCsv;
 import io.roundpack.migration.MoveLimits;
 import io.roundpack.migration.MovePolicy;
@@ -19,24 +20,26 @@ public final class MoveText {
     /** Returns the summary's lines, with the trade-off of hosts against moves. */
     static List<String> describeMoves(Plan plan, MoveSummary moves) {
         int moveCount = plan.listMigrations().size();
-        List<String> lines = new ArrayList<>();
+        ObjectiveUnit unit = plan.getWorkload().getObjectiveUnit();
+ String limit = unit.isCost() ? "this cost" : "this host count" + qualifySize(List.of(plan));
+ List<String> lines = new ArrayList<>();
         lines.add("Migrations: " + moveCount + " in " + PlanCsv.MIGRATIONS_FILE_NAME + " (VMs: " + plan.countMovedVms()
                 + ", steps: " + plan.countSteps()
                 + describeMemory(List.of(plan)).map(text -> ", memory: " + text).orElse("") + "). "
                 + (moveCount == moves.lowerBound()
-                        ? "That is proven minimal for this host count" + qualifySize(List.of(plan)) + "."
-                        : "The lower bound for this host count" + qualifySize(List.of(plan)) + " is "
+                        ? "That is proven minimal for " + limit + "."
+                        : "The lower bound for " + limit + " is "
                                 + moves.lowerBound() + "."));
         if (moves.tradeOffs().size() > 1) {
             List<List<String>> rows = new ArrayList<>();
-            rows.add(List.of("Hosts", "Moves", "Lower bound", "Temporary hosts", ""));
+            rows.add(List.of(unit.isCost() ? "Cost" : "Hosts", "Moves", "Lower bound", "Temporary hosts", ""));
             for (MoveSummary.TradeOff row : moves.tradeOffs()) {
                 rows.add(List.of(
-                        Integer.toString(row.hostCount()),
+                        unit.formatQuantity(row.objective()),
                         Integer.toString(row.moveCount()),
                         Integer.toString(row.lowerBound()),
                         Integer.toString(row.temporaryHostCount()),
-                        row.delivered() ? "this plan" : describeRow(row, plan.getHostCount(), moves.limits())));
+                        row.delivered() ? "this plan" : describeRow(row, plan.getObjective(), moves.limits())));
             }
             lines.add("");
             lines.addAll(PlanSummary.alignColumns(rows));
@@ -45,14 +48,14 @@ public final class MoveText {
     }
 
     /**
-     * Says how to get the plan of {@code row} instead of the one on {@code deliveredHostCount} hosts. Without an option
-     * on moves, a plan on fewer hosts is passed over only if it lacks a host or storage.
+     * Says how to get the plan of {@code row} instead of the one with {@code deliveredObjective}. Without an option
+     * on moves, a plan with a lower objective is passed over only if it lacks a host or storage.
      */
-    public static String describeRow(MoveSummary.TradeOff row, int deliveredHostCount, MoveLimits limits) {
+    public static String describeRow(MoveSummary.TradeOff row, int deliveredObjective, MoveLimits limits) {
         boolean limitsMoves = limits.maxMoves().isPresent()
                 || limits.policy().fewestMoves()
                 || limits.policy().powerOffPrice().isPresent();
-        return row.hostCount() < deliveredHostCount && !limitsMoves
+        return row.objective() < deliveredObjective && !limitsMoves
                 ? "lacks a host or storage"
                 : describeOption(row, limits.policy());
     }

@@ -72,7 +72,10 @@ public final class RunReports {
     private static RootBound convertArithmeticBound(Workload workload, int bound) {
         ConflictGroups groups = workload.getInstance().getConflictGroups();
         Argument argument = Argument.HOST_TYPES;
-        if (groups.findLargestGroup().stream().anyMatch(group -> groups.getSize(group) >= bound)) {
+        if (workload.getInstance().getHostSupply().hasCosts()) {
+ return new RootBound(bound, argument, List.of(), 0);
+ }
+ if (groups.findLargestGroup().stream().anyMatch(group -> groups.getSize(group) >= bound)) {
             argument = Argument.ANTI_AFFINITY_GROUP;
         } else if (workload.getInstance().getHostSupply().countRequiredHosts() >= bound) {
             argument = Argument.REQUIRED_HOSTS;

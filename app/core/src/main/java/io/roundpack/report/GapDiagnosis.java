@@ -1,5 +1,6 @@
 package io.roundpack.report;
 
+import io.roundpack.model.ObjectiveUnit;
 import io.roundpack.search.Estimates;
 import java.util.Locale;
 import java.util.Optional;
@@ -12,7 +13,7 @@ public final class GapDiagnosis {
     private GapDiagnosis() {}
 
     /** Returns nothing if the search has left no gap, or has no LP estimate. */
-    public static Optional<String> explainGap(int incumbentHostCount, int lowerBound, Estimates estimates) {
+    public static Optional<String> explainGap(int incumbentHostCount, int lowerBound, Estimates estimates, ObjectiveUnit unit) {
         if (incumbentHostCount <= lowerBound || estimates.relaxationValue().isEmpty()) {
             return Optional.empty();
         }
@@ -20,8 +21,8 @@ public final class GapDiagnosis {
         long estimatedBound = Math.min(incumbentHostCount, (long) Math.ceil(lpValue - LP_TOLERANCE));
         String diagnosis = estimatedBound <= lowerBound
                 ? "It does not show whether the placement or the lower bound can improve."
-                : "It suggests that the lower bound can rise to " + estimatedBound + ".";
+                : "It suggests that the lower bound can rise to " + unit.formatQuantity(estimatedBound) + ".";
         return Optional.of(
-                String.format(Locale.ROOT, "The LP estimate, which is no bound, is %.2f. %s", lpValue, diagnosis));
+                String.format(Locale.ROOT, "The LP estimate, which is no bound, is %.2f. %s", lpValue * unit.value().doubleValue(), diagnosis));
     }
 }

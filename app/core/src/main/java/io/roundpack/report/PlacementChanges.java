@@ -1,5 +1,6 @@
 package io.roundpack.report;
 
+import io.roundpack.model.ObjectiveUnit;
 import io.roundpack.migration.MoveSummary;
 import io.roundpack.model.HostAction;
 import io.roundpack.model.MemoryResource;
@@ -24,7 +25,7 @@ record PlacementChanges(
         HostList temporaryHosts,
         HostList maintenanceHosts,
         boolean inSite,
-        int hostCount,
+        int hostCount, @Nullable String planCost,
         int requiredSpareCount,
         int migrationCount,
         int movedVmCount,
@@ -35,7 +36,7 @@ record PlacementChanges(
         TableRows<MoveRow> migrations,
         String failures,
         String failureHosts) {
-    record TradeOffRow(MoveSummary.TradeOff plan, String option) {}
+    record TradeOffRow(MoveSummary.TradeOff plan, String rowCost, String option) {}
 
     record MoveRow(Plan.Migration move, String memory) {}
 
@@ -50,8 +51,9 @@ record PlacementChanges(
         if (moves.isEmpty()) {
             return null;
         }
-        List<Plan.Migration> migrations = plan.listMigrations();
-        return new PlacementChanges(
+        ObjectiveUnit unit = plan.getWorkload().getObjectiveUnit();
+ List<Plan.Migration> migrations = plan.listMigrations();
+ return new PlacementChanges(
                 new HostList(plan.listHostsToPowerOff()),
                 new HostList(plan.listKeptEmptyHosts()),
                 PlanSummary.labelEmptyHosts(plan),
@@ -60,18 +62,16 @@ record PlacementChanges(
                 new HostList(plan.listHosts(HostAction.Kind.POWER_ON)),
                 new HostList(plan.listHosts(HostAction.Kind.TEMPORARY)),
                 new HostList(plan.listHosts(HostAction.Kind.MAINTENANCE)),
-                plan.getWorkload().getSource().clusterCount() > 1,
-                plan.getHostCount(),
+                plan.getWorkload().getSource().clusterCount() > 1, plan.getHostCount(), unit.isCost() ? unit.formatQuantity(plan.getObjective()) : null,
                 plan.getWorkload().getSpareHostCount(),
                 migrations.size(),
                 plan.countMovedVms(),
                 plan.countSteps(),
                 moves.get(),
                 moves.get().tradeOffs().stream()
-                        .map(row -> new TradeOffRow(
-                                row,
+                        .map(row -> new TradeOffRow(row, unit.formatQuantity(row.objective()),
                                 MoveText.describeRow(
-                                        row, plan.getHostCount(), moves.get().limits())))
+                                        row, plan.getObjective(), moves.get().limits())))
                         .toList(),
                 MoveText.describeMemory(List.of(plan)).orElse(""),
                 listMoveRows(plan),

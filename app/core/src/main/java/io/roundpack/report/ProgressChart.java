@@ -1,5 +1,6 @@
 package io.roundpack.report;
 
+import io.roundpack.model.ObjectiveUnit;
 import io.roundpack.model.Resource;
 import io.roundpack.report.RunReport.Round;
 import java.math.BigDecimal;
@@ -15,7 +16,7 @@ record ProgressChart(List<Tick> timeTicks, List<Tick> hostTicks, Series hostSeri
     record Tick(long position, String label) {}
 
     /** A step line, and the value and vertical position at which it ends. */
-    record Series(String path, int lastValue, long lastPosition) {}
+    record Series(String path, String lastValue, long lastPosition) {}
 
     /** A linear axis whose limits are multiples of {@code step}. */
     private record Axis(long min, long max, long step, int minPosition, int maxPosition) {
@@ -34,27 +35,28 @@ record ProgressChart(List<Tick> timeTicks, List<Tick> hostTicks, Series hostSeri
             return minPosition + (maxPosition - minPosition) * (value - min) / (max - min);
         }
 
-        List<Tick> createTicks(int decimalPlaces) {
+        List<Tick> createTicks(BigDecimal unit) {
             List<Tick> ticks = new ArrayList<>();
             for (long value = min; value <= max; value += step) {
-                ticks.add(new Tick(toPosition(value), Resource.formatNumber(BigDecimal.valueOf(value, decimalPlaces))));
+                ticks.add(new Tick(toPosition(value), Resource.formatNumber(unit.multiply(BigDecimal.valueOf(value)))));
             }
             return ticks;
         }
     }
 
     static ProgressChart createChart(RunReport report) {
-        Round firstRound = report.rounds().get(0);
+        ObjectiveUnit unit = report.plan().getWorkload().getObjectiveUnit();
+ Round firstRound = report.rounds().get(0);
         Axis time = Axis.fitRange(0, report.getLastRound().endTime().toMillis(), 0, WIDTH);
         Axis hosts = Axis.fitRange(firstRound.lowerBound() - 1L, firstRound.hostCount(), HEIGHT, 0);
         return new ProgressChart(
-                time.createTicks(3),
-                hosts.createTicks(0),
-                createSeries(report.rounds(), Round::hostCount, time, hosts),
-                createSeries(report.rounds(), Round::lowerBound, time, hosts));
+                time.createTicks(BigDecimal.valueOf(1, 3)),
+                hosts.createTicks(unit.value()),
+                createSeries(report.rounds(), Round::hostCount, time, hosts, unit),
+                createSeries(report.rounds(), Round::lowerBound, time, hosts, unit));
     }
 
-    private static Series createSeries(List<Round> rounds, ToIntFunction<Round> metric, Axis time, Axis hosts) {
+    private static Series createSeries(List<Round> rounds, ToIntFunction<Round> metric, Axis time, Axis hosts, ObjectiveUnit unit) {
         int value = metric.applyAsInt(rounds.get(0));
         StringBuilder path = new StringBuilder("M0 ").append(hosts.toPosition(value));
         for (Round round : rounds) {
@@ -64,6 +66,6 @@ record ProgressChart(List<Tick> timeTicks, List<Tick> hostTicks, Series hostSeri
                     .append('V')
                     .append(hosts.toPosition(value));
         }
-        return new Series(path.toString(), value, hosts.toPosition(value));
+        return new Series(path.toString(), unit.formatQuantity(value), hosts.toPosition(value));
     }
 }

@@ -1,5 +1,7 @@
 package io.roundpack.report;
 
+import io.roundpack.verifier.output.ArithmeticBound;
+import io.roundpack.model.ObjectiveUnit;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Resource;
 import io.roundpack.model.ResourceSamples;
@@ -19,8 +21,7 @@ public final class ReportHtml {
             Plan plan,
             List<String> ignoredContent,
             int vmCount,
-            int lowerBound,
-            int gap,
+            int lowerBound, int gap, @Nullable Costs costs, String objectiveName,
             boolean smallestSizeOnly,
             boolean hasRisks,
             boolean branched,
@@ -46,6 +47,9 @@ public final class ReportHtml {
             @Nullable String gapDiagnosis,
             @Nullable String treeForecast) {}
 
+    /** The figures of a run that minimizes the cost. Unless the costs differ, its proof is one of the fewest hosts. */
+    record Costs(String cost, String bound, String rootBound, String excess, boolean differ) {}
+
     private ReportHtml() {}
 
     public static byte[] formatReport(RunReport report) throws IOException {
@@ -54,6 +58,7 @@ public final class ReportHtml {
 
     private static Page createPage(RunReport report) {
         Plan plan = report.plan();
+ ObjectiveUnit unit = plan.getWorkload().getObjectiveUnit();
         int lowerBound = report.bound().hostCount();
         LargestGroup largestGroup = LargestGroup.findGroup(plan.getWorkload());
         List<ResourceRow> resources = ResourceRow.createRows(plan, lowerBound, largestGroup.size());
@@ -62,8 +67,17 @@ public final class ReportHtml {
                 plan,
                 InputSummary.listIgnoredContent(plan.getWorkload().getSource()),
                 plan.getWorkload().getVms().size(),
-                lowerBound,
-                plan.getHostCount() - lowerBound,
+                ArithmeticBound.convertToHosts(plan.getWorkload(), lowerBound),
+                plan.getObjective() - lowerBound,
+                unit.isCost()
+                        ? new Costs(
+                                unit.formatQuantity(plan.getObjective()),
+                                unit.formatQuantity(lowerBound),
+                                unit.formatQuantity(report.rootBound().hostCount()),
+                                unit.formatQuantity(plan.getObjective() - lowerBound),
+                                plan.getWorkload().getInstance().getHostSupply().hasCosts())
+                        : null,
+                unit.isCost() ? "Cost" : "Hosts",
                 plan.getWorkload().describeHostSizes().isPresent(),
                 report.moves().isPresent() || !report.caveats().isEmpty(),
                 lowerBound > report.rootBound().hostCount(),
@@ -89,11 +103,10 @@ public final class ReportHtml {
                 TimelineRow.createRows(report),
                 TaskKindRow.createRows(report),
                 GapDiagnosis.explainGap(
-                                Math.min(
-                                        plan.getHostCount(),
+                                Math.min(plan.getObjective(),
                                         report.getLastRound().hostCount()),
                                 report.getLastRound().lowerBound(),
-                                report.getLastRound().estimates())
+                                report.getLastRound().estimates(), unit)
                         .orElse(null),
                 report.treeForecast().map(TreeForecast::formatSentences).orElse(null));
     }

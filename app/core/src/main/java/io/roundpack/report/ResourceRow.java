@@ -73,14 +73,15 @@ record ResourceRow(
                             .reduce(Math.max(ruleBound, enlargedBound), Math::max);
                     boolean binding = whatIfBound < lowerBound
                             && new CapacityWhatIf(plan, samples).findPlacementBelow(lowerBound);
-                    String effect = whatIfBound >= plan.getHostCount() ? "saves no host" : "unknown";
+                    String saving = workload.getObjectiveUnit().isCost() ? "lowers the cost" : "saves a host";
+ String effect = whatIfBound >= plan.getHostCount() ? "saves no host" : "unknown";
                     return createRow(
                             plan,
                             dimension,
                             samples,
                             requiredHosts.get(dimension),
                             binding,
-                            binding ? "saves a host" : effect);
+                            binding ? saving : effect);
                 })
                 .toList();
     }

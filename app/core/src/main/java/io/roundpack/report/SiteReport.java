@@ -1,5 +1,6 @@
 package io.roundpack.report;
 
+import java.math.BigDecimal;
 import static io.roundpack.planning.Counts.sumCounts;
 
 import io.roundpack.formats.output.FleetIndex;
@@ -21,7 +22,7 @@ public final class SiteReport {
             int vmCount,
             int hostCount,
             int lowerBound,
-            int gap,
+            int gap, @Nullable String cost, @Nullable String costBound, @Nullable String costExcess,
             boolean smallestSizeOnly,
             int moveCount,
             String movedMemory,
@@ -44,10 +45,7 @@ public final class SiteReport {
             int clusterCount,
             int refusedClusterCount,
             Totals totals,
-            boolean hasMoves,
-            String outcome,
-            List<String> risks,
-            String failures,
+            boolean hasMoves, boolean hasCosts, String outcome, List<String> risks, String failures,
             List<Cluster> clusters,
             List<String> ignoredContent,
             String inputSha256) {}
@@ -85,9 +83,7 @@ public final class SiteReport {
                         clusters.size(),
                         index.listRefusedClusters().size(),
                         sumResults(results),
-                        hasMoves,
-                        outcome,
-                        siteRisks,
+                        hasMoves, results.stream().anyMatch(result -> result.getCost().isPresent()), outcome, siteRisks,
                         hasMoves ? PlanRisks.describeFailures(plans) : "",
                         clusters,
                         InputSummary.listIgnoredContent(
@@ -103,6 +99,9 @@ public final class SiteReport {
                 sumCounts(results, RunResult::getHostCount),
                 sumCounts(results, RunResult::getLowerBound),
                 sumCounts(results, RunResult::getGap),
+                RunResult.sumCosts(results, RunResult::getCost).map(BigDecimal::toPlainString).orElse(null),
+                RunResult.sumCosts(results, RunResult::getCostLowerBound).map(BigDecimal::toPlainString).orElse(null),
+                RunResult.sumCosts(results, RunResult::getCost).map(cost -> cost.subtract(RunResult.sumCosts(results, RunResult::getCostLowerBound).orElseThrow()).toPlainString()).orElse(null),
                 plans.stream()
                         .anyMatch(plan -> plan.getWorkload().describeHostSizes().isPresent()),
                 sumCounts(plans, plan -> plan.listMigrations().size()),

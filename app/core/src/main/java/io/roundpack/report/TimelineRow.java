@@ -1,5 +1,6 @@
 package io.roundpack.report;
 
+import io.roundpack.model.ObjectiveUnit;
 import io.roundpack.report.RunReport.Round;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,8 +13,7 @@ import java.util.stream.Collectors;
  * and {@code search} of the round's.
  */
 record TimelineRow(
-        Round round,
-        String seconds,
+        Round round, String objective, String bound, String seconds,
         String start,
         String width,
         String launch,
@@ -21,14 +21,14 @@ record TimelineRow(
         String slots,
         String lpEstimate) {
     static List<TimelineRow> createRows(RunReport report) {
-        Duration runTime = report.getLastRound().endTime();
+        ObjectiveUnit unit = report.plan().getWorkload().getObjectiveUnit();
+ Duration runTime = report.getLastRound().endTime();
         List<TimelineRow> rows = new ArrayList<>();
         Duration startTime = Duration.ZERO;
         for (Round round : report.rounds()) {
             Duration duration = round.endTime().minus(startTime);
             rows.add(new TimelineRow(
-                    round,
-                    Formats.formatSeconds(duration),
+                    round, unit.formatQuantity(round.hostCount()), unit.formatQuantity(round.lowerBound()), Formats.formatSeconds(duration),
                     formatShare(startTime, runTime),
                     formatShare(duration, runTime),
                     formatShare(round.launchTime(), duration),
@@ -37,7 +37,7 @@ record TimelineRow(
                             .map(kind -> kind.getKind() + " " + TaskKindRow.formatSlotCount(kind.getSlotCount()))
                             .collect(Collectors.joining(", ")),
                     round.estimates().relaxationValue().stream()
-                            .mapToObj(value -> String.format(Locale.ROOT, "%.2f", value))
+                            .mapToObj(value -> String.format(Locale.ROOT, "%.2f", value * unit.value().doubleValue()))
                             .collect(Collectors.joining())));
             startTime = round.endTime();
         }

@@ -1,5 +1,6 @@
 package io.roundpack.output;
 
+import io.roundpack.model.ObjectiveUnit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -64,7 +65,7 @@ class RoundLogTest {
                     RunReader.class,
                     (proxy, method, values) ->
                             method.getName().equals("countCommits") ? commitCount.get() : method.invoke(store, values));
-            RoundLog log = new RoundLog(directory, DirectoryLock.acquireLock(directory), growingStore, 0);
+            RoundLog log = new RoundLog(directory, DirectoryLock.acquireLock(directory), growingStore, 0, ObjectiveUnit.HOSTS);
             for (int count : new int[] {1, store.countCommits()}) {
                 commitCount.set(count);
                 var unused = log.appendNewRounds();

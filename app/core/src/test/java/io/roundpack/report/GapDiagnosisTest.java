@@ -1,5 +1,6 @@
 package io.roundpack.report;
 
+import io.roundpack.model.ObjectiveUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roundpack.search.Estimates;
@@ -11,7 +12,7 @@ class GapDiagnosisTest {
     @ParameterizedTest
     @CsvSource({"691.5, does not show whether", "693.2, can rise to 694.", "699.0, can rise to 696."})
     void theEstimateNeverNamesAnOptimum(double lpValue, String expectedText) {
-        assertThat(GapDiagnosis.explainGap(696, 692, new Estimates(OptionalDouble.of(lpValue)))
+        assertThat(GapDiagnosis.explainGap(696, 692, new Estimates(OptionalDouble.of(lpValue)), ObjectiveUnit.HOSTS)
                         .orElseThrow())
                 .contains("no bound", expectedText)
                 .doesNotContain("optim");

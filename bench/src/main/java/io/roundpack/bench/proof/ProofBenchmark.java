@@ -1,5 +1,6 @@
 package io.roundpack.bench.proof;
 
+import io.roundpack.model.ObjectiveUnit;
 import com.google.common.base.Stopwatch;
 import com.google.common.net.HostAndPort;
 import io.grpc.Deadline;
@@ -105,7 +106,7 @@ public final class ProofBenchmark {
             } while (!status.hasStop());
             Files.writeString(
                     outputPath.resolve(RoundLog.FILE_NAME),
-                    RoundLog.formatLines(new CommittedRun(store).readReports(0)));
+                    RoundLog.formatLines(new CommittedRun(store).readReports(0), ObjectiveUnit.HOSTS));
             System.out.println(status.getStop().getReason());
         }
     }

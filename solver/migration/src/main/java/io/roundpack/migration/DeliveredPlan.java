@@ -134,7 +134,7 @@ public record DeliveredPlan(Plan plan, Optional<MoveSummary> moves) {
                 : plans.selectPlan();
         return new DeliveredPlan(
                 createPlan(workload, selected),
-                workload.hasCurrentHosts() ? Optional.of(summarizeMoves(record, plans, selected)) : Optional.empty());
+                workload.hasCurrentHosts() ? Optional.of(summarizeMoves(workload, record, plans, selected)) : Optional.empty());
     }
 
     /** Returns the plan behind each of the {@link MoveSummary#tradeOffs} of {@code content}. */
@@ -175,7 +175,7 @@ public record DeliveredPlan(Plan plan, Optional<MoveSummary> moves) {
             }
         }
         PlanRecord.Builder record =
-                PlanRecord.newBuilder().addAllHosts(Ints.asList(hostByItem)).setHostCount(plan.getHostCount());
+                PlanRecord.newBuilder().addAllHosts(Ints.asList(hostByItem)).setHostCount(plan.getObjective());
         int[] restartHostByItem = new int[workload.toleratesFailure() ? hostByItem.length : 0];
         for (int index = 0; index < workload.getVms().size() && restartHostByItem.length > 0; index++) {
             restartHostByItem[workload.getItemOfVm(index)] =
@@ -230,7 +230,7 @@ public record DeliveredPlan(Plan plan, Optional<MoveSummary> moves) {
         return migrations;
     }
 
-    private static MoveSummary summarizeMoves(MigrationRecord record, PlanSet plans, PlanRecord selected) {
+    private static MoveSummary summarizeMoves(Workload workload, MigrationRecord record, PlanSet plans, PlanRecord selected) {
         return new MoveSummary(
                 MigrationRecords.getLimits(record),
                 /* lowerBound= */ 0,
@@ -238,7 +238,8 @@ public record DeliveredPlan(Plan plan, Optional<MoveSummary> moves) {
                 selected.getHeadroomMoveCount(),
                 plans.plans().stream()
                         .map(plan -> new MoveSummary.TradeOff(
-                                plan.getHostCount(),
+ workload.getInstance().getHostSupply().hasCosts() ? createPlan(workload, plan).getHostCount() : plan.getHostCount(),
+ plan.getHostCount(),
                                 plan.getMovesCount(),
                                 /* lowerBound= */ 0,
                                 plan.getTemporaryHostCount(),

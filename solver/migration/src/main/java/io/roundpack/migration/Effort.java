@@ -11,7 +11,7 @@ import io.roundpack.search.RoundLimits;
 import io.roundpack.search.WorkBudget;
 
 /** The methods, lengths and widths that suit the size of a fleet. {@link Forecast} decides whether a round is worth them. */
-record Effort(int itemCount, boolean limitsMoves) {
+record Effort(int itemCount, boolean limitsMoves, boolean hasCosts) {
     /** Two attempts leave few ordinary instances to luck. */
     static final int OPENING_COUNT = 2;
 
@@ -56,7 +56,7 @@ record Effort(int itemCount, boolean limitsMoves) {
     private static final int ITEMS_PER_PROOF_PART = 300;
 
     Effort(Fleet fleet) {
-        this(fleet.getItemCount(), fleet.getRecord().hasMaxMoves());
+        this(fleet.getItemCount(), fleet.getRecord().hasMaxMoves(), fleet.getInstance().getHostSupply().hasCosts());
     }
 
     static boolean isLargeGap(int cost, int bound) {
@@ -68,13 +68,14 @@ record Effort(int itemCount, boolean limitsMoves) {
         return itemCount >= MIN_INCOMPLETE_DIVE_ITEM_COUNT && work < MIN_DIVE_WORK_PER_ITEM * itemCount;
     }
 
-    /** A large fleet has only the counting bound. */
+    /** A large fleet, or one with costs, has only the counting bound. */
     boolean isLarge() {
-        return itemCount > MAX_PROVEN_ITEM_COUNT;
+        return hasCosts || itemCount > MAX_PROVEN_ITEM_COUNT;
     }
 
-    boolean usesRelaxation() {
-        return itemCount <= MAX_RELAXED_ITEM_COUNT;
+    /** The relaxation limits the number of hosts, not their cost. */
+ boolean usesRelaxation() {
+ return !hasCosts && itemCount <= MAX_RELAXED_ITEM_COUNT;
     }
 
     /** {@code minBudget} is the work that a task can do in the time of a launch. */
@@ -82,7 +83,7 @@ record Effort(int itemCount, boolean limitsMoves) {
         long budget = Math.max(MIN_WORK, OPENING_WORK_PER_ITEM * itemCount);
         return usesRelaxation()
                 ? Longs.constrainToRange(minBudget / MAX_OPENING_FACTOR, budget, MAX_OPENING_FACTOR * budget)
-                : MAX_ANNEALED_OPENING_WORK;
+                : Math.min(budget, MAX_ANNEALED_OPENING_WORK);
     }
 
     /** Returns the work of a task after the opening, where launches are cheap. */

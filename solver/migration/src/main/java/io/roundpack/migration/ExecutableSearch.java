@@ -72,7 +72,7 @@ record ExecutableSearch(Findings findings, int minHostCount) {
                 return;
             }
             findings.addPlan(plan.get());
-            hostCount = plan.get().getHostCount() - 1;
+            hostCount = Math.min(hostCount, plan.get().getHostCount()) - 1;
         }
     }
 
@@ -132,7 +132,7 @@ record ExecutableSearch(Findings findings, int minHostCount) {
                     || findLastBlockedHostCount() < minHostCount) {
                 return;
             }
-            int emptyCount = findings.fleet.getHosts().getListedCount() - plan.getHostCount();
+            int emptyCount = findings.fleet.getHosts().sumListedCosts() - plan.getHostCount();
             int step = Math.min(emptyCount, (plan.getHostCount() - minHostCount) / 2);
             int hostCount = Math.min(findLastBlockedHostCount(), plan.getHostCount() - (step >> failedCount));
             new PlanExtension(findings.fleet, findings.random)

@@ -92,6 +92,13 @@ public final class MigrationRecords {
                                         .orElse(BigDecimal.ZERO)
                                         .doubleValue()
                                 / memory.resource().scale().doubleValue()));
+        goal.setExtraWeight(workload.getObjectiveUnit().toScaledInteger(1) - 1);
+        if (workload.getInstance().getHostSupply().hasCosts()) {
+            return goal.setExistingHostLimit(maxUsefulCount)
+                    .setHostLimit(maxUsefulCount)
+                    .setSpareHostCount(workload.getSpareHostCount())
+                    .build();
+        }
         long hostCount = workload.getHosts().stream().filter(Host::acceptsVms).count();
         if (!workload.canAddHosts()) {
             goal.setExistingHostLimit((int) hostCount - workload.getSpareHostCount());

@@ -30,6 +30,10 @@ public record MoveLimits(OptionalInt maxMoves, int maxParallelMoves, MovePolicy 
 
     /** Throws a {@link BadInputException} if {@code workload} lacks what an option refers to. */
     public void checkWorkload(Workload workload) {
+        if (workload.getObjectiveUnit().isCost() && (policy.fewestMoves() || policy.powerOffPrice().isPresent())) {
+            throw new BadInputException((policy.fewestMoves() ? "fewest-moves" : "power-off-price")
+                    + " weighs moves against hosts, so it excludes --minimize cost. Limit the moves with --max-moves.");
+        }
         checkCurrentHosts(workload, "max-moves", maxMoves.isPresent());
         checkCurrentHosts(workload, "power-off-price", policy.powerOffPrice().isPresent());
         checkCurrentHosts(workload, "fewest-moves", policy.fewestMoves());

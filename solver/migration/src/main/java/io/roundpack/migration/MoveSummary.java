@@ -5,14 +5,19 @@ import java.util.List;
 /**
  * What is known about the moves of a delivered plan.
  *
- * @param lowerBound the VMs that every plan on at most as many hosts moves
+ * @param lowerBound the VMs that every plan with at most its objective moves
  * @param unavoidableMoveCount the VMs that every plan moves, on any number of hosts
  * @param headroomMoveCount the moves that take their target above its usable capacity
- * @param tradeOffs the best plans found, by ascending host count; the delivered one is among them
+ * @param tradeOffs the best plans found, by ascending objective; the delivered one is among them
  */
 public record MoveSummary(
         MoveLimits limits, int lowerBound, int unavoidableMoveCount, int headroomMoveCount, List<TradeOff> tradeOffs) {
 
-    /** One plan, and the bound for its host count. */
-    public record TradeOff(int hostCount, int moveCount, int lowerBound, int temporaryHostCount, boolean delivered) {}
+    /** One plan, and the bound for its {@code objective}, which is that of {@link io.roundpack.model.Plan#getObjective}. */
+    public record TradeOff(int hostCount, int objective, int moveCount, int lowerBound, int temporaryHostCount, boolean delivered) {
+        /** Creates a row for the objective of the fewest hosts. */
+        public TradeOff(int hostCount, int moveCount, int lowerBound, int temporaryHostCount, boolean delivered) {
+            this(hostCount, hostCount, moveCount, lowerBound, temporaryHostCount, delivered);
+        }
+    }
 }

@@ -79,7 +79,7 @@ record PlanSet(List<PlanRecord> plans, List<PlanRecord> alternatives, PlanGoal g
                 .mapToInt(PlanRecord::getHostCount)
                 .min()
                 .orElse(Integer.MAX_VALUE);
-        int usefulCount = Math.max(minHostCount, Math.min(hosts.countExistingHosts(), hosts.getMaxUsefulCount()));
+        int usefulCount = Math.max(minHostCount, Math.min(hosts.sumExistingCosts(), hosts.getMaxUsefulCount()));
         return Ints.min(firstExecutableCount - 1, goal.getExistingHostLimit(), usefulCount);
     }
 

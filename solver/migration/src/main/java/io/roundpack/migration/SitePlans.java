@@ -29,6 +29,9 @@ public final class SitePlans {
             PlanGoal.BY_OBSTACLES.thenComparingInt(Score::moveCount),
             Comparator.comparingInt(Score::moveCount).thenComparing(PlanGoal.BY_OBSTACLES));
 
+    /** Nearly every combination has a total of its own if the hosts have costs. */
+    private static final int MAX_COMBINATION_COUNT = 4096;
+
     /** One cluster's problem, and the plans that its result stores. */
     public record Cluster(ProblemRecord problem, ByteString content) {
         private MigrationState parseState() {
@@ -104,7 +107,7 @@ public final class SitePlans {
                 BinaryOperator.minBy(Comparator.comparing(Combination::score, order));
         List<Combination> combinations = List.of(new Combination(Score.ZERO, 0, null));
         for (List<Score> clusterScores : scores) {
-            Map<Integer, Combination> bestByHostCount = new TreeMap<>();
+            Map<Long, Combination> bestByHostCount = new TreeMap<>();
             for (Combination previous : combinations) {
                 for (int index = 0; index < clusterScores.size(); index++) {
                     Combination next =
@@ -113,7 +116,21 @@ public final class SitePlans {
                 }
             }
             combinations = List.copyOf(bestByHostCount.values());
+            if (combinations.size() > MAX_COMBINATION_COUNT) {
+                combinations = removeDominated(combinations, order);
+            }
         }
         return combinations;
+    }
+
+    /** Keeps each of the {@code combinations}, which are by ascending hosts, that precedes all earlier ones in {@code order}. */
+    private static List<Combination> removeDominated(List<Combination> combinations, Comparator<Score> order) {
+        List<Combination> front = new ArrayList<>();
+        for (Combination combination : combinations) {
+            if (front.isEmpty() || order.compare(combination.score, front.get(front.size() - 1).score) < 0) {
+                front.add(combination);
+            }
+        }
+        return front;
     }
 }

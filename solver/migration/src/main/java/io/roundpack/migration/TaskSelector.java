@@ -96,7 +96,7 @@ final class TaskSelector {
     }
 
     private int addHosts(int hostCount, int step) {
-        return Math.max(hostCount, Math.min(fleet.getHosts().getMaxUsefulCount(), hostCount + step));
+        return (int) Math.max(hostCount, Math.min(fleet.getHosts().getMaxUsefulCount(), hostCount + (long) step * fleet.getHosts().getHostStep()));
     }
 
     /** Returns a search for a plan without an obstacle, if one could be delivered instead of the known plans. */
@@ -265,7 +265,7 @@ final class TaskSelector {
         int high = plans.isWithinLimit(selected) ? selected.getHostCount() - 1 : table.computeMaxUsefulHostCount();
         int low = plans.findPlan(high).orElseThrow().getHostCount();
         while (low <= high && bounds.computeBound(low) > plans.goal().getMaxMoves()) {
-            low++;
+            low += fleet.getHosts().getHostStep();
         }
         List<MigrationTask> tasks = new ArrayList<>();
         // Each host count gets two methods. Rounds alternate, so that few tasks try more counts.

@@ -1,5 +1,7 @@
 package io.roundpack.migration;
 
+import java.math.RoundingMode;
+import com.google.common.math.IntMath;
 import io.roundpack.migration.bound.MoveBounds;
 import io.roundpack.migration.fleet.Fleet;
 import io.roundpack.migration.proto.GoalRecord;
@@ -31,6 +33,10 @@ record TradeOffTable(MoveBounds bounds, int minHostCount) {
         return bounds.fleet().getRecord().getGoal();
     }
 
+    private int getHostStep() {
+        return bounds.fleet().getHosts().getHostStep();
+    }
+
     private boolean hasMaxMoves() {
         return bounds.fleet().getRecord().hasMaxMoves();
     }
@@ -43,14 +49,14 @@ record TradeOffTable(MoveBounds bounds, int minHostCount) {
                 : goal.hasHostPrice() && !goal.getFewestMoves();
     }
 
-    /** Returns the distances of the first rows from the minimum. They also cover the table of any lower minimum. */
+    /** Returns the distances of the first rows from the minimum, in hosts. They also cover the table of any lower minimum. */
     int[] listSteps() {
         if (isDecisive()) {
-            int range = computeMaxHostCount();
-            return IntStream.iterate(1, step -> step < 2 * range, step -> step + Math.max(1, step / STEP_DIVISOR))
+            int range = computeMaxHostCount() / getHostStep();
+ return IntStream.iterate(1, step -> step < 2 * range, step -> step + Math.max(1, step / STEP_DIVISOR))
                     .toArray();
         }
-        int range = hasMaxMoves() ? computeMaxUsefulHostCount() - minHostCount : DEFAULT_RANGE;
+        int range = hasMaxMoves() ? IntMath.divide(computeMaxUsefulHostCount() - minHostCount, getHostStep(), RoundingMode.CEILING) : DEFAULT_RANGE;
         return IntStream.iterate(1, step -> step < 2 * range, step -> 2 * step).toArray();
     }
 
@@ -59,7 +65,7 @@ record TradeOffTable(MoveBounds bounds, int minHostCount) {
         int maxHostCount = isDecisive()
                 ? computeMaxHostCount()
                 : Math.max(minHostCount, bounds.fleet().getHosts().getMaxUsefulCount());
-        return steps.map(step -> Math.min(maxHostCount, minHostCount + step))
+        return steps.map(step -> (int) Math.min(maxHostCount, minHostCount + (long) step * getHostStep()))
                 .distinct()
                 .toArray();
     }
@@ -84,7 +90,8 @@ record TradeOffTable(MoveBounds bounds, int minHostCount) {
     /** Returns the host counts of a decisive table at which a much better plan may exist, and would be selected. */
     int[] listOpenHostCounts(PlanSet plans) {
         PlanRecord selected = plans.selectPlan();
-        return IntStream.rangeClosed(minHostCount, isDecisive() ? computeMaxHostCount() : 0)
+        int maxHostCount = isDecisive() ? computeMaxHostCount() : 0;
+ return IntStream.iterate(minHostCount, hostCount -> hostCount <= maxHostCount, hostCount -> hostCount + getHostStep())
                 .filter(hostCount -> {
                     int bound = bounds.computeBound(hostCount);
                     if (getGoal().getSharesLimits()) {
@@ -110,6 +117,9 @@ record TradeOffTable(MoveBounds bounds, int minHostCount) {
     /** Returns a host count with which each item that must move, or is new, can have a host to itself. */
     int computeMaxUsefulHostCount() {
         Fleet fleet = bounds.fleet();
+        if (fleet.getInstance().getHostSupply().hasCosts()) {
+            return Math.max(minHostCount, fleet.getHosts().getMaxUsefulCount());
+        }
         long usedHostCount = fleet.getHosts()
                 .listActiveHosts(fleet.getVms().stream().mapToInt(vm -> vm.host).toArray())
                 .length;

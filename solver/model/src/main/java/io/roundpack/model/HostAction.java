@@ -1,5 +1,6 @@
 package io.roundpack.model;
 
+import java.util.stream.Stream;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Sets;
@@ -78,6 +79,21 @@ public record HostAction(String hostName, Kind kind) {
         return sizeByName;
     }
 
+    /** Moves the {@code keptCount} hosts that the objective counts to the front: those that must be on, and then the cheapest. */
+    private static List<Host> preferCheapHosts(Workload workload, List<Host> emptyHosts, int keptCount) {
+        HostSupply supply = workload.getInstance().getHostSupply();
+        if (!supply.hasCosts()) {
+            return emptyHosts;
+        }
+        Stream<Host> keptHosts = emptyHosts.stream()
+                .filter(Host::acceptsVms)
+                .sorted(Comparator.comparingInt(host -> host.mustBeOn()
+                        ? 0
+                        : supply.getCost(workload.getTypeOfHost(workload.findHostIndex(host.name())))))
+                .limit(keptCount);
+        return Stream.concat(keptHosts, emptyHosts.stream()).distinct().toList();
+    }
+
     /** Lists {@code usedHosts}, then the other existing hosts, then the spares and temporary hosts that do not exist. A host among {@code targetHosts} is the first choice for a spare that is not on. */
     static List<HostAction> listActions(Workload workload, List<String> usedHosts, List<String> targetHosts) {
         Map<String, Host.State> states = new HashMap<>();
@@ -99,12 +115,14 @@ public record HostAction(String hostName, Kind kind) {
                         .thenComparing(host -> host.state() == Host.State.OFF && !temporaryNames.contains(host.name()))
                         .thenComparingDouble(host -> -sizeByName.getOrDefault(host.name(), 0.0)))
                 .toList();
+        int keptCount = countHosts(workload, usedHosts) - usedHosts.size();
+        emptyHosts = preferCheapHosts(workload, emptyHosts, keptCount);
         Set<String> stoppedVmHosts = workload.getUnplannedVms().stream()
                 .filter(vm -> vm.kind() == UnplannedVm.Kind.STOPPED)
                 .map(UnplannedVm::host)
                 .collect(toSet());
         // The empty hosts that rules keep on come before the spares.
-        int missingCount = countHosts(workload, usedHosts) - usedHosts.size() + workload.getSpareHostCount();
+        int missingCount = keptCount + workload.getSpareHostCount();
         for (Host host : emptyHosts) {
             boolean isNeeded = missingCount > 0 && host.acceptsVms();
             Kind stayOn = missingCount > workload.getSpareHostCount() ? Kind.KEEP : Kind.SPARE;

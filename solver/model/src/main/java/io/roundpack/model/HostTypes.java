@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 /**
  * Partitions the hosts that accept VMs into interchangeable ones, and derives the {@link HostSupply}.
  *
- * <p>Two hosts share a type if they have equal usable capacities in each resource that a VM needs, and accept the same
+ * <p>Two hosts share a type if they have equal usable capacities in each resource that a VM needs and equal costs, and accept the same
  * unpinned VMs. Pins split no type: the pinned items share a conflict group, so the hosts of a type can be renamed
  * to keep the pins. Types are numbered by their first host. If there is at most one, it is the unlimited type.
  */
@@ -48,15 +48,14 @@ final class HostTypes {
             List<Vm> vms,
             List<BitSet> hostsByVm,
             List<BitSet> hostsByItem,
-            int[] pinnedHosts,
-            int minHostCount) {
+            int[] pinnedHosts, int minHostCount, ImmutableIntArray costByHost) {
         List<ImmutableLongArray> capacitiesByHost = computeCapacities(hosts.size(), sizes, vms);
         Set<BitSet> hostSets = Sets.newIdentityHashSet();
         IntStream.range(0, vms.size())
                 .filter(vmIndex -> !vms.get(vmIndex).pinned())
                 .mapToObj(hostsByVm::get)
                 .forEach(hostSets::add);
-        typeByHost = partitionHosts(hosts, capacitiesByHost, hostSets);
+        typeByHost = partitionHosts(hosts, capacitiesByHost, costByHost, hostSets);
         indexHosts();
         BitSet requiredHosts = new BitSet();
         IntStream.range(0, hosts.size())
@@ -75,7 +74,8 @@ final class HostTypes {
                 .map(members -> new HostType(
                         capacitiesByHost.get(members.get(0)),
                         (int) members.stream().filter(requiredHosts::get).count(),
-                        members.length()))
+                        members.length(),
+ costByHost.get(members.get(0))))
                 .toList();
         Map<BitSet, Integer> restrictionByTypes = new LinkedHashMap<>();
         Map<BitSet, Integer> restrictionByHosts = new IdentityHashMap<>();
@@ -109,15 +109,16 @@ final class HostTypes {
                 .toList();
     }
 
-    /** Refines the classes of equal capacities by each set, in time that is linear in the sets' sizes. */
+    /** Refines the classes of equal capacities and costs by each set, in time that is linear in the sets' sizes. */
     private static int[] partitionHosts(
-            List<Host> hosts, List<ImmutableLongArray> capacitiesByHost, Set<BitSet> hostSets) {
-        Map<ImmutableLongArray, Long> classByCapacities = new HashMap<>();
-        long[] classByHost = capacitiesByHost.stream()
-                .mapToLong(capacities ->
-                        classByCapacities.computeIfAbsent(capacities, key -> (long) classByCapacities.size()))
+            List<Host> hosts, List<ImmutableLongArray> capacitiesByHost, ImmutableIntArray costByHost, Set<BitSet> hostSets) {
+        record HostClass(ImmutableLongArray capacities, int cost) {}
+        Map<HostClass, Long> indexByClass = new HashMap<>();
+        long[] classByHost = IntStream.range(0, hosts.size())
+                .mapToLong(host -> indexByClass.computeIfAbsent(
+                        new HostClass(capacitiesByHost.get(host), costByHost.get(host)), key -> (long) indexByClass.size()))
                 .toArray();
-        long classCount = classByCapacities.size();
+        long classCount = indexByClass.size();
         for (BitSet hostSet : hostSets) {
             long firstClass = classCount;
             Map<Long, Long> newClasses = new HashMap<>();

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param headroom fractions such as {@code 10%}, or quantities such as {@code 2GiB}
  * @param minHosts the hosts of each cluster that stay on, with or without VMs, apart from the spare ones
  * @param toleratedFailures 1 if the VMs of any one host must be able to restart on the others, and otherwise 0
+ * @param objective the value of --minimize
  * @param decimalMark null to derive it from the file's numbers
  */
 public record InputOptions(
@@ -26,6 +27,7 @@ public record InputOptions(
         int spareHosts,
         int minHosts,
         int toleratedFailures,
+ Objective objective,
         @Nullable DecimalMark decimalMark,
         ReadOptions reading) {
 
@@ -61,7 +63,7 @@ public record InputOptions(
     }
 
     public static InputOptions forHost(Map<String, String> host) {
-        return new InputOptions(host, Map.of(), Map.of(), Map.of(), Map.of(), 0, 0, 0, null, ReadOptions.DEFAULT);
+        return new InputOptions(host, Map.of(), Map.of(), Map.of(), Map.of(), 0, 0, 0, Objective.HOSTS, null, ReadOptions.DEFAULT);
     }
 
     public InputOptions withHost(Map<String, String> newHost) {
@@ -73,8 +75,7 @@ public record InputOptions(
                 headroom,
                 spareHosts,
                 minHosts,
-                toleratedFailures,
-                decimalMark,
+                toleratedFailures, objective, decimalMark,
                 reading);
     }
 
@@ -87,8 +88,7 @@ public record InputOptions(
                 headroom,
                 spareHosts,
                 minHosts,
-                toleratedFailures,
-                decimalMark,
+                toleratedFailures, objective, decimalMark,
                 reading);
     }
 
@@ -101,8 +101,7 @@ public record InputOptions(
                 headroom,
                 spareHosts,
                 minHosts,
-                toleratedFailures,
-                decimalMark,
+                toleratedFailures, objective, decimalMark,
                 reading);
     }
 
@@ -115,8 +114,7 @@ public record InputOptions(
                 headroom,
                 spareHosts,
                 minHosts,
-                toleratedFailures,
-                decimalMark,
+                toleratedFailures, objective, decimalMark,
                 reading);
     }
 
@@ -129,8 +127,7 @@ public record InputOptions(
                 newHeadroom,
                 spareHosts,
                 minHosts,
-                toleratedFailures,
-                decimalMark,
+                toleratedFailures, objective, decimalMark,
                 reading);
     }
 
@@ -143,8 +140,7 @@ public record InputOptions(
                 headroom,
                 newSpareHosts,
                 minHosts,
-                toleratedFailures,
-                decimalMark,
+                toleratedFailures, objective, decimalMark,
                 reading);
     }
 
@@ -157,14 +153,17 @@ public record InputOptions(
                 headroom,
                 spareHosts,
                 newMinHosts,
-                toleratedFailures,
-                decimalMark,
+                toleratedFailures, objective, decimalMark,
                 reading);
     }
 
     public InputOptions withToleratedFailures(int failureCount) {
         return new InputOptions(
-                host, columns, units, overcommit, headroom, spareHosts, minHosts, failureCount, decimalMark, reading);
+                host, columns, units, overcommit, headroom, spareHosts, minHosts, failureCount, objective, decimalMark, reading);
+    }
+
+    public InputOptions withObjective(Objective newObjective) {
+        return new InputOptions(host, columns, units, overcommit, headroom, spareHosts, minHosts, toleratedFailures, newObjective, decimalMark, reading);
     }
 
     public InputOptions withDecimalMark(@Nullable DecimalMark newDecimalMark) {
@@ -176,8 +175,7 @@ public record InputOptions(
                 headroom,
                 spareHosts,
                 minHosts,
-                toleratedFailures,
-                newDecimalMark,
+                toleratedFailures, objective, newDecimalMark,
                 reading);
     }
 
@@ -190,8 +188,7 @@ public record InputOptions(
                 headroom,
                 spareHosts,
                 minHosts,
-                toleratedFailures,
-                decimalMark,
+                toleratedFailures, objective, decimalMark,
                 newReading);
     }
 }

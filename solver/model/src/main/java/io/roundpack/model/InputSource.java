@@ -80,6 +80,10 @@ public record InputSource(
         return findPolicy().map(ClusterPolicy::toleratedFailures).orElse(options.toleratedFailures());
     }
 
+    public Objective getObjective() {
+        return findPolicy().map(ClusterPolicy::objective).orElse(options.objective());
+    }
+
     private Optional<ClusterPolicy> findPolicy() {
         return Optional.ofNullable(cluster).map(options.reading().schema().clusters()::get);
     }

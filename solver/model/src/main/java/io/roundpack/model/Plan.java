@@ -245,6 +245,12 @@ public final class Plan {
         return hostCount;
     }
 
+    /** Returns what the rounds minimize, in the workload's {@link ObjectiveUnit}: {@link #getHostCount}, or the cost of those hosts. */
+    public int getObjective() {
+        Instance instance = workload.getInstance();
+        return instance.getHostSupply().hasCosts() ? placement.computeObjective(instance) : hostCount;
+    }
+
     /** Returns the placement of the items. Its hosts are those of {@link #getHostNames}. */
     public Placement getPlacement() {
         return placement;

@@ -17,13 +17,13 @@ public record SiteLimits(OptionalInt maxHosts, OptionalInt maxMoves) {
     public static final SiteLimits NONE = new SiteLimits(OptionalInt.empty(), OptionalInt.empty());
 
     /**
-     * The sums over the clusters that have a plan. {@code hostCount} and the bounds exclude the spare hosts.
+     * The sums over the clusters that have a plan. {@code hostCount} and the bound exclude the spare hosts.
      *
      * @param anySizeLowerBound also holds if hosts that are larger than the planned size are filled
      */
     public record Totals(
             int hostCount,
-            int lowerBound,
+            int gap,
             int anySizeLowerBound,
             int spareHostCount,
             int moveCount,
@@ -37,7 +37,7 @@ public record SiteLimits(OptionalInt maxHosts, OptionalInt maxMoves) {
         if (totals.moveCount > maxMoves.orElse(Integer.MAX_VALUE)) {
             outcomes.add(Outcome.MAX_MOVES_EXCEEDED);
         }
-        if (totals.hostCount - totals.lowerBound > maxGap.orElse(Integer.MAX_VALUE)) {
+        if (totals.gap > maxGap.orElse(Integer.MAX_VALUE)) {
             outcomes.add(Outcome.MAX_GAP_EXCEEDED);
         }
         return Collections.min(outcomes);

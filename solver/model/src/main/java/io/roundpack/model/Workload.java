@@ -46,6 +46,7 @@ public final class Workload {
     private final List<BitSet> hostsByVm;
     private final List<BitSet> hostsByItem;
     private final HostTypes types;
+ private final ObjectiveUnit objectiveUnit;
     private final @Nullable String smallestSizeLimit;
     private final Instance instance;
     private final List<BigInteger> scaledTotals;
@@ -118,8 +119,10 @@ public final class Workload {
             vmsByItem.get(itemByVm[vmIndex]).add(vms.get(vmIndex));
         }
         vmsByItem.replaceAll(List::copyOf);
-        if (hasOneSize) {
-            HostInventory.checkCapacities(resources, hosts, unplannedVms);
+        HostCosts costs = HostCosts.deriveCosts(source.getObjective(), hosts, vmsByItem.size());
+ objectiveUnit = costs.unit();
+ if (hasOneSize) {
+ HostInventory.checkCapacities(resources, hosts, unplannedVms);
             BitSet allHosts = new BitSet();
             allHosts.set(0, hosts.size());
             hostsByVm = Collections.nCopies(vms.size(), allHosts);
@@ -134,8 +137,8 @@ public final class Workload {
             int[] pinnedHosts = computePinnedItemHosts();
             new RuleConflicts(hosts, sizes, restrictions, vmsByItem, hostsByItem, pinnedHosts)
                     .checkRules(unplannedVms, getMinHostCount(), toleratesFailure());
-            types = new HostTypes(hosts, sizes, vms, hostsByVm, hostsByItem, pinnedHosts, getMinHostCount());
-            smallestSizeLimit = null;
+            types = new HostTypes(hosts, sizes, vms, hostsByVm, hostsByItem, pinnedHosts, getMinHostCount(), costs.costByHost());
+ smallestSizeLimit = null;
         }
         ItemMerger.Items items = ItemMerger.createItems(resources, vmsByItem, types.getSupply());
         instance = toleratesFailure() || !items.spreadGroups().isEmpty()
@@ -158,6 +161,7 @@ public final class Workload {
         hostsByVm = workload.hostsByVm;
         hostsByItem = workload.hostsByItem;
         types = workload.types;
+ objectiveUnit = workload.objectiveUnit;
         smallestSizeLimit = workload.smallestSizeLimit;
         instance = workload.instance;
         scaledTotals = workload.scaledTotals;
@@ -325,6 +329,11 @@ public final class Workload {
                         .orElse(true))
                 .boxed()
                 .toList();
+    }
+
+    /** Returns what the objective of {@link #getInstance} counts. */
+    public ObjectiveUnit getObjectiveUnit() {
+        return objectiveUnit;
     }
 
     /** Returns the value of --min-hosts. */

@@ -1,5 +1,6 @@
 package io.roundpack.cli.input;
 
+import io.roundpack.model.Objective;
 import static io.roundpack.model.BadInputException.quoteText;
 
 import com.google.common.base.Splitter;
@@ -62,6 +63,12 @@ public final class InputOptionsMixin {
     private int spareHostCount;
 
     @Option(
+            names = "--minimize",
+            paramLabel = "hosts|cost",
+            description = "The number of hosts that stay on, or the sum of their column cost in --hosts (default: hosts).")
+    private String objective = Objective.HOSTS.formatName();
+
+    @Option(
             names = "--min-hosts",
             paramLabel = "N",
             description = "Keeps at least N hosts of each cluster on, with or without VMs (default: 0).")
@@ -91,8 +98,7 @@ public final class InputOptionsMixin {
                 parsePairs("--headroom", headroom),
                 spareHostCount,
                 minHostCount,
-                toleratedFailureCount,
-                decimalMark,
+                toleratedFailureCount, Objective.parseName("--minimize", objective), decimalMark,
                 reading.toReadOptions());
     }
 

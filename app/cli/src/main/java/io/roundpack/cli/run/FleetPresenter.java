@@ -1,5 +1,9 @@
 package io.roundpack.cli.run;
 
+import java.util.function.Function;
+import java.util.Optional;
+import java.math.BigDecimal;
+import io.roundpack.model.ObjectiveUnit;
 import static io.roundpack.model.BadInputException.quoteText;
 
 import io.roundpack.api.FleetResult;
@@ -28,28 +32,39 @@ import java.util.function.ToIntFunction;
 
 /** Presents the runs of an input with several clusters, under the output options of {@code presenter}. */
 record FleetPresenter(RunPresenter presenter, Path directory) {
-    private record Column(String header, ToIntFunction<RunResult> value) {}
+    private record Column(String header, Function<List<RunResult>, String> formatter) {
+        static Column forCount(String header, ToIntFunction<RunResult> value) {
+            return new Column(header, results -> Integer.toString(results.stream().mapToInt(value).sum()));
+        }
+
+        static Column forCost(String header, Function<RunResult, Optional<BigDecimal>> value) {
+            return new Column(header, results -> RunResult.sumCosts(results, value).map(BigDecimal::toPlainString).orElse(""));
+        }
+    }
+
+    private static final List<Column> COST_COLUMNS = List.of(
+            Column.forCost("Cost", RunResult::getCost), Column.forCost("Cost bound", RunResult::getCostLowerBound));
 
     private static final List<Column> COLUMNS = List.of(
-            new Column("VMs", result -> result.plan().getWorkload().getVms().size()),
-            new Column("Hosts", RunResult::getHostCount),
-            new Column("Lower bound", RunResult::getLowerBound),
-            new Column("Gap", RunResult::getGap));
+            Column.forCount("VMs", result -> result.plan().getWorkload().getVms().size()),
+            Column.forCount("Hosts", RunResult::getHostCount),
+            Column.forCount("Lower bound", RunResult::getLowerBound),
+            Column.forCount("Gap", RunResult::getGap));
     private static final List<Column> CHANGE_COLUMNS = List.of(
-            new Column("Moves", result -> result.plan().listMigrations().size()),
-            new Column(
+            Column.forCount("Moves", result -> result.plan().listMigrations().size()),
+            Column.forCount(
                     "Power off", result -> result.plan().listHostsToPowerOff().size()),
             createHostColumn("Power on", HostAction.Kind.POWER_ON),
             createHostColumn("Add", HostAction.Kind.ADD));
 
     private static Column createHostColumn(String header, HostAction.Kind kind) {
-        return new Column(header, result -> result.plan().listHosts(kind).size());
+        return Column.forCount(header, result -> result.plan().listHosts(kind).size());
     }
 
     /** Solves {@code fleet} and returns the exit status. */
     int solveFleet(FleetRun fleet) throws IOException, InterruptedException {
         presenter.attachProcess(directory, fleet::cancel, fleet::detach);
-        return presentResult(fleet.solve(cluster -> presenter.createListener(quoteText(cluster) + ": ")));
+        return presentResult(fleet.solve(cluster -> presenter.createListener(quoteText(cluster) + ": ", fleet.getObjectiveUnit(cluster))));
     }
 
     /** Prints the summary and the warnings, and returns the exit status. */
@@ -102,6 +117,9 @@ record FleetPresenter(RunPresenter presenter, Path directory) {
 
     private static List<String> formatTable(List<RunResult> results, boolean hasCurrentHosts) {
         List<Column> columns = new ArrayList<>(COLUMNS);
+        if (results.stream().anyMatch(result -> result.getCost().isPresent())) {
+            columns.addAll(columns.size() - 1, COST_COLUMNS);
+        }
         if (hasCurrentHosts) {
             columns.addAll(CHANGE_COLUMNS);
         }
@@ -119,10 +137,7 @@ record FleetPresenter(RunPresenter presenter, Path directory) {
     }
 
     private static List<String> sumColumns(List<Column> columns, List<RunResult> results) {
-        return columns.stream()
-                .map(column ->
-                        Integer.toString(results.stream().mapToInt(column.value).sum()))
-                .toList();
+        return columns.stream().map(column -> column.formatter.apply(results)).toList();
     }
 
     private static List<String> createRow(String first, List<String> middle, String... last) {

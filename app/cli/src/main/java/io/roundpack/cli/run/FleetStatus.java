@@ -1,5 +1,7 @@
 package io.roundpack.cli.run;
 
+import java.util.stream.Stream;
+import java.math.BigDecimal;
 import com.google.common.collect.Iterables;
 import io.roundpack.formats.output.FleetFiles;
 import io.roundpack.formats.output.FleetIndex;
@@ -89,16 +91,19 @@ final class FleetStatus {
                         .thenComparing(run -> String.valueOf(run.get("stop_reason")), FleetFiles.STOP_REASON_ORDER))
                 .orElseThrow());
         fields.keySet().retainAll(List.of("state", "stop_reason", "cause", "remaining_seconds"));
-        if (runFields.stream().allMatch(run -> run.containsKey("hosts"))) {
-            fields.put("status", sumField(runFields, "gap") == 0 ? "optimal" : "feasible");
-            List.of("hosts", "lower_bound", "gap").forEach(name -> fields.put(name, sumField(runFields, name)));
+        boolean hasPlans = runFields.stream().allMatch(run -> run.containsKey("gap"));
+        if (hasPlans) {
+            fields.put("status", sumField(runFields, "gap").signum() == 0 ? "optimal" : "feasible");
+        }
+        Stream.of("hosts", "lower_bound", "cost", "cost_lower_bound", "gap")
+                .filter(name -> runFields.stream().allMatch(run -> run.containsKey(name)))
+                .forEach(name -> fields.put(name, sumField(runFields, name)));
+        if (hasPlans) {
             fields.put(
                     "proof_check",
                     runFields.stream().allMatch(run -> "passed".equals(run.get("proof_check"))) ? "passed" : "owed");
         }
-        if (!fields.containsKey("hosts") && runFields.stream().allMatch(run -> run.containsKey("lower_bound"))) {
-            fields.put("lower_bound", sumField(runFields, "lower_bound"));
-        }
+        
         if (runFields.stream().anyMatch(run -> run.containsKey(RunSummary.CAVEAT_FIELD))) {
             fields.put(RunSummary.CAVEAT_FIELD, RunSummary.CAVEAT);
         }
@@ -122,9 +127,8 @@ final class FleetStatus {
                 : StopText.formatCommand(command, directory);
     }
 
-    private static int sumField(List<Map<String, Object>> runFields, String name) {
+    private static BigDecimal sumField(List<Map<String, Object>> runFields, String name) {
         return runFields.stream()
-                .mapToInt(run -> (Integer) run.getOrDefault(name, 0))
-                .sum();
+                .map(run -> new BigDecimal(run.getOrDefault(name, 0).toString())).reduce(BigDecimal.ZERO, BigDecimal::add);
     }
 }

@@ -40,7 +40,7 @@ public final class ListCommand implements Callable<Integer> {
             if (json) {
                 Console.printText(Json.formatDocument(runs));
             } else {
-                Console.printTable(COLUMNS, runs);
+                Console.printTable(RunSummary.listColumns(COLUMNS, runs), runs);
                 List<String> caveatRunIds = runs.stream()
                         .filter(run -> run.containsKey(RunSummary.CAVEAT_FIELD))
                         .map(run -> String.valueOf(run.get("run_id")))

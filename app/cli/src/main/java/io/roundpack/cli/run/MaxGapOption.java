@@ -10,7 +10,7 @@ final class MaxGapOption {
             names = "--max-gap",
             paramLabel = "N",
             description =
-                    "Exit with status 1 if the hosts exceed the lower bound by more than N. The directory keeps it.")
+                    "Exit with status 1 if the hosts exceed the lower bound by more than N. With --minimize cost, N is a cost without its decimal point. The directory keeps it.")
     private @Nullable Integer maxGap;
 
     SolveOptions applyTo(SolveOptions options) {

@@ -1,5 +1,6 @@
 package io.roundpack.cli.run;
 
+import io.roundpack.model.ObjectiveUnit;
 import io.roundpack.api.ProgressListener;
 import io.roundpack.api.Run;
 import io.roundpack.cli.Console;
@@ -52,7 +53,7 @@ final class RunPresenter {
     int solveRun(Run run, Path directory) throws IOException, InterruptedException {
         attachProcess(directory, run::cancel, run::detach);
         printLine("Run " + run.getId());
-        return presentResult(run.solve(createListener("")), directory);
+        return presentResult(run.solve(createListener("", run.getObjectiveUnit())), directory);
     }
 
     /** Sends this process's log to {@code directory}, and its signals to the given actions. */
@@ -70,11 +71,11 @@ final class RunPresenter {
     }
 
     /** Returns a listener whose lines start with {@code prefix}. */
-    ProgressListener createListener(String prefix) {
+    ProgressListener createListener(String prefix, ObjectiveUnit unit) {
         return new ProgressListener() {
             @Override
             public void onRoundCommitted(RoundReport round) {
-                printLine(prefix + formatRound(round));
+                printLine(prefix + formatRound(round, unit));
             }
 
             @Override
@@ -89,12 +90,14 @@ final class RunPresenter {
         String explanation = StopText.explainStop(result.stop());
         printLine("");
         printLine("Hosts:        " + result.getHostCount());
-        printLine("Lower bound:  " + result.getLowerBound());
-        printLine("Gap:          " + result.getGap() + (result.isOptimal() ? " (optimal)" : " (feasible)"));
+        ObjectiveUnit unit = result.plan().getWorkload().getObjectiveUnit();
+        result.getCost().ifPresent(cost -> printLine("Host cost:    " + cost.toPlainString()));
+        printLine("Lower bound:  " + unit.formatQuantity(result.bound().hostCount()));
+        printLine("Gap:          " + result.getGap() + (result.isOptimal() ? " (optimal)" : " (feasible" + describeCostGap(result) + ")"));
         GapDiagnosis.explainGap(
-                        Math.min(result.getHostCount(), result.lastRound().incumbentObjective()),
+                        Math.min(result.plan().getObjective(), result.lastRound().incumbentObjective()),
                         result.lastRound().lowerBound(),
-                        result.lastRound().estimates())
+                        result.lastRound().estimates(), unit)
                 .ifPresent(text -> printLine("Estimate:     " + text));
         TreeForecast.fromRound(result.lastRound())
                 .ifPresent(forecast -> printLine("Open tree:    " + forecast.formatSentences()));
@@ -121,6 +124,13 @@ final class RunPresenter {
         reportProblems(result, directory, "");
         reportExcessGap(result.getGap(), result.maxGap(), directory);
         return reportOutcome(result.getOutcome());
+    }
+
+    private static String describeCostGap(RunResult result) {
+        int objective = result.plan().getObjective();
+        return result.getCost().isPresent()
+                ? String.format(Locale.ROOT, ", %.2f%% of the cost", 100.0 * (objective - result.bound().hostCount()) / objective)
+                : "";
     }
 
     void printReportPath(Path directory) {
@@ -193,15 +203,13 @@ final class RunPresenter {
         };
     }
 
-    private static String formatRound(RoundReport round) {
+    private static String formatRound(RoundReport round, ObjectiveUnit unit) {
         return String.format(
                 Locale.ROOT,
-                "round %3d  %7.1f s  hosts %d  bound %d  gap %d  tasks %d  nodes %d  open subtrees %d%s%s%s",
+                "round %3d  %7.1f s  %s %s  bound %s  gap %d  tasks %d  nodes %d  open subtrees %d%s%s%s",
                 round.round(),
                 Json.toSeconds(round.totalWallTime()),
-                round.incumbentObjective(),
-                round.lowerBound(),
-                round.incumbentObjective() - round.lowerBound(),
+                unit.objective().formatName(), unit.formatQuantity(round.incumbentObjective()), unit.formatQuantity(round.lowerBound()), unit.toScaledInteger(round.incumbentObjective() - round.lowerBound()),
                 round.taskCount(),
                 round.getNodeCount(),
                 round.openSubtreeCount(),

@@ -1,5 +1,6 @@
 package io.roundpack.cli.run;
 
+import io.roundpack.model.ObjectiveUnit;
 import com.google.common.base.Ascii;
 import io.roundpack.check.CheckedBound;
 import io.roundpack.engine.RoundReport;
@@ -14,12 +15,15 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.List;
+import java.util.ArrayList;
 import java.util.Optional;
 
 /**
  * What status and list show about a run, whether an output directory or a cluster supplied it.
  *
  * @param active whether a command or a cluster is working on the run
+ * @param hostCount the objective of the plan, in {@code unit}
  * @param stop empty if the run is active or its command died
  */
 record RunSummary(
@@ -30,7 +34,7 @@ record RunSummary(
         Optional<RoundReport> lastRound,
         Optional<Integer> hostCount,
         Optional<CheckedBound> bound,
-        boolean hostsDiffer,
+        boolean hostsDiffer, ObjectiveUnit unit,
         long remainingMillis) {
     /** Only a run of a release up to 0.7.0 has this field. */
     static final String CAVEAT_FIELD = "bound_caveat";
@@ -51,8 +55,8 @@ record RunSummary(
                 defect.isPresent() ? Optional.empty() : status.lastRound(),
                 status.hostCount(),
                 status.bound(),
-                ClaimLimits.completeDefinition(status.runFile().getDefinition()).getHostsDiffer(),
-                status.runFile().getDeadlineUnixMillis() - System.currentTimeMillis());
+                ClaimLimits.completeDefinition(status.runFile().getDefinition()).getHostsDiffer(), ObjectiveUnit.parseCostUnit(status.runFile().getDefinition().getCostUnit()),
+ status.runFile().getDeadlineUnixMillis() - System.currentTimeMillis());
     }
 
     /** Describes a directory that cannot be read. Its run id is empty. */
@@ -65,8 +69,7 @@ record RunSummary(
                 Optional.empty(),
                 Optional.empty(),
                 Optional.empty(),
-                false,
-                0);
+                false, ObjectiveUnit.HOSTS, 0);
     }
 
     boolean isUnreadable() {
@@ -106,12 +109,12 @@ record RunSummary(
                 lastRound,
                 hostCount,
                 bound,
-                status.getHostsDiffer(),
+                status.getHostsDiffer(), ObjectiveUnit.parseCostUnit(status.getCostUnit()),
                 status.getRemainingMillis());
     }
 
     RunSummary withCause(String newCause) {
-        return new RunSummary(runId, active, stop, newCause, lastRound, hostCount, bound, hostsDiffer, remainingMillis);
+        return new RunSummary(runId, active, stop, newCause, lastRound, hostCount, bound, hostsDiffer, unit, remainingMillis);
     }
 
     /** Takes the hosts and the bound from {@code local} if that has a result of the same round. */
@@ -132,7 +135,7 @@ record RunSummary(
                 lastRound,
                 local.hostCount,
                 local.bound,
-                local.hostsDiffer,
+                local.hostsDiffer, unit,
                 remainingMillis);
     }
 
@@ -147,14 +150,14 @@ record RunSummary(
                         local.lastRound,
                         local.hostCount,
                         local.bound,
-                        local.hostsDiffer,
+                        local.hostsDiffer, unit,
                         remainingMillis)
                 : this;
     }
 
     RunSummary withoutPlan() {
         return new RunSummary(
-                runId, active, stop, cause, lastRound, Optional.empty(), bound, hostsDiffer, remainingMillis);
+                runId, active, stop, cause, lastRound, Optional.empty(), bound, hostsDiffer, unit, remainingMillis);
     }
 
     private static boolean describesPlan(Stop stop) {
@@ -185,6 +188,15 @@ record RunSummary(
         };
     }
 
+    /** Returns {@code columns} for a table of {@code runs}, with those of the cost before the gap if a run has them. */
+    static List<String> listColumns(List<String> columns, List<Map<String, Object>> runs) {
+        List<String> allColumns = new ArrayList<>(columns);
+        if (runs.stream().anyMatch(run -> run.containsKey("cost_lower_bound"))) {
+            allColumns.addAll(columns.indexOf("gap"), List.of("cost", "cost_lower_bound"));
+        }
+        return allColumns;
+    }
+
     /** Returns the JSON fields. Those of the last round are absent until round 0 is committed. */
     Map<String, Object> toFields() {
         Map<String, Object> fields = new LinkedHashMap<>();
@@ -200,10 +212,10 @@ record RunSummary(
             int lowerBound = bound.orElseThrow().hostCount();
             hostCount.ifPresent(count -> {
                 fields.put("status", count == lowerBound ? "optimal" : "feasible");
-                fields.put("hosts", count);
+                fields.put(unit.objective().formatName(), unit.toNumber(count));
             });
-            fields.put("lower_bound", lowerBound);
-            hostCount.ifPresent(count -> fields.put("gap", count - lowerBound));
+            fields.put(unit.getBoundField(), unit.toNumber(lowerBound));
+            hostCount.ifPresent(count -> fields.put("gap", unit.toScaledInteger(count - lowerBound)));
             fields.put(
                     "proof_check",
                     Ascii.toLowerCase(bound.orElseThrow().status().name()));

@@ -1,5 +1,7 @@
 package io.roundpack.cli.verify;
 
+import io.roundpack.planning.ClaimText;
+import io.roundpack.model.ObjectiveUnit;
 import static io.roundpack.verifier.VerificationException.checkCondition;
 
 import com.google.errorprone.annotations.FormatMethod;
@@ -112,7 +114,7 @@ public final class VerifyCommand implements Callable<Integer> {
             try {
                 AuditedOutput output = verifyRun(runDirectory);
                 plans.add(output.plan());
-                lowerBound += output.lowerBound();
+                lowerBound += ArithmeticBound.convertToHosts(output.plan().getWorkload(), output.lowerBound());
             } catch (VerificationException e) {
                 throw new VerificationException(e, name);
             }
@@ -129,6 +131,9 @@ public final class VerifyCommand implements Callable<Integer> {
         printFormatted(
                 "Verified the total of %d clusters, which share no host: %d hosts, lower bound %d.",
                 plans.size(), plans.stream().mapToInt(Plan::getHostCount).sum(), lowerBound);
+        if (total.containsKey("cost")) {
+            printFormatted("Verified the total cost of %s, and its lower bound %s.", total.get("cost"), total.get("cost_lower_bound"));
+        }
     }
 
     private AuditedOutput verifyRun(Path runDirectory) throws IOException, InterruptedException {
@@ -174,12 +179,13 @@ public final class VerifyCommand implements Callable<Integer> {
             }
         }
         checkMoveClaims(run, output);
-        int hostCount = output.plan().getHostCount();
+        int objective = output.plan().getObjective();
+        ObjectiveUnit unit = workload.getObjectiveUnit();
         printFormatted(
-                "Verified: %d hosts, lower bound %d, %s%s%s. The bound %s.",
-                hostCount,
-                lowerBound,
-                hostCount == lowerBound ? "optimal" : "gap " + (hostCount - lowerBound),
+                "Verified: %s, lower bound %s, %s%s%s. The bound %s.",
+                ClaimText.describeObjective(workload, objective),
+                unit.formatQuantity(lowerBound),
+                objective == lowerBound ? "optimal" : "gap " + unit.toScaledInteger(objective - lowerBound),
                 dependsOnRounding && !coversExactDemands ? " for the rounded demands" : "",
                 ArithmeticBound.limitToAnySize(workload, lowerBound) < lowerBound ? " for the smallest host size" : "",
                 needsSearch && !full

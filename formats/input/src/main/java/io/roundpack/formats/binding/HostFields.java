@@ -1,5 +1,6 @@
 package io.roundpack.formats.binding;
 
+import io.roundpack.formats.table.OptionValues;
 import io.roundpack.formats.hosts.NextHostsCsv;
 import java.util.List;
 import java.util.stream.Stream;
@@ -21,7 +22,8 @@ public final class HostFields {
     public static final Field KEEP_ON = Field.createFlag("keep_on");
     public static final Field FAILURE_DOMAIN = Field.createText("failure_domain");
     public static final Field LABELS = Field.createRepeatable("labels");
-    public static final Field LABEL = Field.createRepeatable("label").requireDeclaration();
+    public static final Field COST = Field.createText("cost");
+ public static final Field LABEL = Field.createRepeatable("label").requireDeclaration();
     public static final Field UNIFORM = Field.createRepeatable("uniform").requireDeclaration();
     public static final Field VM_COUNT = Field.createRepeatable("vm_count");
     public static final Field RUNNING_VM_COUNT = Field.createRepeatable("running_vm_count");
@@ -50,7 +52,8 @@ public final class HostFields {
             FAILURE_DOMAIN,
             LABELS,
             LABEL,
-            UNCHECKED_CELLS,
+ COST,
+ UNCHECKED_CELLS,
             CPU_MODEL,
             CPU_SPEED,
             EVC_MODE,
@@ -78,6 +81,13 @@ public final class HostFields {
             .toList();
 
     private HostFields() {}
+
+    /** Returns the fields beside the resources {@code resourceNames}, one of which may be named cost. */
+    public static List<Field> listFields(List<String> resourceNames) {
+        return ALL.stream()
+                .filter(field -> !field.equals(COST) || !OptionValues.containsName(resourceNames, COST.name()))
+                .toList();
+    }
 
     private static Field createFormatField(String name) {
         return Field.createRepeatable(name).requireDeclaration();

@@ -49,8 +49,7 @@ public final class FleetFiles {
     private static final List<String> SUMMED_FIELDS = List.of(
             "hosts",
             "lower_bound",
-            "gap",
-            "spare_hosts",
+            "cost", "cost_lower_bound", "gap", "spare_hosts",
             "migrations",
             "moved_vms",
             "memory_moved",
@@ -72,8 +71,7 @@ public final class FleetFiles {
             "status",
             "hosts",
             "lower_bound",
-            "gap",
-            "migrations",
+            "cost", "cost_lower_bound", "gap", "migrations",
             "hosts_to_add",
             "tolerated_failures",
             "stop_reason");
@@ -307,7 +305,7 @@ public final class FleetFiles {
             JsonFields sums = new JsonFields(total);
             SiteLimits.Totals totals = new SiteLimits.Totals(
                     sums.findCount("hosts"),
-                    sums.findCount("lower_bound"),
+                    sums.findCount("gap"),
                     sumAnySizeBounds(results),
                     sums.findCount("spare_hosts"),
                     sums.findCount("migrations"),

@@ -14,6 +14,13 @@ final class FleetMoveBound {
     static int computeBound(List<JsonFields> results) {
         int totalGap =
                 results.stream().mapToInt(result -> getCount(result, "gap")).sum();
+        if (results.stream().anyMatch(result -> result.hasField("cost"))) {
+            // A gap of costs has too many ways to be spent. Only a cluster that no other leaves a gap keeps its bound.
+            return results.stream()
+                    .filter(result -> getCount(result, "gap") == totalGap)
+                    .mapToInt(result -> getCount(result, "migrations_lower_bound"))
+                    .sum();
+        }
         // By the number of further hosts that the clusters so far may use.
         int[] minSums = new int[totalGap + 1];
         for (JsonFields result : results) {

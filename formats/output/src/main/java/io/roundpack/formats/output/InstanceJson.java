@@ -132,7 +132,8 @@ public final class InstanceJson {
                 || workload.toleratesFailure()
                 || hosts.stream()
                         .anyMatch(host -> host.keepOn()
-                                || !host.failureDomain().isEmpty()
+                                || host.cost() != null
+ || !host.failureDomain().isEmpty()
                                 || !host.labels().isEmpty())
                 || workload.getVms().stream()
                         .anyMatch(vm -> !vm.spreadGroups().isEmpty()
@@ -261,6 +262,8 @@ public final class InstanceJson {
         putUnlessDefault(fields, "capacities", host.capacities());
         putUnlessDefault(fields, "labels", List.copyOf(host.labels()));
         putUnlessDefault(fields, "keep_on", host.keepOn());
+        // A text keeps its trailing zeros, which decide the unit of the gap.
+        putUnlessDefault(fields, "cost", host.cost() == null ? null : host.cost().toPlainString());
         putUnlessDefault(fields, "failure_domain", Strings.emptyToNull(host.failureDomain()));
         return fields;
     }
@@ -272,7 +275,8 @@ public final class InstanceJson {
                         fields.findNumbers("capacities"),
                         Set.copyOf(fields.findTexts("labels")),
                         fields.isTrue("keep_on"))
-                .withFailureDomain(Strings.nullToEmpty(fields.findText("failure_domain")));
+                .withCost(fields.hasField("cost") ? new BigDecimal(fields.getText("cost")) : null)
+.withFailureDomain(Strings.nullToEmpty(fields.findText("failure_domain")));
     }
 
     private static Map<String, Object> formatUnplannedVm(UnplannedVm vm) {

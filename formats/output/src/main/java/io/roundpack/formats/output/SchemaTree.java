@@ -1,5 +1,6 @@
 package io.roundpack.formats.output;
 
+import io.roundpack.model.Objective;
 import static io.roundpack.formats.output.SourceJson.putUnlessDefault;
 import static io.roundpack.model.BadInputException.quoteText;
 
@@ -60,7 +61,10 @@ public final class SchemaTree {
         Map<String, Object> tree = new LinkedHashMap<>();
         putUnlessDefault(tree, "overcommit", policy.overcommit());
         putUnlessDefault(tree, "headroom", policy.headroom());
-        if (policy.minHosts() != null) {
+        if (policy.objective() != null) {
+ tree.put("minimize", policy.objective().formatName());
+ }
+ if (policy.minHosts() != null) {
             tree.put("min_hosts", policy.minHosts().toString());
         }
         if (policy.spareHosts() != null) {
@@ -122,13 +126,13 @@ public final class SchemaTree {
     }
 
     private static ClusterPolicy parsePolicy(Node policy) {
-        policy.checkKeys("overcommit", "headroom", "min_hosts", "spare_hosts", "tolerate_failures");
+        policy.checkKeys("overcommit", "headroom", "minimize", "min_hosts", "spare_hosts", "tolerate_failures");
         return new ClusterPolicy(
                 policy.getChild("overcommit").getTextMap(),
                 policy.getChild("headroom").getTextMap(),
                 policy.getChild("min_hosts").findCount(),
                 policy.getChild("spare_hosts").findCount(),
-                policy.getChild("tolerate_failures").findCount());
+                policy.getChild("tolerate_failures").findCount(), policy.getChild("minimize").findObjective());
     }
 
     /** A missing node has the empty text, which is also an empty mapping and an empty list. */
@@ -162,6 +166,11 @@ public final class SchemaTree {
                 }
             });
             return this;
+        }
+
+        @Nullable
+        Objective findObjective() {
+            return getText().isEmpty() ? null : Objective.parseName(path, getText());
         }
 
         List<Node> getElements() {

@@ -1,5 +1,6 @@
 package io.roundpack.formats.output;
 
+import io.roundpack.model.Objective;
 import com.google.common.base.Strings;
 import io.roundpack.model.Host;
 import io.roundpack.model.HostRecord;
@@ -114,6 +115,7 @@ final class SourceJson {
         fields.put("spare_hosts", options.spareHosts());
         putUnlessDefault(fields, "min_hosts", options.minHosts());
         putUnlessDefault(fields, "tolerate_failures", options.toleratedFailures());
+        putUnlessDefault(fields, "minimize", options.objective() == Objective.HOSTS ? null : options.objective().formatName());
         putUnlessDefault(fields, "decimal_mark", options.decimalMark());
         ReadOptions reading = options.reading();
         putUnlessDefault(fields, "sheet", reading.sheet());
@@ -177,6 +179,7 @@ final class SourceJson {
                 fields.getNumber("spare_hosts").intValueExact(),
                 fields.findCount("min_hosts"),
                 fields.findCount("tolerate_failures"),
+                fields.hasField("minimize") ? Objective.parseName("minimize", fields.getText("minimize")) : Objective.HOSTS,
                 decimalMark == null ? null : InputOptions.DecimalMark.valueOf(decimalMark),
                 new ReadOptions(
                         fields.findText("sheet"),

@@ -169,14 +169,58 @@ public final class HostTable {
         return counts;
     }
 
-    /** Returns the host count of a placement, in the terms of {@link HostSupply#computeObjective}. */
+    /** Returns what {@code host} adds to the objective while it is on. */
+    public int getCost(int host) {
+        return supply.getCost(getType(host));
+    }
+
+    /** Returns about what one host adds to the objective. */
+    public int getHostStep() {
+        return (int) Math.ceil(supply.getMeanCost());
+    }
+
+    /** Returns the cost of the listed hosts, to which those that accept no VMs count only if every cost is 1. */
+    public int sumListedCosts() {
+        return supply.hasCosts() ? supply.getExistingCost() : getListedCount();
+    }
+
+    /** Returns the cost of the listed hosts that accept VMs. */
+    public int sumExistingCosts() {
+        return supply.hasCosts() ? supply.getExistingCost() : countExistingHosts();
+    }
+
+    /** Returns, in their order, the hosts of {@code ranking} that are {@code selected} or that {@code objective} still pays for. */
+    public int[] extendSelection(int[] ranking, BitSet selected, int objective) {
+        int[] counts = new int[getTypeCount()];
+        selected.stream().forEach(host -> counts[getType(host)]++);
+        long freeCost = objective - supply.sumCosts(counts);
+        // The cheapest hosts that make up a minimum need their share of the objective.
+        boolean hasMinimum = supply.hasCosts() && supply.getMinHostCount() > 0;
+        IntStream.Builder hosts = IntStream.builder();
+        for (int host : ranking) {
+            if (selected.get(host)) {
+                hosts.add(host);
+            } else if (getCost(host) <= freeCost) {
+                counts[getType(host)]++;
+                if (hasMinimum && supply.computeObjective(counts) > objective) {
+                    counts[getType(host)]--;
+                } else {
+                    freeCost -= getCost(host);
+                    hosts.add(host);
+                }
+            }
+        }
+        return hosts.build().toArray();
+    }
+
+    /** Returns {@link HostSupply#computeObjective} of a placement. This module calls that its host count, even if it is a cost. */
     public int countHosts(int[] hostByItem) {
         return supply.computeObjective(countTypes(hostByItem));
     }
 
     /** Returns how many hosts of {@link HostSupply#UNLIMITED_TYPE} a placement on at most {@code hostCount} hosts may use. */
     public int computeUnlimitedTypeLimit(int hostCount) {
-        return Math.max(0, hostCount - supply.getExistingHostCount());
+        return supply.computeAddedHostLimit(hostCount);
     }
 
     /** Returns the most hosts that can hold an item or be kept on. */
@@ -186,6 +230,9 @@ public final class HostTable {
 
     /** Returns the greatest host count at which a plan can save moves. Among hosts with types, none is added for that. */
     public int getMaxUsefulCount() {
+ if (supply.hasCosts()) {
+ return supply.getExistingCost();
+ }
         return Math.max(
                 supply.getMinHostCount(),
                 hasTypes() ? Math.min(supply.getExistingHostCount(), getMaxActiveCount()) : getMaxActiveCount());

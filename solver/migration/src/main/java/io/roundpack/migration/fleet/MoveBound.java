@@ -10,27 +10,35 @@ import java.util.stream.Collectors;
 
 /** A proven lower bound on the VMs that must move. docs/move-bound.md gives the argument. */
 public final class MoveBound {
-    /** By host count, the most VMs that can stay on that many hosts. */
-    private final int[] stayingCounts;
+    /** The hosts that run VMs, by descending VMs per cost. */
+    private final List<Source> sources;
+    /** By a number of the first sources, the most VMs that can stay on them, and their cost. */
+    private final long[] stayingCounts;
+
+    private final long[] totalCosts;
 
     private final int vmCount;
     private final int splitUnitMoveCount;
 
-    public MoveBound(Fleet fleet) {
+    private record Source(long stayingCount, long cost) {}
+
+ public MoveBound(Fleet fleet) {
         vmCount = fleet.getVms().size();
         HostTable hosts = fleet.getHosts();
-        int[] counts = groupVms(
+        sources = groupVms(
                         fleet.getVms().stream()
                                 .filter(vm -> hosts.acceptsVms(vm.host) && hosts.acceptsItem(vm.host, vm.item))
                                 .toList(),
                         vm -> vm.host)
                 .stream()
-                .mapToInt(vms -> countStayingVms(fleet, vms))
-                .sorted()
-                .toArray();
-        stayingCounts = new int[counts.length + 1];
-        for (int hostCount = 1; hostCount <= counts.length; hostCount++) {
-            stayingCounts[hostCount] = stayingCounts[hostCount - 1] + counts[counts.length - hostCount];
+                .map(vms -> new Source(countStayingVms(fleet, vms), hosts.getCost(vms.get(0).host)))
+                .sorted((first, second) -> Long.compare(second.stayingCount * first.cost, first.stayingCount * second.cost))
+                .toList();
+        stayingCounts = new long[sources.size() + 1];
+        totalCosts = new long[sources.size() + 1];
+        for (int index = 0; index < sources.size(); index++) {
+            stayingCounts[index + 1] = stayingCounts[index] + sources.get(index).stayingCount;
+            totalCosts[index + 1] = totalCosts[index] + sources.get(index).cost;
         }
         splitUnitMoveCount = groupVms(fleet.getVms(), vm -> vm.unit).stream()
                 .mapToInt(unit -> unit.size()
@@ -43,7 +51,14 @@ public final class MoveBound {
 
     /** Returns a number of VMs that every placement on at most {@code hostCount} hosts moves. */
     public int computeBound(int hostCount) {
-        return Math.max(splitUnitMoveCount, vmCount - stayingCounts[Math.min(hostCount, stayingCounts.length - 1)]);
+        int position = Arrays.binarySearch(totalCosts, hostCount);
+        int wholeCount = position >= 0 ? position : -position - 2;
+        long stayingCount = stayingCounts[wholeCount];
+        if (wholeCount < sources.size()) {
+            Source partial = sources.get(wholeCount);
+            stayingCount += partial.stayingCount * (hostCount - totalCosts[wholeCount]) / partial.cost;
+        }
+        return (int) Math.max(splitUnitMoveCount, vmCount - stayingCount);
     }
 
     private static Collection<List<RunningVm>> groupVms(List<RunningVm> vms, Function<RunningVm, Integer> key) {

@@ -1,5 +1,8 @@
 package io.roundpack.migration.order;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import io.roundpack.model.HostSupply;
 import com.google.common.primitives.Ints;
 import io.roundpack.migration.fleet.Fleet;
 import io.roundpack.migration.fleet.HostTable;
@@ -68,11 +71,23 @@ public final class MoveOrder {
                 .count();
     }
 
+    /** A cost does not show how many hosts a plan leaves. */
+    private static boolean lacksSpares(Fleet fleet, PlanRecord.Builder plan) {
+        int spareCount = fleet.getRecord().getGoal().getSpareHostCount();
+        if (spareCount == 0) {
+            return false;
+        }
+        HostSupply supply = fleet.getInstance().getHostSupply();
+        int[] counts = fleet.getHosts().countTypes(Ints.toArray(Lists.newArrayList(Iterables.concat(plan.getHostsList(), plan.getRestartHostsList()))));
+        return Arrays.stream(supply.completeCounts(counts)).sum() > supply.getExistingHostCount() - spareCount;
+    }
+
     public static boolean needsMissingHost(Fleet fleet, PlanRecord.Builder plan) {
         GoalRecord goal = fleet.getRecord().getGoal();
         int listedCount = fleet.getHosts().getListedCount();
         return goal.hasExistingHostLimit()
                 && (plan.getHostCount() > goal.getExistingHostLimit()
+ || lacksSpares(fleet, plan)
                         || Collections.max(plan.getHostsList()) >= listedCount
                         || plan.getRestartHostsList().stream().anyMatch(host -> host >= listedCount)
                         || plan.getMovesList().stream().anyMatch(move -> move.getTargetHost() >= listedCount));

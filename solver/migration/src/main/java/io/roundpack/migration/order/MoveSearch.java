@@ -228,7 +228,8 @@ public final class MoveSearch {
         }
         int optionalCount = 0;
         int freeCount = maxHostCount;
-        int[] optionalItemCounts = new int[targetHosts.length];
+        // Each has the item count in its upper half, and the cost in its lower one.
+ long[] optionalHosts = new long[targetHosts.length];
         for (int host : targetHosts) {
             double excess = 0;
             for (int dimension = 0; dimension < dimensionCount && itemCounts[host] > 0; dimension++) {
@@ -238,16 +239,20 @@ public final class MoveSearch {
             }
             violation += excess > 0 ? 0.5 + excess * itemCounts[host] : 0;
             if (finalHosts.isKeptOn(host)) {
-                freeCount--;
-            } else {
-                optionalItemCounts[optionalCount++] = itemCounts[host];
+                freeCount -= finalHosts.getCost(host);
+            } else if (itemCounts[host] > 0) {
+                optionalHosts[optionalCount++] = ((long) itemCounts[host] << Integer.SIZE) | finalHosts.getCost(host);
+                freeCount -= finalHosts.getCost(host);
             }
         }
         // The hosts with the fewest items are the ones to empty.
-        Arrays.sort(optionalItemCounts, 0, optionalCount);
-        return violation
-                + Arrays.stream(optionalItemCounts, 0, Math.max(0, optionalCount - Math.max(0, freeCount)))
-                        .sum();
+        Arrays.sort(optionalHosts, 0, optionalCount);
+        int evictedCount = 0;
+        for (int index = 0; index < optionalCount && freeCount < 0; index++) {
+            evictedCount += (int) (optionalHosts[index] >> Integer.SIZE);
+            freeCount += (int) optionalHosts[index];
+        }
+        return violation + evictedCount;
     }
 
     /** Returns whether {@code item} shares its host and a conflict group with an earlier item. */

@@ -160,8 +160,9 @@ public final class HostMatcher {
                 freeHosts.add(host);
             } else if (!table.isPoweredOn(host) && !table.isKeptOn(host)) {
                 freeHosts.add(host);
+                int cost = table.getCost(host);
                 int target = freeHosts.stream()
-                        .filter(free -> table.canHold(free, pattern))
+                        .filter(free -> (table.isKeptOn(free) || table.getCost(free) <= cost) && table.canHold(free, pattern))
                         .findFirst()
                         .orElse(host);
                 freeHosts.remove(target);

@@ -33,7 +33,7 @@ public final class HostSelection {
     public HostSelection(Fleet fleet, int hostCount, int[] typeCounts, double sizeShare) {
         this.fleet = fleet;
         table = fleet.getHosts();
-        costs = computeCosts(fleet, table.getListedCount() + hostCount, MAX_SIZE_WEIGHT * sizeShare);
+        costs = computeCosts(fleet, table.getListedCount() + fleet.getInstance().getHostSupply().computeMaxHostCount(hostCount), MAX_SIZE_WEIGHT * sizeShare);
         ranking = table.rankHosts(costs.length, host -> costs[host]);
         int[] missingCounts = typeCounts.clone();
         missingCounts[HostSupply.UNLIMITED_TYPE] = 0;
@@ -43,10 +43,7 @@ public final class HostSelection {
             }
         }
         // New hosts come last, so every existing one is selected before them.
-        for (int index = 0, count = selected.cardinality(); count < hostCount; index++) {
-            count += selected.get(ranking[index]) ? 0 : 1;
-            selected.set(ranking[index]);
-        }
+        Arrays.stream(table.extendSelection(ranking, selected, hostCount)).forEach(selected::set);
     }
 
     private static double[] computeCosts(Fleet fleet, int hostLimit, double sizeWeight) {
@@ -132,6 +129,7 @@ public final class HostSelection {
             int removed = ranking[index];
             boolean fits = selected.get(removed);
             candidateCount += fits ? 1 : 0;
+ fits &= table.getCost(added) <= table.getCost(removed);
             for (int dimension = 0; fits && dimension < slacks.length; dimension++) {
                 fits = computeLoss(removed, added, dimension) <= slacks[dimension];
             }

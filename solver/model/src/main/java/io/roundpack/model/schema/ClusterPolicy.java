@@ -1,5 +1,6 @@
 package io.roundpack.model.schema;
 
+import io.roundpack.model.Objective;
 import com.google.common.collect.ImmutableMap;
 import io.roundpack.model.InputOptions;
 import java.util.Map;
@@ -16,7 +17,8 @@ public record ClusterPolicy(
         Map<String, String> headroom,
         @Nullable Integer minHosts,
         @Nullable Integer spareHosts,
-        @Nullable Integer toleratedFailures) {
+        @Nullable Integer toleratedFailures,
+ @Nullable Objective objective) {
     public ClusterPolicy {
         overcommit = ImmutableMap.copyOf(overcommit);
         headroom = ImmutableMap.copyOf(headroom);

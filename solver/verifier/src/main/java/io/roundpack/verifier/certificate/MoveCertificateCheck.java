@@ -135,10 +135,10 @@ public final class MoveCertificateCheck {
                 .reduce(0, Math::max));
     }
 
-    private long computeBound(Leaf leaf, int hostCount) {
+    private long computeBound(Leaf leaf, int objective) {
+        HostSupply supply = workload.getInstance().getHostSupply();
         return leaf.computeBound(
-                Math.min(hostCount, maxCountedHostCount),
-                hostCount - workload.getInstance().getHostSupply().getExistingHostCount());
+                Math.min(supply.computeMaxHostCount(objective), maxCountedHostCount), supply.computeAddedHostLimit(objective));
     }
 
     /** Returns the claims that need a count tree, divided into independent tasks. */

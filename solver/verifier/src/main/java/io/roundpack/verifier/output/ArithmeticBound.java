@@ -1,5 +1,8 @@
 package io.roundpack.verifier.output;
 
+import com.google.common.primitives.ImmutableIntArray;
+import com.google.common.math.IntMath;
+import io.roundpack.model.HostSupply;
 import com.google.common.math.BigIntegerMath;
 import io.roundpack.model.ConflictGroups;
 import io.roundpack.model.ExactDemands;
@@ -15,12 +18,29 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
-/** The bound on hosts that needs no search and trusts no record. It holds for the exact demands. */
+/** The bound that needs no search and trusts no record. It holds for the exact demands. */
 public final class ArithmeticBound {
     private ArithmeticBound() {}
 
-    /** Returns the hosts that a total demand, a conflict group or a minimum count requires. */
+    /** Returns a bound on the objective: the cost of the cheapest hosts that {@link #computeHostBound} allows. */
     public static int computeBound(Workload workload) {
+        HostSupply supply = workload.getInstance().getHostSupply();
+        return new HostSupply(supply.getExistingTypes(), List.of(), ImmutableIntArray.of(), computeHostBound(workload))
+                .computeObjective(new int[supply.getTypeCount()]);
+    }
+
+    /** Returns a number of hosts that every placement needs, if its objective is at least {@code objectiveBound}. */
+    public static int convertToHosts(Workload workload, int objectiveBound) {
+        HostSupply supply = workload.getInstance().getHostSupply();
+        return supply.hasCosts()
+                ? Math.max(
+                        computeHostBound(workload),
+                        IntMath.divide(objectiveBound, supply.getCost(HostSupply.UNLIMITED_TYPE), RoundingMode.CEILING))
+                : objectiveBound;
+    }
+
+    /** Returns the hosts that a total demand, a conflict group or a minimum count requires. */
+    private static int computeHostBound(Workload workload) {
         Instance instance = workload.getInstance();
         int bound = computeBound(workload, dimension -> BigInteger.valueOf(instance.getCapacity(dimension)));
         return IntStream.range(0, instance.getDimensionCount())

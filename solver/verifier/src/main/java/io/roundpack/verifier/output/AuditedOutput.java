@@ -1,5 +1,6 @@
 package io.roundpack.verifier.output;
 
+import io.roundpack.model.ObjectiveUnit;
 import static io.roundpack.verifier.VerificationException.checkCondition;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -35,7 +36,7 @@ import java.util.stream.Stream;
  *
  * @param plan the content of placement.csv and migrations.csv
  * @param manifest the round that result.json describes
- * @param lowerBound that of result.json. It is below the manifest's only if demands were rounded.
+ * @param lowerBound the bound on the objective in result.json. It is below the manifest's only if demands were rounded.
  */
 public record AuditedOutput(Plan plan, Manifest manifest, int lowerBound) {
     private static final String RESULT_FILE_NAME = "result.json";
@@ -65,10 +66,9 @@ public record AuditedOutput(Plan plan, Manifest manifest, int lowerBound) {
                 "%s records a failed proof check: %s",
                 RESULT_FILE_NAME,
                 result.fields().get("cause"));
-        AuditedOutput output = new AuditedOutput(
-                parsePlan(directory, instanceJson, placementCsv),
-                run.manifests().get(round),
-                result.getCount("lower_bound"));
+        Plan plan = parsePlan(directory, instanceJson, placementCsv);
+        ObjectiveUnit unit = plan.getWorkload().getObjectiveUnit();
+        AuditedOutput output = new AuditedOutput(plan, run.manifests().get(round), result.getObjective(unit.getBoundField(), unit));
         checkInstance(output.plan.getWorkload(), run);
         PlacementAudit.checkPlan(output.plan);
         result.checkField(
@@ -82,9 +82,9 @@ public record AuditedOutput(Plan plan, Manifest manifest, int lowerBound) {
                 .limit(roundLineCount)
                 .toList();
         try {
-            checkRoundLog(roundLines, run.manifests(), round);
+            checkRoundLog(roundLines, run.manifests(), round, unit);
         } catch (VerificationException e) {
-            checkRoundLog(roundLines, current.manifests(), round);
+            checkRoundLog(roundLines, current.manifests(), round, unit);
         }
         RunSpec spec = run.records().readMessage(output.manifest.getSpec(), RunSpec.parser());
         boolean requiresOrder =
@@ -138,25 +138,25 @@ public record AuditedOutput(Plan plan, Manifest manifest, int lowerBound) {
     }
 
     private void checkResult(JsonRecord result, AuditedRun run) {
-        int hostCount = plan.getHostCount();
-        int gap = hostCount - lowerBound;
+        ObjectiveUnit unit = plan.getWorkload().getObjectiveUnit();
+ int objective = plan.getObjective();
+ int gap = unit.toScaledInteger(objective - lowerBound);
         // The migration phase may save a host, and spends hosts only for a limit or a price of moves, or for a
         // plan that the existing hosts can execute beside their stopped VMs.
         checkCondition(
-                hostCount >= manifest.getLowerBound()
-                        && (hostCount <= manifest.getIncumbentObjective()
+                objective >= manifest.getLowerBound() && (objective <= manifest.getIncumbentObjective()
                                 || !plan.getWorkload().canAddHosts()
                                 || plan.getWorkload().getUnplannedVms().stream()
                                         .anyMatch(vm -> vm.kind() == UnplannedVm.Kind.STOPPED)
                                 || Stream.of("max_moves", "power_off_price", "fewest_moves")
                                         .anyMatch(result::hasField)),
-                "%s uses %d hosts, outside the ledger's range [%d, %d]",
-                PlanCsv.PLACEMENT_FILE_NAME,
-                hostCount,
-                manifest.getLowerBound(),
+                "%s has the objective %d, outside the ledger's range [%d, %d]",
+                PlanCsv.PLACEMENT_FILE_NAME, objective, manifest.getLowerBound(),
                 manifest.getIncumbentObjective());
         result.checkField("input_sha256", plan.getWorkload().getSource().sha256());
-        result.checkField("hosts", hostCount);
+        result.checkField("hosts", plan.getHostCount());
+        result.checkObjective(unit.objective().formatName(), unit, objective);
+        result.checkField("lower_bound", ArithmeticBound.convertToHosts(plan.getWorkload(), lowerBound));
         int limitedBound = ArithmeticBound.limitBound(plan.getWorkload(), manifest.getLowerBound());
         // For rounded demands, a result may keep the proven bound of an earlier round.
         boolean isEarlierBound = lowerBound > limitedBound
@@ -164,7 +164,7 @@ public record AuditedOutput(Plan plan, Manifest manifest, int lowerBound) {
                         .limit(manifest.getRound())
                         .anyMatch(earlier -> earlier.getLowerBound() == lowerBound);
         if (lowerBound != limitedBound && !isEarlierBound) {
-            result.checkField("lower_bound", manifest.getLowerBound());
+            result.checkObjective(unit.getBoundField(), unit, manifest.getLowerBound());
         }
         checkCommittedState(result, manifest);
         result.checkField("gap", gap);
@@ -188,7 +188,7 @@ public record AuditedOutput(Plan plan, Manifest manifest, int lowerBound) {
                 offset < 0, "%s differs at byte %d from what the ledger and the placement imply", fileName, offset);
     }
 
-    private static void checkRoundLog(List<String> lines, List<Manifest> manifests, int resultRound) {
+    private static void checkRoundLog(List<String> lines, List<Manifest> manifests, int resultRound, ObjectiveUnit unit) {
         checkCondition(
                 lines.size() > resultRound && lines.size() <= manifests.size(),
                 "%s has %d lines for %d committed rounds",
@@ -199,8 +199,8 @@ public record AuditedOutput(Plan plan, Manifest manifest, int lowerBound) {
             JsonRecord line = JsonRecord.parseObject(ROUNDS_FILE_NAME + ", line " + (round + 1), lines.get(round));
             Manifest manifest = manifests.get(round);
             line.checkField("round", round);
-            line.checkField("hosts", manifest.getIncumbentObjective());
-            line.checkField("lower_bound", manifest.getLowerBound());
+            line.checkObjective(unit.objective().formatName(), unit, manifest.getIncumbentObjective());
+            line.checkObjective(unit.getBoundField(), unit, manifest.getLowerBound());
             checkCommittedState(line, manifest);
             line.checkField("tasks", manifest.getTaskCount());
             line.checkField("attempts", manifest.getTimings().getAttemptCount());

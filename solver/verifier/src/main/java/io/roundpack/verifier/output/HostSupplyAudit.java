@@ -1,5 +1,7 @@
 package io.roundpack.verifier.output;
 
+import java.math.BigDecimal;
+import io.roundpack.model.ObjectiveUnit;
 import static io.roundpack.model.BadInputException.quoteText;
 import static io.roundpack.verifier.VerificationException.checkCondition;
 import static io.roundpack.verifier.VerificationException.checkValue;
@@ -47,6 +49,7 @@ final class HostSupplyAudit {
         HostSupplyAudit audit = new HostSupplyAudit(workload, instance);
         try {
             audit.checkCounts();
+ audit.checkCosts();
             // The bounds of a release up to 0.7.0 are claimed only for the size of the smallest host.
             if (workload.describeHostSizes().isEmpty()) {
                 audit.checkCapacities();
@@ -93,6 +96,21 @@ final class HostSupplyAudit {
                     type,
                     hostType.minCount(),
                     requiredCounts[type]);
+        }
+    }
+
+    private void checkCosts() {
+        ObjectiveUnit unit = workload.getObjectiveUnit();
+        checkCondition(unit.objective() == workload.getSource().getObjective(), "the objective differs from --minimize");
+        for (int host : openHosts) {
+            BigDecimal cost = unit.isCost() ? workload.getHosts().get(host).cost() : BigDecimal.ONE;
+            BigDecimal typeCost = unit.toQuantity(supply.getCost(workload.getTypeOfHost(host)));
+            checkCondition(
+                    cost != null && cost.compareTo(typeCost) == 0,
+                    "host %s costs %s, but its type %s",
+                    quoteText(getHostName(host)),
+                    cost,
+                    typeCost);
         }
     }
 

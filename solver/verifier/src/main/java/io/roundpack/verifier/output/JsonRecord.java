@@ -1,5 +1,7 @@
 package io.roundpack.verifier.output;
 
+import java.math.BigDecimal;
+import io.roundpack.model.ObjectiveUnit;
 import static io.roundpack.verifier.VerificationException.checkCondition;
 
 import com.fasterxml.jackson.core.JsonParser;
@@ -30,6 +32,28 @@ record JsonRecord(String location, Map<String, Object> fields) {
                 name,
                 actual,
                 expected);
+    }
+
+    /** Returns the objective that a field states in {@code unit}. */
+    int getObjective(String name, ObjectiveUnit unit) {
+        if (!unit.isCost()) {
+            return getCount(name);
+        }
+        if (fields.get(name) instanceof Number number) {
+            BigDecimal cost = new BigDecimal(number.toString());
+            int objective = cost.divideToIntegralValue(unit.value()).intValue();
+            if (objective >= 0 && unit.toQuantity(objective).compareTo(cost) == 0) {
+                return objective;
+            }
+        }
+        throw new VerificationException(
+                "%s: %s (%s) must be a multiple of %s", location, name, fields.get(name), unit.value());
+    }
+
+    void checkObjective(String name, ObjectiveUnit unit, int expected) {
+        if (!unit.isCost() || getObjective(name, unit) != expected) {
+            checkField(name, unit.toNumber(expected));
+        }
     }
 
     private static Object widenInteger(Object value) {

@@ -27,16 +27,19 @@ import java.util.stream.Stream;
  */
 public final class MoveBoundCheck {
     /** A result needs several checks of one workload, and these counts take a pass over all its demands and groups. */
-    private static final LoadingCache<Workload, List<Long>> STAYING_COUNTS =
+    private static final LoadingCache<Workload, List<StayingCount>> STAYING_COUNTS =
             CacheBuilder.newBuilder().weakKeys().build(CacheLoader.from(MoveBoundCheck::listStayingCounts));
 
     private final long runningCount;
-    /** For each host, the most VMs that can stay on it, in descending order. */
-    private final List<Long> stayingCounts;
+    /** For each host, by descending VMs per cost. */
+ private final List<StayingCount> stayingCounts;
 
     private final long splitCount;
 
     private final MoveCertificateCheck certificates;
+
+    /** The most VMs that can stay on a host, and what it adds to the objective. */
+    private record StayingCount(long vmCount, long cost) {}
 
     /** Derives the counting bound alone. */
     public MoveBoundCheck(Workload workload) {
@@ -67,10 +70,16 @@ public final class MoveBoundCheck {
                         .sum();
     }
 
-    /** Returns a number of VMs that every placement on at most {@code hostCount} hosts moves. */
-    public int computeBound(int hostCount) {
-        long stayingCount = stayingCounts.stream().limit(hostCount).reduce(0L, Long::sum);
-        return (int) Longs.max(splitCount, runningCount - stayingCount, certificates.computeBound(hostCount));
+    /** Returns a number of VMs that every placement with at most {@code objective} moves. */
+    public int computeBound(int objective) {
+        long stayingCount = 0;
+        long freeCost = objective;
+        for (StayingCount host : stayingCounts) {
+            long cost = Math.min(freeCost, host.cost);
+            stayingCount += host.vmCount * cost / host.cost;
+            freeCost -= cost;
+        }
+        return (int) Longs.max(splitCount, runningCount - stayingCount, certificates.computeBound(objective));
     }
 
     /** Returns the claims of the certificates that only a search can prove. */
@@ -78,7 +87,7 @@ public final class MoveBoundCheck {
         return certificates.listClaims();
     }
 
-    private static List<Long> listStayingCounts(Workload workload) {
+    private static List<StayingCount> listStayingCounts(Workload workload) {
         HostSupply supply = workload.getInstance().getHostSupply();
         ListMultimap<Integer, Vm> vmsByHost = ArrayListMultimap.create();
         for (int vmIndex = 0; vmIndex < workload.getVms().size(); vmIndex++) {
@@ -91,8 +100,8 @@ public final class MoveBoundCheck {
             }
         }
         return vmsByHost.keySet().stream()
-                .map(host -> countStayingVms(workload, workload.getTypeOfHost(host), vmsByHost.get(host)))
-                .sorted(Comparator.reverseOrder())
+                .map(host -> new StayingCount(countStayingVms(workload, workload.getTypeOfHost(host), vmsByHost.get(host)), supply.getCost(workload.getTypeOfHost(host))))
+                .sorted((first, second) -> Long.compare(second.vmCount * first.cost, first.vmCount * second.cost))
                 .toList();
     }
 

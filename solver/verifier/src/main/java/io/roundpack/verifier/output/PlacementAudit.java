@@ -1,5 +1,7 @@
 package io.roundpack.verifier.output;
 
+import java.util.Objects;
+import java.util.Collections;
 import static io.roundpack.model.BadInputException.quoteText;
 import static io.roundpack.verifier.VerificationException.checkCondition;
 import static io.roundpack.verifier.VerificationException.checkValue;
@@ -44,8 +46,11 @@ public final class PlacementAudit {
         Set<String> activeHosts = new HashSet<>(hostByVm);
         activeHosts.addAll(RestartAudit.checkRestarts(plan).keySet());
         checkValue("the host count", plan.getHostCount(), countHosts(workload, activeHosts));
-        if (workload.hasCurrentHosts()) {
-            checkHostActions(workload, activeHosts, plan.getHostCount(), plan.listHostActions());
+        if (workload.getObjectiveUnit().isCost()) {
+ checkCost(plan, activeHosts);
+ }
+ if (workload.hasCurrentHosts()) {
+ checkHostActions(workload, activeHosts, plan.getHostCount(), plan.listHostActions());
         }
     }
 
@@ -98,6 +103,25 @@ public final class PlacementAudit {
                 }
             }
         }
+    }
+
+    /** Checks that the objective is the cost of the hosts that count, which include {@code activeHosts} and the kept ones. */
+    private static void checkCost(Plan plan, Set<String> activeHosts) {
+        Workload workload = plan.getWorkload();
+        Map<String, BigDecimal> costByHost = workload.getHosts().stream()
+                .filter(Host::acceptsVms)
+                .collect(Collectors.toMap(Host::name, host -> Objects.requireNonNull(host.cost())));
+        BigDecimal addedHostCost = Collections.max(costByHost.values());
+        Set<String> countedHosts = Set.copyOf(plan.listCountedHosts());
+        checkCondition(
+                countedHosts.size() == plan.getHostCount()
+                        && countedHosts.containsAll(Sets.union(activeHosts, listKeptHosts(workload))),
+                "the cost omits a host that is on");
+        BigDecimal cost = countedHosts.stream()
+                .map(host -> costByHost.getOrDefault(host, addedHostCost))
+                .reduce(BigDecimal.ZERO, BigDecimal::add);
+        BigDecimal statedCost = workload.getObjectiveUnit().toQuantity(plan.getObjective());
+        checkCondition(cost.compareTo(statedCost) == 0, "the cost is %s, expected %s", statedCost, cost);
     }
 
     private static void checkHost(List<Resource> resources, List<Vm> vms) {

@@ -113,7 +113,7 @@ final class PlanAudit {
         result.checkField("migration_steps", plan.countSteps());
         result.checkField(
                 "temporary_hosts", plan.listHosts(HostAction.Kind.TEMPORARY).size());
-        int bound = bounds.computeBound(plan.getHostCount());
+        int bound = bounds.computeBound(plan.getObjective());
         checkCondition(
                 bound <= plan.countMovedVms(),
                 "a move certificate claims %d moves, but the placement moves %d VMs",
