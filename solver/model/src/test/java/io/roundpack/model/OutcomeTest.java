@@ -37,6 +37,6 @@ class OutcomeTest {
 
     private static Outcome judgeSite(List<Outcome> clusterOutcomes, int gap, boolean hasRefusedClusters) {
         return SiteLimits.NONE.judgeSite(
-                new SiteLimits.Totals(5 + gap, 5, 5, 0, 0, hasRefusedClusters), clusterOutcomes, OptionalInt.of(1));
+                new SiteLimits.Totals(5 + gap, gap, 5, 0, 0, hasRefusedClusters), clusterOutcomes, OptionalInt.of(1));
     }
 }

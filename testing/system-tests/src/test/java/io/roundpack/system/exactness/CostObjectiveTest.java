@@ -1,0 +1,147 @@
+package io.roundpack.system.exactness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roundpack.api.SolveOptions;
+import io.roundpack.migration.MoveSummary;
+import io.roundpack.model.InputOptions;
+import io.roundpack.model.Objective;
+import io.roundpack.model.Outcome;
+import io.roundpack.model.ReadOptions;
+import io.roundpack.output.RunResult;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Compares runs with --minimize cost, from their tables to their files, with an enumeration of all placements. */
+class CostObjectiveTest {
+    private static final int HOST_COUNT = 5;
+    private static final int VM_COUNT = 6;
+
+    @TempDir
+    Path parent;
+
+    /** The current placement is feasible, and the last host is empty and fits any VM. Costs are in tenths. */
+    private record SmallCluster(int[] capacities, int[] costs, int[] demands, int[] origins, int minHostCount) {
+        static SmallCluster drawCluster(SplittableRandom random) {
+            int[] demands = random.ints(VM_COUNT, 1, 8).toArray();
+            int[] origins = random.ints(VM_COUNT, 0, HOST_COUNT - 1).toArray();
+            int[] capacities = random.ints(HOST_COUNT, 7, 20).toArray();
+            int[] loads = sumLoads(demands, origins);
+            Arrays.setAll(capacities, host -> Math.max(capacities[host], loads[host]));
+            int factor = 1 + random.nextInt(5);
+            int[] costs = random.ints(HOST_COUNT, 1, 2 + random.nextInt(30))
+                    .map(cost -> cost * factor)
+                    .toArray();
+            return new SmallCluster(capacities, costs, demands, origins, random.nextInt(3) * random.nextInt(3));
+        }
+
+        static int[] sumLoads(int[] demands, int[] hostByVm) {
+            int[] loads = new int[HOST_COUNT];
+            IntStream.range(0, VM_COUNT).forEach(vm -> loads[hostByVm[vm]] += demands[vm]);
+            return loads;
+        }
+
+        /** Host 0 is kept on, and VM 0 is pinned, if the first demand is odd. */
+        boolean hasRules() {
+            return demands[0] % 2 == 1;
+        }
+
+        /** Returns the fewest moves for each cost that a feasible placement has. */
+        TreeMap<Integer, Integer> enumeratePlacements() {
+            TreeMap<Integer, Integer> moveCountByCost = new TreeMap<>();
+            int[] hostByVm = new int[VM_COUNT];
+            for (int code = 0; code < Math.pow(HOST_COUNT, VM_COUNT); code++) {
+                for (int vm = 0, rest = code; vm < VM_COUNT; vm++, rest /= HOST_COUNT) {
+                    hostByVm[vm] = rest % HOST_COUNT;
+                }
+                int[] loads = sumLoads(demands, hostByVm);
+                if (IntStream.range(0, HOST_COUNT).allMatch(host -> loads[host] <= capacities[host])
+                        && (!hasRules() || hostByVm[0] == origins[0])) {
+                    int moveCount = (int) IntStream.range(0, VM_COUNT)
+                            .filter(vm -> hostByVm[vm] != origins[vm])
+                            .count();
+                    moveCountByCost.merge(computeCost(loads), moveCount, Math::min);
+                }
+            }
+            return moveCountByCost;
+        }
+
+        private int computeCost(int[] loads) {
+            List<Integer> onCosts = new ArrayList<>();
+            List<Integer> offCosts = new ArrayList<>();
+            for (int host = 0; host < HOST_COUNT; host++) {
+                (loads[host] > 0 || (host == 0 && hasRules()) ? onCosts : offCosts).add(costs[host]);
+            }
+            offCosts.stream()
+                    .sorted()
+                    .limit(Math.max(0, minHostCount - onCosts.size()))
+                    .forEach(onCosts::add);
+            return onCosts.stream().mapToInt(Integer::intValue).sum();
+        }
+
+        LocalRun readInput(Path parent) throws Exception {
+            StringBuilder hosts = new StringBuilder("name,cpu,cost,keep_on\n");
+            for (int host = 0; host < HOST_COUNT; host++) {
+                hosts.append("h%d,%d,%s,%s\n"
+                        .formatted(host, capacities[host], BigDecimal.valueOf(costs[host], 1), host == 0 && hasRules()));
+            }
+            StringBuilder vms = new StringBuilder("name,cpu,current_host,pinned\n");
+            for (int vm = 0; vm < VM_COUNT; vm++) {
+                vms.append("v%d,%d,h%d,%s\n".formatted(vm, demands[vm], origins[vm], vm == 0 && hasRules()));
+            }
+            Path hostsFile = Files.writeString(Files.createTempFile(parent, "hosts", ".csv"), hosts);
+            return LocalRun.readInput(
+                    parent,
+                    vms.toString(),
+                    InputOptions.forHost(Map.of())
+                            .withReading(new ReadOptions.Builder()
+                                    .setHostsFile(hostsFile.toString())
+                                    .build())
+                            .withMinHosts(minHostCount)
+                            .withObjective(Objective.COST));
+        }
+    }
+
+    private static int toTenths(BigDecimal cost) {
+        return cost.movePointRight(1).intValueExact();
+    }
+
+    @Test
+    void provesTheLowestCostAndNoFalseBoundOnMoves() throws Exception {
+        int fewestMovesCount = 0;
+        int seedCount = 25;
+        for (int seed = 0; seed < seedCount; seed++) {
+            SmallCluster cluster = SmallCluster.drawCluster(new SplittableRandom(seed));
+            TreeMap<Integer, Integer> moveCountByCost = cluster.enumeratePlacements();
+            LocalRun run = cluster.readInput(parent);
+
+            RunResult result = run.solveRun(new SolveOptions());
+
+            assertThat(result.getOutcome()).as("seed %d", seed).isEqualTo(Outcome.EXECUTABLE);
+            assertThat(List.of(result.getCost(), result.getCostLowerBound()))
+                    .as("seed %d", seed)
+                    .allMatch(cost -> toTenths(cost.orElseThrow()) == moveCountByCost.firstKey());
+            for (MoveSummary.TradeOff row : result.moves().orElseThrow().tradeOffs()) {
+                int cost = toTenths(run.workload().getObjectiveUnit().toQuantity(row.objective()));
+                assertThat(moveCountByCost.headMap(cost, true).values())
+                        .as("seed %d", seed)
+                        .allMatch(moveCount -> moveCount >= row.lowerBound());
+            }
+            fewestMovesCount +=
+                    result.plan().countMovedVms() == moveCountByCost.firstEntry().getValue() ? 1 : 0;
+            run.auditFiles();
+        }
+
+        assertThat(fewestMovesCount).isGreaterThan(seedCount * 8 / 10);
+    }
+}
