@@ -1,8 +1,6 @@
 package io.roundpack.api;
 
 import com.google.common.math.IntMath;
-import java.util.function.Function;
-import java.math.BigDecimal;
 import io.roundpack.migration.MoveSummary;
 import io.roundpack.model.Outcome;
 import io.roundpack.model.Plan;
@@ -10,6 +8,7 @@ import io.roundpack.model.SiteLimits;
 import io.roundpack.model.SkippedCluster;
 import io.roundpack.output.RunResult;
 import io.roundpack.planning.MoveText;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -59,7 +58,9 @@ public record FleetResult(List<RunResult> clusterResults, SiteLimits limits) {
 
     private SiteLimits.Totals sumTotals() {
         return new SiteLimits.Totals(
-                getHostCount(), getGap(), clusterResults.stream()
+                getHostCount(),
+                getGap(),
+                clusterResults.stream()
                         .mapToInt(RunResult::getAnySizeLowerBound)
                         .sum(),
                 countSpareHosts(),
@@ -108,6 +109,4 @@ public record FleetResult(List<RunResult> clusterResults, SiteLimits limits) {
     public Optional<BigDecimal> getCostLowerBound() {
         return RunResult.sumCosts(clusterResults, RunResult::getCostLowerBound);
     }
-
-    
 }

@@ -1,6 +1,5 @@
 package io.roundpack.api;
 
-import io.roundpack.model.ObjectiveUnit;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.roundpack.api.ClusterTasks.runForEachCluster;
 import static java.util.Objects.requireNonNull;
@@ -9,6 +8,7 @@ import com.google.common.collect.Comparators;
 import com.google.common.io.Closer;
 import io.roundpack.formats.output.FleetIndex;
 import io.roundpack.model.BadInputException;
+import io.roundpack.model.ObjectiveUnit;
 import io.roundpack.model.SiteLimits;
 import io.roundpack.model.Workload;
 import io.roundpack.output.Delivery;

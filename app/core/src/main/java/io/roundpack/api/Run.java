@@ -1,12 +1,12 @@
 package io.roundpack.api;
 
-import io.roundpack.model.ObjectiveUnit;
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Futures;
 import io.grpc.Deadline;
 import io.roundpack.api.ClusterExecution.StartMode;
 import io.roundpack.engine.StopReason;
 import io.roundpack.model.BadInputException;
+import io.roundpack.model.ObjectiveUnit;
 import io.roundpack.model.Workload;
 import io.roundpack.output.DeliveredResult;
 import io.roundpack.output.Delivery;
@@ -109,7 +109,7 @@ public final class Run implements Closeable {
     }
 
     /** Returns what the objective and the bound in the rounds of this run stand for. */
- public ObjectiveUnit getObjectiveUnit() {
+    public ObjectiveUnit getObjectiveUnit() {
         return setup.workload().getObjectiveUnit();
     }
 

@@ -89,7 +89,7 @@ public final class PlanCheck {
             Plan plan = plans.get(index);
             try {
                 checkValue("hosts", row.hostCount(), plan.getHostCount());
- checkValue("the objective", row.objective(), plan.getObjective());
+                checkValue("the objective", row.objective(), plan.getObjective());
                 checkValue("migrations", row.moveCount(), plan.listMigrations().size());
                 // A host that ends as a spare is not listed as temporary.
                 checkCondition(
@@ -129,7 +129,10 @@ public final class PlanCheck {
                         moves.headroomMoveCount(),
                         moves.tradeOffs().stream()
                                 .map(row -> new MoveSummary.TradeOff(
-                                        row.hostCount(), row.objective(), row.moveCount(), bounds.computeBound(row.objective()),
+                                        row.hostCount(),
+                                        row.objective(),
+                                        row.moveCount(),
+                                        bounds.computeBound(row.objective()),
                                         row.temporaryHostCount(),
                                         row.delivered()))
                                 .toList())));

@@ -27,8 +27,8 @@ public final class ClaimLimits {
         }
         // Otherwise each run's plan on the fewest hosts is also the best for the totals.
         return definition
-.setCostUnit(workload.getObjectiveUnit().formatCostUnit())
-.setMovesLimited(movesLimited)
+                .setCostUnit(workload.getObjectiveUnit().formatCostUnit())
+                .setMovesLimited(movesLimited)
                 .setSharesLimits(movesLimited && migration.getGoal().getSharesLimits());
     }
 

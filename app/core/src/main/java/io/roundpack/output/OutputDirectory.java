@@ -1,11 +1,11 @@
 package io.roundpack.output;
 
-import io.roundpack.model.ObjectiveUnit;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import io.roundpack.formats.output.FleetIndex;
 import io.roundpack.formats.output.InstanceJson;
 import io.roundpack.model.BadInputException;
+import io.roundpack.model.ObjectiveUnit;
 import io.roundpack.output.proto.RunFile;
 import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.ChecksummedFiles;
@@ -59,7 +59,12 @@ public final class OutputDirectory implements Closeable {
             store = new LockedRunStore(DirectoryRunStore.open(path.resolve(STORE_NAME)), lock);
             stepListener.run();
             // It audits the store, so a damaged run is refused before its settings change.
-            roundLog = new RoundLog(path, lock, store, StoredRounds.countReportedRounds(path), ObjectiveUnit.parseCostUnit(runFile.getDefinition().getCostUnit()));
+            roundLog = new RoundLog(
+                    path,
+                    lock,
+                    store,
+                    StoredRounds.countReportedRounds(path),
+                    ObjectiveUnit.parseCostUnit(runFile.getDefinition().getCostUnit()));
             stepListener.run();
             writeRunFile(runFile);
             AtomicFiles.updateFile(

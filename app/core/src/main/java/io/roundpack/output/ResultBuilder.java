@@ -330,7 +330,10 @@ public final class ResultBuilder {
                                 && result.getPlannedSizeAnswer().orElseThrow() != RunResult.Answer.UNKNOWN
                         ? stop
                         : stop.limitClaim(
-                                round, result.plan().getObjective(), result.bound().hostCount(), ClaimLimits.limitsMoves(problem));
+                                round,
+                                result.plan().getObjective(),
+                                result.bound().hostCount(),
+                                ClaimLimits.limitsMoves(problem));
         };
     }
 
@@ -372,6 +375,6 @@ public final class ResultBuilder {
         return delivered
                 .moves()
                 .map(moves -> moves.tradeOffs().get(0).objective())
-.orElse(delivered.plan().getObjective());
+                .orElse(delivered.plan().getObjective());
     }
 }

@@ -1,8 +1,6 @@
 package io.roundpack.output;
 
-import io.roundpack.model.ObjectiveUnit;
 import com.google.common.base.Ascii;
-import com.google.common.collect.ImmutableMap;
 import com.google.common.hash.Hashing;
 import io.roundpack.engine.RoundReport;
 import io.roundpack.formats.output.FleetFiles;
@@ -11,6 +9,7 @@ import io.roundpack.migration.MoveSummary;
 import io.roundpack.model.HostAction;
 import io.roundpack.model.HostFailures;
 import io.roundpack.model.MemoryResource;
+import io.roundpack.model.ObjectiveUnit;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Workload;
 import io.roundpack.service.proto.RunDefinition;
@@ -120,7 +119,8 @@ final class ResultJson {
         fields.put(
                 "trade_offs",
                 moves.tradeOffs().stream()
-                        .map(row -> describeTradeOff(row, plan.getWorkload().getObjectiveUnit())).toList());
+                        .map(row -> describeTradeOff(row, plan.getWorkload().getObjectiveUnit()))
+                        .toList());
     }
 
     private static Map<String, Object> describeTradeOff(MoveSummary.TradeOff row, ObjectiveUnit unit) {

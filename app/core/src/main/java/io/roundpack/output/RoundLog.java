@@ -1,12 +1,12 @@
 package io.roundpack.output;
 
-import io.roundpack.model.ObjectiveUnit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.primitives.Bytes;
 import io.roundpack.engine.CommittedRun;
 import io.roundpack.engine.RoundReport;
+import io.roundpack.model.ObjectiveUnit;
 import io.roundpack.records.ledger.TaskKindRecord;
 import io.roundpack.report.TreeForecast;
 import io.roundpack.search.Estimates;
@@ -35,7 +35,7 @@ public final class RoundLog {
     private final DirectoryLock lock;
     private final CommittedRun run;
     private final RunReader store;
- private final ObjectiveUnit unit;
+    private final ObjectiveUnit unit;
     private AuditedRounds audit;
     private @Nullable BlobId initialManifestId;
     private final List<RoundReport> reports = new ArrayList<>();
@@ -46,8 +46,9 @@ public final class RoundLog {
     private boolean finished;
 
     /** Changes no file if it throws because one of the first {@code reportedCount} rounds is unreadable or rejected. */
-    RoundLog(Path directory, DirectoryLock lock, RunReader store, int reportedCount, ObjectiveUnit unit) throws IOException {
- this.unit = unit;
+    RoundLog(Path directory, DirectoryLock lock, RunReader store, int reportedCount, ObjectiveUnit unit)
+            throws IOException {
+        this.unit = unit;
         this.lock = lock;
         this.store = store;
         file = directory.resolve(FILE_NAME);
@@ -180,7 +181,10 @@ public final class RoundLog {
     }
 
     static void putEstimates(Estimates estimates, ObjectiveUnit unit, Map<String, Object> fields) {
-        estimates.relaxationValue().ifPresent(value -> fields.put("lp_estimate", value * unit.value().doubleValue()));
+        estimates
+                .relaxationValue()
+                .ifPresent(
+                        value -> fields.put("lp_estimate", value * unit.value().doubleValue()));
     }
 
     private static Map<String, Object> describeTaskKinds(List<TaskKindRecord> taskKinds) {

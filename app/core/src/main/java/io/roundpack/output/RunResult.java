@@ -1,21 +1,21 @@
 package io.roundpack.output;
 
-import java.util.function.Function;
-import java.math.BigDecimal;
-import io.roundpack.model.ObjectiveUnit;
 import io.roundpack.check.CheckedBound;
 import io.roundpack.engine.RoundReport;
 import io.roundpack.migration.MoveSummary;
+import io.roundpack.model.ObjectiveUnit;
 import io.roundpack.model.Outcome;
 import io.roundpack.model.Plan;
 import io.roundpack.planning.ClaimText;
 import io.roundpack.planning.MigrationPhase;
 import io.roundpack.verifier.output.ArithmeticBound;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.Function;
 
 /**
  * A feasible plan and what has been proven about it.
@@ -121,7 +121,8 @@ public record RunResult(
     }
 
     /** Returns the sum of a cost over {@code results}, if all have it. */
-    public static Optional<BigDecimal> sumCosts(List<RunResult> results, Function<RunResult, Optional<BigDecimal>> getter) {
+    public static Optional<BigDecimal> sumCosts(
+            List<RunResult> results, Function<RunResult, Optional<BigDecimal>> getter) {
         return results.stream()
                 .map(getter)
                 .reduce(Optional.of(BigDecimal.ZERO), (sum, cost) -> sum.flatMap(value -> cost.map(value::add)));

@@ -1,8 +1,8 @@
 package io.roundpack.planning;
 
-import io.roundpack.model.ObjectiveUnit;
 import com.google.common.collect.Lists;
 import io.roundpack.check.CheckedBound;
+import io.roundpack.model.ObjectiveUnit;
 import io.roundpack.model.Workload;
 import java.util.Collections;
 import java.util.List;
@@ -31,7 +31,8 @@ public final class ClaimText {
                 .map(text -> text
                         + (lowerBound == ledgerBound
                                 ? " The lower bound holds for them too."
-                                : " The rounded demands need " + describeObjective(workload, ledgerBound) + ", but for the exact ones only "
+                                : " The rounded demands need " + describeObjective(workload, ledgerBound)
+                                        + ", but for the exact ones only "
                                         + workload.getObjectiveUnit().formatQuantity(lowerBound) + " are proven."));
     }
 

@@ -1,11 +1,11 @@
 package io.roundpack.planning;
 
-import io.roundpack.model.ObjectiveUnit;
 import io.roundpack.formats.output.PlanCsv;
 import io.roundpack.migration.MoveLimits;
 import io.roundpack.migration.MovePolicy;
 import io.roundpack.migration.MoveSummary;
 import io.roundpack.model.MemoryResource;
+import io.roundpack.model.ObjectiveUnit;
 import io.roundpack.model.Plan;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -21,15 +21,14 @@ public final class MoveText {
     static List<String> describeMoves(Plan plan, MoveSummary moves) {
         int moveCount = plan.listMigrations().size();
         ObjectiveUnit unit = plan.getWorkload().getObjectiveUnit();
- String limit = unit.isCost() ? "this cost" : "this host count" + qualifySize(List.of(plan));
- List<String> lines = new ArrayList<>();
+        String limit = unit.isCost() ? "this cost" : "this host count" + qualifySize(List.of(plan));
+        List<String> lines = new ArrayList<>();
         lines.add("Migrations: " + moveCount + " in " + PlanCsv.MIGRATIONS_FILE_NAME + " (VMs: " + plan.countMovedVms()
                 + ", steps: " + plan.countSteps()
                 + describeMemory(List.of(plan)).map(text -> ", memory: " + text).orElse("") + "). "
                 + (moveCount == moves.lowerBound()
                         ? "That is proven minimal for " + limit + "."
-                        : "The lower bound for " + limit + " is "
-                                + moves.lowerBound() + "."));
+                        : "The lower bound for " + limit + " is " + moves.lowerBound() + "."));
         if (moves.tradeOffs().size() > 1) {
             List<List<String>> rows = new ArrayList<>();
             rows.add(List.of(unit.isCost() ? "Cost" : "Hosts", "Moves", "Lower bound", "Temporary hosts", ""));

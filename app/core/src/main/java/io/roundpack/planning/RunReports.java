@@ -73,9 +73,9 @@ public final class RunReports {
         ConflictGroups groups = workload.getInstance().getConflictGroups();
         Argument argument = Argument.HOST_TYPES;
         if (workload.getInstance().getHostSupply().hasCosts()) {
- return new RootBound(bound, argument, List.of(), 0);
- }
- if (groups.findLargestGroup().stream().anyMatch(group -> groups.getSize(group) >= bound)) {
+            return new RootBound(bound, argument, List.of(), 0);
+        }
+        if (groups.findLargestGroup().stream().anyMatch(group -> groups.getSize(group) >= bound)) {
             argument = Argument.ANTI_AFFINITY_GROUP;
         } else if (workload.getInstance().getHostSupply().countRequiredHosts() >= bound) {
             argument = Argument.REQUIRED_HOSTS;

@@ -13,7 +13,8 @@ public final class GapDiagnosis {
     private GapDiagnosis() {}
 
     /** Returns nothing if the search has left no gap, or has no LP estimate. */
-    public static Optional<String> explainGap(int incumbentHostCount, int lowerBound, Estimates estimates, ObjectiveUnit unit) {
+    public static Optional<String> explainGap(
+            int incumbentHostCount, int lowerBound, Estimates estimates, ObjectiveUnit unit) {
         if (incumbentHostCount <= lowerBound || estimates.relaxationValue().isEmpty()) {
             return Optional.empty();
         }
@@ -22,7 +23,10 @@ public final class GapDiagnosis {
         String diagnosis = estimatedBound <= lowerBound
                 ? "It does not show whether the placement or the lower bound can improve."
                 : "It suggests that the lower bound can rise to " + unit.formatQuantity(estimatedBound) + ".";
-        return Optional.of(
-                String.format(Locale.ROOT, "The LP estimate, which is no bound, is %.2f. %s", lpValue * unit.value().doubleValue(), diagnosis));
+        return Optional.of(String.format(
+                Locale.ROOT,
+                "The LP estimate, which is no bound, is %.2f. %s",
+                lpValue * unit.value().doubleValue(),
+                diagnosis));
     }
 }

@@ -16,7 +16,14 @@ record HostTypeTable(List<Row> rows, int hiddenTypeCount) {
     private static final int MAX_ROW_COUNT = 50;
 
     /** One type. {@code capacities} has the usable capacity of each shown resource. */
-    record Row(int hostCount, long usedCount, String typeCost, List<String> capacities, String labels, String firstName, String names) {}
+    record Row(
+            int hostCount,
+            long usedCount,
+            String typeCost,
+            List<String> capacities,
+            String labels,
+            String firstName,
+            String names) {}
 
     /** Returns null if the hosts are identical. */
     static @Nullable HostTypeTable createTable(Plan plan, List<ResourceRow> resources) {
@@ -48,7 +55,8 @@ record HostTypeTable(List<Row> rows, int hiddenTypeCount) {
         return new Row(
                 hosts.size(),
                 names.stream().filter(countedHosts::contains).count(),
- workload.getObjectiveUnit().formatQuantity(workload.getInstance().getHostSupply().getCost(type)),
+                workload.getObjectiveUnit()
+                        .formatQuantity(workload.getInstance().getHostSupply().getCost(type)),
                 resources.stream()
                         .map(row -> hostResources.get(row.dimension()))
                         .map(resource -> resource.formatQuantity(ResourceRow.floorUsableQuantity(resource)))

@@ -1,9 +1,9 @@
 package io.roundpack.report;
 
-import io.roundpack.model.ObjectiveUnit;
 import io.roundpack.migration.MoveSummary;
 import io.roundpack.model.HostAction;
 import io.roundpack.model.MemoryResource;
+import io.roundpack.model.ObjectiveUnit;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Vm;
 import io.roundpack.planning.MoveText;
@@ -25,7 +25,8 @@ record PlacementChanges(
         HostList temporaryHosts,
         HostList maintenanceHosts,
         boolean inSite,
-        int hostCount, @Nullable String planCost,
+        int hostCount,
+        @Nullable String planCost,
         int requiredSpareCount,
         int migrationCount,
         int movedVmCount,
@@ -52,8 +53,8 @@ record PlacementChanges(
             return null;
         }
         ObjectiveUnit unit = plan.getWorkload().getObjectiveUnit();
- List<Plan.Migration> migrations = plan.listMigrations();
- return new PlacementChanges(
+        List<Plan.Migration> migrations = plan.listMigrations();
+        return new PlacementChanges(
                 new HostList(plan.listHostsToPowerOff()),
                 new HostList(plan.listKeptEmptyHosts()),
                 PlanSummary.labelEmptyHosts(plan),
@@ -62,14 +63,18 @@ record PlacementChanges(
                 new HostList(plan.listHosts(HostAction.Kind.POWER_ON)),
                 new HostList(plan.listHosts(HostAction.Kind.TEMPORARY)),
                 new HostList(plan.listHosts(HostAction.Kind.MAINTENANCE)),
-                plan.getWorkload().getSource().clusterCount() > 1, plan.getHostCount(), unit.isCost() ? unit.formatQuantity(plan.getObjective()) : null,
+                plan.getWorkload().getSource().clusterCount() > 1,
+                plan.getHostCount(),
+                unit.isCost() ? unit.formatQuantity(plan.getObjective()) : null,
                 plan.getWorkload().getSpareHostCount(),
                 migrations.size(),
                 plan.countMovedVms(),
                 plan.countSteps(),
                 moves.get(),
                 moves.get().tradeOffs().stream()
-                        .map(row -> new TradeOffRow(row, unit.formatQuantity(row.objective()),
+                        .map(row -> new TradeOffRow(
+                                row,
+                                unit.formatQuantity(row.objective()),
                                 MoveText.describeRow(
                                         row, plan.getObjective(), moves.get().limits())))
                         .toList(),

@@ -46,7 +46,7 @@ record ProgressChart(List<Tick> timeTicks, List<Tick> hostTicks, Series hostSeri
 
     static ProgressChart createChart(RunReport report) {
         ObjectiveUnit unit = report.plan().getWorkload().getObjectiveUnit();
- Round firstRound = report.rounds().get(0);
+        Round firstRound = report.rounds().get(0);
         Axis time = Axis.fitRange(0, report.getLastRound().endTime().toMillis(), 0, WIDTH);
         Axis hosts = Axis.fitRange(firstRound.lowerBound() - 1L, firstRound.hostCount(), HEIGHT, 0);
         return new ProgressChart(
@@ -56,7 +56,8 @@ record ProgressChart(List<Tick> timeTicks, List<Tick> hostTicks, Series hostSeri
                 createSeries(report.rounds(), Round::lowerBound, time, hosts, unit));
     }
 
-    private static Series createSeries(List<Round> rounds, ToIntFunction<Round> metric, Axis time, Axis hosts, ObjectiveUnit unit) {
+    private static Series createSeries(
+            List<Round> rounds, ToIntFunction<Round> metric, Axis time, Axis hosts, ObjectiveUnit unit) {
         int value = metric.applyAsInt(rounds.get(0));
         StringBuilder path = new StringBuilder("M0 ").append(hosts.toPosition(value));
         for (Round round : rounds) {

@@ -1,12 +1,12 @@
 package io.roundpack.report;
 
-import io.roundpack.verifier.output.ArithmeticBound;
 import io.roundpack.model.ObjectiveUnit;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Resource;
 import io.roundpack.model.ResourceSamples;
 import io.roundpack.planning.ClaimText;
 import io.roundpack.planning.InputSummary;
+import io.roundpack.verifier.output.ArithmeticBound;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +21,10 @@ public final class ReportHtml {
             Plan plan,
             List<String> ignoredContent,
             int vmCount,
-            int lowerBound, int gap, @Nullable Costs costs, String objectiveName,
+            int lowerBound,
+            int gap,
+            @Nullable Costs costs,
+            String objectiveName,
             boolean smallestSizeOnly,
             boolean hasRisks,
             boolean branched,
@@ -58,7 +61,7 @@ public final class ReportHtml {
 
     private static Page createPage(RunReport report) {
         Plan plan = report.plan();
- ObjectiveUnit unit = plan.getWorkload().getObjectiveUnit();
+        ObjectiveUnit unit = plan.getWorkload().getObjectiveUnit();
         int lowerBound = report.bound().hostCount();
         LargestGroup largestGroup = LargestGroup.findGroup(plan.getWorkload());
         List<ResourceRow> resources = ResourceRow.createRows(plan, lowerBound, largestGroup.size());
@@ -103,10 +106,12 @@ public final class ReportHtml {
                 TimelineRow.createRows(report),
                 TaskKindRow.createRows(report),
                 GapDiagnosis.explainGap(
-                                Math.min(plan.getObjective(),
+                                Math.min(
+                                        plan.getObjective(),
                                         report.getLastRound().hostCount()),
                                 report.getLastRound().lowerBound(),
-                                report.getLastRound().estimates(), unit)
+                                report.getLastRound().estimates(),
+                                unit)
                         .orElse(null),
                 report.treeForecast().map(TreeForecast::formatSentences).orElse(null));
     }

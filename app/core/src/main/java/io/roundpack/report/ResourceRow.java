@@ -74,14 +74,9 @@ record ResourceRow(
                     boolean binding = whatIfBound < lowerBound
                             && new CapacityWhatIf(plan, samples).findPlacementBelow(lowerBound);
                     String saving = workload.getObjectiveUnit().isCost() ? "lowers the cost" : "saves a host";
- String effect = whatIfBound >= plan.getHostCount() ? "saves no host" : "unknown";
+                    String effect = whatIfBound >= plan.getHostCount() ? "saves no host" : "unknown";
                     return createRow(
-                            plan,
-                            dimension,
-                            samples,
-                            requiredHosts.get(dimension),
-                            binding,
-                            binding ? saving : effect);
+                            plan, dimension, samples, requiredHosts.get(dimension), binding, binding ? saving : effect);
                 })
                 .toList();
     }

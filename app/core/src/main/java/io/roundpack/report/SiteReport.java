@@ -1,6 +1,5 @@
 package io.roundpack.report;
 
-import java.math.BigDecimal;
 import static io.roundpack.planning.Counts.sumCounts;
 
 import io.roundpack.formats.output.FleetIndex;
@@ -11,6 +10,7 @@ import io.roundpack.planning.InputSummary;
 import io.roundpack.planning.MoveText;
 import io.roundpack.planning.PlanRisks;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +22,10 @@ public final class SiteReport {
             int vmCount,
             int hostCount,
             int lowerBound,
-            int gap, @Nullable String cost, @Nullable String costBound, @Nullable String costExcess,
+            int gap,
+            @Nullable String cost,
+            @Nullable String costBound,
+            @Nullable String costExcess,
             boolean smallestSizeOnly,
             int moveCount,
             String movedMemory,
@@ -45,7 +48,11 @@ public final class SiteReport {
             int clusterCount,
             int refusedClusterCount,
             Totals totals,
-            boolean hasMoves, boolean hasCosts, String outcome, List<String> risks, String failures,
+            boolean hasMoves,
+            boolean hasCosts,
+            String outcome,
+            List<String> risks,
+            String failures,
             List<Cluster> clusters,
             List<String> ignoredContent,
             String inputSha256) {}
@@ -83,7 +90,10 @@ public final class SiteReport {
                         clusters.size(),
                         index.listRefusedClusters().size(),
                         sumResults(results),
-                        hasMoves, results.stream().anyMatch(result -> result.getCost().isPresent()), outcome, siteRisks,
+                        hasMoves,
+                        results.stream().anyMatch(result -> result.getCost().isPresent()),
+                        outcome,
+                        siteRisks,
                         hasMoves ? PlanRisks.describeFailures(plans) : "",
                         clusters,
                         InputSummary.listIgnoredContent(
@@ -99,9 +109,17 @@ public final class SiteReport {
                 sumCounts(results, RunResult::getHostCount),
                 sumCounts(results, RunResult::getLowerBound),
                 sumCounts(results, RunResult::getGap),
-                RunResult.sumCosts(results, RunResult::getCost).map(BigDecimal::toPlainString).orElse(null),
-                RunResult.sumCosts(results, RunResult::getCostLowerBound).map(BigDecimal::toPlainString).orElse(null),
-                RunResult.sumCosts(results, RunResult::getCost).map(cost -> cost.subtract(RunResult.sumCosts(results, RunResult::getCostLowerBound).orElseThrow()).toPlainString()).orElse(null),
+                RunResult.sumCosts(results, RunResult::getCost)
+                        .map(BigDecimal::toPlainString)
+                        .orElse(null),
+                RunResult.sumCosts(results, RunResult::getCostLowerBound)
+                        .map(BigDecimal::toPlainString)
+                        .orElse(null),
+                RunResult.sumCosts(results, RunResult::getCost)
+                        .map(cost -> cost.subtract(RunResult.sumCosts(results, RunResult::getCostLowerBound)
+                                        .orElseThrow())
+                                .toPlainString())
+                        .orElse(null),
                 plans.stream()
                         .anyMatch(plan -> plan.getWorkload().describeHostSizes().isPresent()),
                 sumCounts(plans, plan -> plan.listMigrations().size()),

@@ -13,7 +13,10 @@ import java.util.stream.Collectors;
  * and {@code search} of the round's.
  */
 record TimelineRow(
-        Round round, String objective, String bound, String seconds,
+        Round round,
+        String objective,
+        String bound,
+        String seconds,
         String start,
         String width,
         String launch,
@@ -22,13 +25,16 @@ record TimelineRow(
         String lpEstimate) {
     static List<TimelineRow> createRows(RunReport report) {
         ObjectiveUnit unit = report.plan().getWorkload().getObjectiveUnit();
- Duration runTime = report.getLastRound().endTime();
+        Duration runTime = report.getLastRound().endTime();
         List<TimelineRow> rows = new ArrayList<>();
         Duration startTime = Duration.ZERO;
         for (Round round : report.rounds()) {
             Duration duration = round.endTime().minus(startTime);
             rows.add(new TimelineRow(
-                    round, unit.formatQuantity(round.hostCount()), unit.formatQuantity(round.lowerBound()), Formats.formatSeconds(duration),
+                    round,
+                    unit.formatQuantity(round.hostCount()),
+                    unit.formatQuantity(round.lowerBound()),
+                    Formats.formatSeconds(duration),
                     formatShare(startTime, runTime),
                     formatShare(duration, runTime),
                     formatShare(round.launchTime(), duration),
@@ -37,7 +43,8 @@ record TimelineRow(
                             .map(kind -> kind.getKind() + " " + TaskKindRow.formatSlotCount(kind.getSlotCount()))
                             .collect(Collectors.joining(", ")),
                     round.estimates().relaxationValue().stream()
-                            .mapToObj(value -> String.format(Locale.ROOT, "%.2f", value * unit.value().doubleValue()))
+                            .mapToObj(value -> String.format(
+                                    Locale.ROOT, "%.2f", value * unit.value().doubleValue()))
                             .collect(Collectors.joining())));
             startTime = round.endTime();
         }

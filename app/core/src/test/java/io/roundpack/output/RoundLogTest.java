@@ -1,6 +1,5 @@
 package io.roundpack.output;
 
-import io.roundpack.model.ObjectiveUnit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import com.google.common.reflect.Reflection;
 import io.roundpack.api.Run;
 import io.roundpack.api.SolveOptions;
 import io.roundpack.model.InputOptions;
+import io.roundpack.model.ObjectiveUnit;
 import io.roundpack.model.Workload;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.store.DirectoryRunStore;
@@ -65,7 +65,8 @@ class RoundLogTest {
                     RunReader.class,
                     (proxy, method, values) ->
                             method.getName().equals("countCommits") ? commitCount.get() : method.invoke(store, values));
-            RoundLog log = new RoundLog(directory, DirectoryLock.acquireLock(directory), growingStore, 0, ObjectiveUnit.HOSTS);
+            RoundLog log =
+                    new RoundLog(directory, DirectoryLock.acquireLock(directory), growingStore, 0, ObjectiveUnit.HOSTS);
             for (int count : new int[] {1, store.countCommits()}) {
                 commitCount.set(count);
                 var unused = log.appendNewRounds();

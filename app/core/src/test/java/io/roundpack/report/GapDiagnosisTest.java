@@ -1,8 +1,8 @@
 package io.roundpack.report;
 
-import io.roundpack.model.ObjectiveUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.roundpack.model.ObjectiveUnit;
 import io.roundpack.search.Estimates;
 import java.util.OptionalDouble;
 import org.junit.jupiter.params.ParameterizedTest;

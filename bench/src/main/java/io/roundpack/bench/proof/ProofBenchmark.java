@@ -1,6 +1,5 @@
 package io.roundpack.bench.proof;
 
-import io.roundpack.model.ObjectiveUnit;
 import com.google.common.base.Stopwatch;
 import com.google.common.net.HostAndPort;
 import io.grpc.Deadline;
@@ -11,6 +10,7 @@ import io.roundpack.engine.CommittedRun;
 import io.roundpack.engine.RunOptions;
 import io.roundpack.engine.SearchTaskFunction;
 import io.roundpack.engine.plan.PlanningOptions;
+import io.roundpack.model.ObjectiveUnit;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.RoundLog;
 import io.roundpack.records.packing.BoundCertificate;

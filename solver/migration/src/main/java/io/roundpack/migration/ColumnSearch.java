@@ -48,7 +48,7 @@ final class ColumnSearch {
     ColumnSearch(Findings findings, Relaxation relaxation) {
         this.findings = findings;
         this.relaxation = relaxation;
-        hostCount = relaxation.hostLimit;
+        hostCount = relaxation.getObjective();
         // Without columns that cover every item, the first prices would grow without limit.
         relaxation.addPlacement(findings.findPlacement(hostCount));
     }

@@ -134,7 +134,9 @@ public record DeliveredPlan(Plan plan, Optional<MoveSummary> moves) {
                 : plans.selectPlan();
         return new DeliveredPlan(
                 createPlan(workload, selected),
-                workload.hasCurrentHosts() ? Optional.of(summarizeMoves(workload, record, plans, selected)) : Optional.empty());
+                workload.hasCurrentHosts()
+                        ? Optional.of(summarizeMoves(workload, record, plans, selected))
+                        : Optional.empty());
     }
 
     /** Returns the plan behind each of the {@link MoveSummary#tradeOffs} of {@code content}. */
@@ -230,7 +232,8 @@ public record DeliveredPlan(Plan plan, Optional<MoveSummary> moves) {
         return migrations;
     }
 
-    private static MoveSummary summarizeMoves(Workload workload, MigrationRecord record, PlanSet plans, PlanRecord selected) {
+    private static MoveSummary summarizeMoves(
+            Workload workload, MigrationRecord record, PlanSet plans, PlanRecord selected) {
         return new MoveSummary(
                 MigrationRecords.getLimits(record),
                 /* lowerBound= */ 0,
@@ -238,8 +241,10 @@ public record DeliveredPlan(Plan plan, Optional<MoveSummary> moves) {
                 selected.getHeadroomMoveCount(),
                 plans.plans().stream()
                         .map(plan -> new MoveSummary.TradeOff(
- workload.getInstance().getHostSupply().hasCosts() ? createPlan(workload, plan).getHostCount() : plan.getHostCount(),
- plan.getHostCount(),
+                                workload.getInstance().getHostSupply().hasCosts()
+                                        ? createPlan(workload, plan).getHostCount()
+                                        : plan.getHostCount(),
+                                plan.getHostCount(),
                                 plan.getMovesCount(),
                                 /* lowerBound= */ 0,
                                 plan.getTemporaryHostCount(),

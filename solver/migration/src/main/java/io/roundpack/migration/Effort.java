@@ -56,7 +56,10 @@ record Effort(int itemCount, boolean limitsMoves, boolean hasCosts) {
     private static final int ITEMS_PER_PROOF_PART = 300;
 
     Effort(Fleet fleet) {
-        this(fleet.getItemCount(), fleet.getRecord().hasMaxMoves(), fleet.getInstance().getHostSupply().hasCosts());
+        this(
+                fleet.getItemCount(),
+                fleet.getRecord().hasMaxMoves(),
+                fleet.getInstance().getHostSupply().hasCosts());
     }
 
     static boolean isLargeGap(int cost, int bound) {
@@ -73,9 +76,8 @@ record Effort(int itemCount, boolean limitsMoves, boolean hasCosts) {
         return hasCosts || itemCount > MAX_PROVEN_ITEM_COUNT;
     }
 
-    /** The relaxation limits the number of hosts, not their cost. */
- boolean usesRelaxation() {
- return !hasCosts && itemCount <= MAX_RELAXED_ITEM_COUNT;
+    boolean usesRelaxation() {
+        return itemCount <= MAX_RELAXED_ITEM_COUNT;
     }
 
     /** {@code minBudget} is the work that a task can do in the time of a launch. */
@@ -83,7 +85,7 @@ record Effort(int itemCount, boolean limitsMoves, boolean hasCosts) {
         long budget = Math.max(MIN_WORK, OPENING_WORK_PER_ITEM * itemCount);
         return usesRelaxation()
                 ? Longs.constrainToRange(minBudget / MAX_OPENING_FACTOR, budget, MAX_OPENING_FACTOR * budget)
-                : Math.min(budget, MAX_ANNEALED_OPENING_WORK);
+                : MAX_ANNEALED_OPENING_WORK;
     }
 
     /** Returns the work of a task after the opening, where launches are cheap. */

@@ -21,6 +21,8 @@ final class Findings {
     /** The most work for the order of one placement, for each item. An order is found however little is left. */
     static final long ORDERING_WORK_PER_ITEM = 60_000;
 
+    private static final double MATCHING_SIZE_SHARE = 0.25;
+
     final Fleet fleet;
     final SeededRandom random;
     private final PlanSet initialPlans;
@@ -74,7 +76,18 @@ final class Findings {
     int[] findPlacement(int hostCount) {
         return plans.findPlan(hostCount)
                 .map(plan -> Ints.toArray(plan.getHostsList()))
-                .orElseGet(() -> HostMatcher.matchHosts(fleet, incumbent));
+                .orElseGet(this::matchIncumbent);
+    }
+
+    /** With costs, no relaxation chooses among the hosts later, so those that are the most expensive to empty get the patterns. */
+    private int[] matchIncumbent() {
+        int[] hostByItem = HostMatcher.matchHosts(fleet, incumbent);
+        if (!fleet.getInstance().getHostSupply().hasCosts()) {
+            return hostByItem;
+        }
+        int[] typeCounts = fleet.getHosts().countTypes(hostByItem);
+        return new HostSelection(fleet, countIncumbentHosts(), typeCounts, MATCHING_SIZE_SHARE)
+                .adoptPlacement(hostByItem);
     }
 
     /** Selects {@code hostCount} hosts of {@code weightedFleet} that include the types of {@link #findPlacement}. */

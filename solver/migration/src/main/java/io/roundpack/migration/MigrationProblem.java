@@ -29,7 +29,7 @@ import java.util.function.Supplier;
 
 /** Finds executable plans with few moves, on the incumbent's host count and above. See journal/migration-phase.md. */
 public final class MigrationProblem implements MigrationPhase {
-    /** The first two rounds gain the most. A limit on moves needs further ones to narrow down the host count. */
+    /** The first two rounds gain the most. A limit on moves needs further ones to narrow down the host count. So does a search for the lowest cost, which usually ends at its limit, with very full hosts. */
     private static final int RESERVED_ROUND_COUNT = 2;
 
     private static final int LIMITED_RESERVED_ROUND_COUNT = 5;
@@ -62,7 +62,10 @@ public final class MigrationProblem implements MigrationPhase {
     @Override
     public Reserve estimateReserve(RoundLimits limits) {
         return new Reserve(
-                fleet.getRecord().hasMaxMoves() ? LIMITED_RESERVED_ROUND_COUNT : RESERVED_ROUND_COUNT,
+                fleet.getRecord().hasMaxMoves()
+                                || fleet.getInstance().getHostSupply().hasCosts()
+                        ? LIMITED_RESERVED_ROUND_COUNT
+                        : RESERVED_ROUND_COUNT,
                 effort.computeReservedBudget(limits),
                 effort.countTasks(limits));
     }

@@ -30,7 +30,8 @@ public record MoveLimits(OptionalInt maxMoves, int maxParallelMoves, MovePolicy 
 
     /** Throws a {@link BadInputException} if {@code workload} lacks what an option refers to. */
     public void checkWorkload(Workload workload) {
-        if (workload.getObjectiveUnit().isCost() && (policy.fewestMoves() || policy.powerOffPrice().isPresent())) {
+        if (workload.getObjectiveUnit().isCost()
+                && (policy.fewestMoves() || policy.powerOffPrice().isPresent())) {
             throw new BadInputException((policy.fewestMoves() ? "fewest-moves" : "power-off-price")
                     + " weighs moves against hosts, so it excludes --minimize cost. Limit the moves with --max-moves.");
         }

@@ -14,7 +14,8 @@ public record MoveSummary(
         MoveLimits limits, int lowerBound, int unavoidableMoveCount, int headroomMoveCount, List<TradeOff> tradeOffs) {
 
     /** One plan, and the bound for its {@code objective}, which is that of {@link io.roundpack.model.Plan#getObjective}. */
-    public record TradeOff(int hostCount, int objective, int moveCount, int lowerBound, int temporaryHostCount, boolean delivered) {
+    public record TradeOff(
+            int hostCount, int objective, int moveCount, int lowerBound, int temporaryHostCount, boolean delivered) {
         /** Creates a row for the objective of the fewest hosts. */
         public TradeOff(int hostCount, int moveCount, int lowerBound, int temporaryHostCount, boolean delivered) {
             this(hostCount, hostCount, moveCount, lowerBound, temporaryHostCount, delivered);

@@ -25,7 +25,7 @@ record PlanGoal(MigrationRecord record) {
      * @param overfilledCount the other plans with an overfilled host
      */
     record Score(
- long hostCount, int excessHostCount, int missingCount, int overfilledCount, int moveCount, double cost) {
+            long hostCount, int excessHostCount, int missingCount, int overfilledCount, int moveCount, double cost) {
         static final Score ZERO = new Score(0, 0, 0, 0, 0, 0);
 
         Score addScore(Score other) {
@@ -111,7 +111,7 @@ record PlanGoal(MigrationRecord record) {
 
     Score computeScore(PlanRecord plan) {
         return new Score(
- plan.getHostCount() * (1L + record.getGoal().getExtraWeight()),
+                plan.getHostCount() * (1L + record.getGoal().getExtraWeight()),
                 Math.max(0, plan.getHostCount() - record.getGoal().getHostLimit()),
                 plan.getObstacle() == Obstacle.MISSING_HOST ? 1 : 0,
                 plan.getObstacle() == Obstacle.OVERFILLED_HOST ? 1 : 0,
@@ -126,8 +126,8 @@ record PlanGoal(MigrationRecord record) {
                 .thenComparingInt(Score::missingCount)
                 .thenComparingLong(score -> Math.max(0, score.hostCount - maxHostCount))
                 .thenComparing(BY_OBSTACLES)
-                .thenComparingDouble(
-                        score -> goal.hasHostPrice() ? score.cost + (double) goal.getHostPrice() * (double) score.hostCount : 0)
+                .thenComparingDouble(score ->
+                        goal.hasHostPrice() ? score.cost + (double) goal.getHostPrice() * (double) score.hostCount : 0)
                 .thenComparingLong(Score::hostCount)
                 .thenComparingDouble(Score::cost);
     }

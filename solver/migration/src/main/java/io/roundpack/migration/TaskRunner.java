@@ -9,6 +9,7 @@ import io.roundpack.migration.proto.MigrationResult;
 import io.roundpack.migration.proto.MigrationState;
 import io.roundpack.migration.proto.MigrationTask;
 import io.roundpack.migration.proto.PlanRecord;
+import io.roundpack.migration.search.BlockSearch;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
 import java.util.List;
@@ -193,6 +194,11 @@ final class TaskRunner {
     }
 
     private Relaxation loadRelaxation(int hostCount) {
+        if (findings.fleet.getInstance().getHostSupply().hasCosts()) {
+            // A relaxation limits only the number of its hosts, so it gets no more than the cost pays for.
+            int[] hosts = BlockSearch.selectHosts(findings.fleet, findings.findPlacement(hostCount), hostCount);
+            return RelaxationRecords.toRelaxation(model.get(), state.getRelaxation(), hostCount, hosts);
+        }
         return RelaxationRecords.toRelaxation(model.get(), state.getRelaxation(), hostCount);
     }
 

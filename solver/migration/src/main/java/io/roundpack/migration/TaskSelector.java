@@ -96,7 +96,11 @@ final class TaskSelector {
     }
 
     private int addHosts(int hostCount, int step) {
-        return (int) Math.max(hostCount, Math.min(fleet.getHosts().getMaxUsefulCount(), hostCount + (long) step * fleet.getHosts().getHostStep()));
+        return (int) Math.max(
+                hostCount,
+                Math.min(
+                        fleet.getHosts().getMaxUsefulCount(),
+                        hostCount + (long) step * fleet.getHosts().getHostStep()));
     }
 
     /** Returns a search for a plan without an obstacle, if one could be delivered instead of the known plans. */

@@ -1,11 +1,11 @@
 package io.roundpack.migration;
 
-import java.math.RoundingMode;
 import com.google.common.math.IntMath;
 import io.roundpack.migration.bound.MoveBounds;
 import io.roundpack.migration.fleet.Fleet;
 import io.roundpack.migration.proto.GoalRecord;
 import io.roundpack.migration.proto.PlanRecord;
+import java.math.RoundingMode;
 import java.util.stream.IntStream;
 
 /**
@@ -53,10 +53,12 @@ record TradeOffTable(MoveBounds bounds, int minHostCount) {
     int[] listSteps() {
         if (isDecisive()) {
             int range = computeMaxHostCount() / getHostStep();
- return IntStream.iterate(1, step -> step < 2 * range, step -> step + Math.max(1, step / STEP_DIVISOR))
+            return IntStream.iterate(1, step -> step < 2 * range, step -> step + Math.max(1, step / STEP_DIVISOR))
                     .toArray();
         }
-        int range = hasMaxMoves() ? IntMath.divide(computeMaxUsefulHostCount() - minHostCount, getHostStep(), RoundingMode.CEILING) : DEFAULT_RANGE;
+        int range = hasMaxMoves()
+                ? IntMath.divide(computeMaxUsefulHostCount() - minHostCount, getHostStep(), RoundingMode.CEILING)
+                : DEFAULT_RANGE;
         return IntStream.iterate(1, step -> step < 2 * range, step -> 2 * step).toArray();
     }
 
@@ -91,7 +93,8 @@ record TradeOffTable(MoveBounds bounds, int minHostCount) {
     int[] listOpenHostCounts(PlanSet plans) {
         PlanRecord selected = plans.selectPlan();
         int maxHostCount = isDecisive() ? computeMaxHostCount() : 0;
- return IntStream.iterate(minHostCount, hostCount -> hostCount <= maxHostCount, hostCount -> hostCount + getHostStep())
+        return IntStream.iterate(
+                        minHostCount, hostCount -> hostCount <= maxHostCount, hostCount -> hostCount + getHostStep())
                 .filter(hostCount -> {
                     int bound = bounds.computeBound(hostCount);
                     if (getGoal().getSharesLimits()) {

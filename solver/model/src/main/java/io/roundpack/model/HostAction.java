@@ -1,6 +1,5 @@
 package io.roundpack.model;
 
-import java.util.stream.Stream;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Sets;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** What a plan does with one host: a row of hosts.csv. */
 public record HostAction(String hostName, Kind kind) {

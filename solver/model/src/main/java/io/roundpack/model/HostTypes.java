@@ -48,7 +48,9 @@ final class HostTypes {
             List<Vm> vms,
             List<BitSet> hostsByVm,
             List<BitSet> hostsByItem,
-            int[] pinnedHosts, int minHostCount, ImmutableIntArray costByHost) {
+            int[] pinnedHosts,
+            int minHostCount,
+            ImmutableIntArray costByHost) {
         List<ImmutableLongArray> capacitiesByHost = computeCapacities(hosts.size(), sizes, vms);
         Set<BitSet> hostSets = Sets.newIdentityHashSet();
         IntStream.range(0, vms.size())
@@ -75,7 +77,7 @@ final class HostTypes {
                         capacitiesByHost.get(members.get(0)),
                         (int) members.stream().filter(requiredHosts::get).count(),
                         members.length(),
- costByHost.get(members.get(0))))
+                        costByHost.get(members.get(0))))
                 .toList();
         Map<BitSet, Integer> restrictionByTypes = new LinkedHashMap<>();
         Map<BitSet, Integer> restrictionByHosts = new IdentityHashMap<>();
@@ -111,12 +113,16 @@ final class HostTypes {
 
     /** Refines the classes of equal capacities and costs by each set, in time that is linear in the sets' sizes. */
     private static int[] partitionHosts(
-            List<Host> hosts, List<ImmutableLongArray> capacitiesByHost, ImmutableIntArray costByHost, Set<BitSet> hostSets) {
+            List<Host> hosts,
+            List<ImmutableLongArray> capacitiesByHost,
+            ImmutableIntArray costByHost,
+            Set<BitSet> hostSets) {
         record HostClass(ImmutableLongArray capacities, int cost) {}
         Map<HostClass, Long> indexByClass = new HashMap<>();
         long[] classByHost = IntStream.range(0, hosts.size())
                 .mapToLong(host -> indexByClass.computeIfAbsent(
-                        new HostClass(capacitiesByHost.get(host), costByHost.get(host)), key -> (long) indexByClass.size()))
+                        new HostClass(capacitiesByHost.get(host), costByHost.get(host)),
+                        key -> (long) indexByClass.size()))
                 .toArray();
         long classCount = indexByClass.size();
         for (BitSet hostSet : hostSets) {

@@ -27,7 +27,7 @@ public record InputOptions(
         int spareHosts,
         int minHosts,
         int toleratedFailures,
- Objective objective,
+        Objective objective,
         @Nullable DecimalMark decimalMark,
         ReadOptions reading) {
 
@@ -63,7 +63,8 @@ public record InputOptions(
     }
 
     public static InputOptions forHost(Map<String, String> host) {
-        return new InputOptions(host, Map.of(), Map.of(), Map.of(), Map.of(), 0, 0, 0, Objective.HOSTS, null, ReadOptions.DEFAULT);
+        return new InputOptions(
+                host, Map.of(), Map.of(), Map.of(), Map.of(), 0, 0, 0, Objective.HOSTS, null, ReadOptions.DEFAULT);
     }
 
     public InputOptions withHost(Map<String, String> newHost) {
@@ -75,7 +76,9 @@ public record InputOptions(
                 headroom,
                 spareHosts,
                 minHosts,
-                toleratedFailures, objective, decimalMark,
+                toleratedFailures,
+                objective,
+                decimalMark,
                 reading);
     }
 
@@ -88,7 +91,9 @@ public record InputOptions(
                 headroom,
                 spareHosts,
                 minHosts,
-                toleratedFailures, objective, decimalMark,
+                toleratedFailures,
+                objective,
+                decimalMark,
                 reading);
     }
 
@@ -101,7 +106,9 @@ public record InputOptions(
                 headroom,
                 spareHosts,
                 minHosts,
-                toleratedFailures, objective, decimalMark,
+                toleratedFailures,
+                objective,
+                decimalMark,
                 reading);
     }
 
@@ -114,7 +121,9 @@ public record InputOptions(
                 headroom,
                 spareHosts,
                 minHosts,
-                toleratedFailures, objective, decimalMark,
+                toleratedFailures,
+                objective,
+                decimalMark,
                 reading);
     }
 
@@ -127,7 +136,9 @@ public record InputOptions(
                 newHeadroom,
                 spareHosts,
                 minHosts,
-                toleratedFailures, objective, decimalMark,
+                toleratedFailures,
+                objective,
+                decimalMark,
                 reading);
     }
 
@@ -140,7 +151,9 @@ public record InputOptions(
                 headroom,
                 newSpareHosts,
                 minHosts,
-                toleratedFailures, objective, decimalMark,
+                toleratedFailures,
+                objective,
+                decimalMark,
                 reading);
     }
 
@@ -153,17 +166,40 @@ public record InputOptions(
                 headroom,
                 spareHosts,
                 newMinHosts,
-                toleratedFailures, objective, decimalMark,
+                toleratedFailures,
+                objective,
+                decimalMark,
                 reading);
     }
 
     public InputOptions withToleratedFailures(int failureCount) {
         return new InputOptions(
-                host, columns, units, overcommit, headroom, spareHosts, minHosts, failureCount, objective, decimalMark, reading);
+                host,
+                columns,
+                units,
+                overcommit,
+                headroom,
+                spareHosts,
+                minHosts,
+                failureCount,
+                objective,
+                decimalMark,
+                reading);
     }
 
     public InputOptions withObjective(Objective newObjective) {
-        return new InputOptions(host, columns, units, overcommit, headroom, spareHosts, minHosts, toleratedFailures, newObjective, decimalMark, reading);
+        return new InputOptions(
+                host,
+                columns,
+                units,
+                overcommit,
+                headroom,
+                spareHosts,
+                minHosts,
+                toleratedFailures,
+                newObjective,
+                decimalMark,
+                reading);
     }
 
     public InputOptions withDecimalMark(@Nullable DecimalMark newDecimalMark) {
@@ -175,7 +211,9 @@ public record InputOptions(
                 headroom,
                 spareHosts,
                 minHosts,
-                toleratedFailures, objective, newDecimalMark,
+                toleratedFailures,
+                objective,
+                newDecimalMark,
                 reading);
     }
 
@@ -188,7 +226,9 @@ public record InputOptions(
                 headroom,
                 spareHosts,
                 minHosts,
-                toleratedFailures, objective, decimalMark,
+                toleratedFailures,
+                objective,
+                decimalMark,
                 newReading);
     }
 }

@@ -46,7 +46,7 @@ public final class Workload {
     private final List<BitSet> hostsByVm;
     private final List<BitSet> hostsByItem;
     private final HostTypes types;
- private final ObjectiveUnit objectiveUnit;
+    private final ObjectiveUnit objectiveUnit;
     private final @Nullable String smallestSizeLimit;
     private final Instance instance;
     private final List<BigInteger> scaledTotals;
@@ -120,9 +120,9 @@ public final class Workload {
         }
         vmsByItem.replaceAll(List::copyOf);
         HostCosts costs = HostCosts.deriveCosts(source.getObjective(), hosts, vmsByItem.size());
- objectiveUnit = costs.unit();
- if (hasOneSize) {
- HostInventory.checkCapacities(resources, hosts, unplannedVms);
+        objectiveUnit = costs.unit();
+        if (hasOneSize) {
+            HostInventory.checkCapacities(resources, hosts, unplannedVms);
             BitSet allHosts = new BitSet();
             allHosts.set(0, hosts.size());
             hostsByVm = Collections.nCopies(vms.size(), allHosts);
@@ -137,8 +137,9 @@ public final class Workload {
             int[] pinnedHosts = computePinnedItemHosts();
             new RuleConflicts(hosts, sizes, restrictions, vmsByItem, hostsByItem, pinnedHosts)
                     .checkRules(unplannedVms, getMinHostCount(), toleratesFailure());
-            types = new HostTypes(hosts, sizes, vms, hostsByVm, hostsByItem, pinnedHosts, getMinHostCount(), costs.costByHost());
- smallestSizeLimit = null;
+            types = new HostTypes(
+                    hosts, sizes, vms, hostsByVm, hostsByItem, pinnedHosts, getMinHostCount(), costs.costByHost());
+            smallestSizeLimit = null;
         }
         ItemMerger.Items items = ItemMerger.createItems(resources, vmsByItem, types.getSupply());
         instance = toleratesFailure() || !items.spreadGroups().isEmpty()
@@ -161,7 +162,7 @@ public final class Workload {
         hostsByVm = workload.hostsByVm;
         hostsByItem = workload.hostsByItem;
         types = workload.types;
- objectiveUnit = workload.objectiveUnit;
+        objectiveUnit = workload.objectiveUnit;
         smallestSizeLimit = workload.smallestSizeLimit;
         instance = workload.instance;
         scaledTotals = workload.scaledTotals;

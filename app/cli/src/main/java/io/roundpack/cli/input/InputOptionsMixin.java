@@ -1,12 +1,12 @@
 package io.roundpack.cli.input;
 
-import io.roundpack.model.Objective;
 import static io.roundpack.model.BadInputException.quoteText;
 
 import com.google.common.base.Splitter;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.InputOptions.DecimalMark;
+import io.roundpack.model.Objective;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -65,7 +65,8 @@ public final class InputOptionsMixin {
     @Option(
             names = "--minimize",
             paramLabel = "hosts|cost",
-            description = "The number of hosts that stay on, or the sum of their column cost in --hosts (default: hosts).")
+            description =
+                    "The number of hosts that stay on, or the sum of their column cost in --hosts (default: hosts).")
     private String objective = Objective.HOSTS.formatName();
 
     @Option(
@@ -98,7 +99,9 @@ public final class InputOptionsMixin {
                 parsePairs("--headroom", headroom),
                 spareHostCount,
                 minHostCount,
-                toleratedFailureCount, Objective.parseName("--minimize", objective), decimalMark,
+                toleratedFailureCount,
+                Objective.parseName("--minimize", objective),
+                decimalMark,
                 reading.toReadOptions());
     }
 

@@ -1,9 +1,5 @@
 package io.roundpack.cli.run;
 
-import java.util.function.Function;
-import java.util.Optional;
-import java.math.BigDecimal;
-import io.roundpack.model.ObjectiveUnit;
 import static io.roundpack.model.BadInputException.quoteText;
 
 import io.roundpack.api.FleetResult;
@@ -24,21 +20,30 @@ import io.roundpack.planning.MoveText;
 import io.roundpack.planning.PlanRisks;
 import io.roundpack.planning.PlanSummary;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.ToIntFunction;
 
 /** Presents the runs of an input with several clusters, under the output options of {@code presenter}. */
 record FleetPresenter(RunPresenter presenter, Path directory) {
     private record Column(String header, Function<List<RunResult>, String> formatter) {
         static Column forCount(String header, ToIntFunction<RunResult> value) {
-            return new Column(header, results -> Integer.toString(results.stream().mapToInt(value).sum()));
+            return new Column(
+                    header,
+                    results -> Integer.toString(results.stream().mapToInt(value).sum()));
         }
 
         static Column forCost(String header, Function<RunResult, Optional<BigDecimal>> value) {
-            return new Column(header, results -> RunResult.sumCosts(results, value).map(BigDecimal::toPlainString).orElse(""));
+            return new Column(
+                    header,
+                    results -> RunResult.sumCosts(results, value)
+                            .map(BigDecimal::toPlainString)
+                            .orElse(""));
         }
     }
 
@@ -46,7 +51,8 @@ record FleetPresenter(RunPresenter presenter, Path directory) {
             Column.forCost("Cost", RunResult::getCost), Column.forCost("Cost bound", RunResult::getCostLowerBound));
 
     private static final List<Column> COLUMNS = List.of(
-            Column.forCount("VMs", result -> result.plan().getWorkload().getVms().size()),
+            Column.forCount(
+                    "VMs", result -> result.plan().getWorkload().getVms().size()),
             Column.forCount("Hosts", RunResult::getHostCount),
             Column.forCount("Lower bound", RunResult::getLowerBound),
             Column.forCount("Gap", RunResult::getGap));
@@ -64,7 +70,8 @@ record FleetPresenter(RunPresenter presenter, Path directory) {
     /** Solves {@code fleet} and returns the exit status. */
     int solveFleet(FleetRun fleet) throws IOException, InterruptedException {
         presenter.attachProcess(directory, fleet::cancel, fleet::detach);
-        return presentResult(fleet.solve(cluster -> presenter.createListener(quoteText(cluster) + ": ", fleet.getObjectiveUnit(cluster))));
+        return presentResult(fleet.solve(
+                cluster -> presenter.createListener(quoteText(cluster) + ": ", fleet.getObjectiveUnit(cluster))));
     }
 
     /** Prints the summary and the warnings, and returns the exit status. */

@@ -1,7 +1,5 @@
 package io.roundpack.cli.run;
 
-import java.util.stream.Stream;
-import java.math.BigDecimal;
 import com.google.common.collect.Iterables;
 import io.roundpack.formats.output.FleetFiles;
 import io.roundpack.formats.output.FleetIndex;
@@ -13,6 +11,7 @@ import io.roundpack.output.OutputDirectory;
 import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.output.FleetAudit;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Combines the states of the runs of an input with several clusters. */
 final class FleetStatus {
@@ -103,7 +103,7 @@ final class FleetStatus {
                     "proof_check",
                     runFields.stream().allMatch(run -> "passed".equals(run.get("proof_check"))) ? "passed" : "owed");
         }
-        
+
         if (runFields.stream().anyMatch(run -> run.containsKey(RunSummary.CAVEAT_FIELD))) {
             fields.put(RunSummary.CAVEAT_FIELD, RunSummary.CAVEAT);
         }
@@ -129,6 +129,7 @@ final class FleetStatus {
 
     private static BigDecimal sumField(List<Map<String, Object>> runFields, String name) {
         return runFields.stream()
-                .map(run -> new BigDecimal(run.getOrDefault(name, 0).toString())).reduce(BigDecimal.ZERO, BigDecimal::add);
+                .map(run -> new BigDecimal(run.getOrDefault(name, 0).toString()))
+                .reduce(BigDecimal.ZERO, BigDecimal::add);
     }
 }

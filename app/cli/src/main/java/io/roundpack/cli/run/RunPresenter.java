@@ -1,6 +1,5 @@
 package io.roundpack.cli.run;
 
-import io.roundpack.model.ObjectiveUnit;
 import io.roundpack.api.ProgressListener;
 import io.roundpack.api.Run;
 import io.roundpack.cli.Console;
@@ -9,6 +8,7 @@ import io.roundpack.engine.RoundReport;
 import io.roundpack.engine.StopReason;
 import io.roundpack.formats.hosts.NextHostsCsv;
 import io.roundpack.formats.output.PlanCsv;
+import io.roundpack.model.ObjectiveUnit;
 import io.roundpack.model.Outcome;
 import io.roundpack.output.Json;
 import io.roundpack.output.OutputDirectory;
@@ -93,11 +93,14 @@ final class RunPresenter {
         ObjectiveUnit unit = result.plan().getWorkload().getObjectiveUnit();
         result.getCost().ifPresent(cost -> printLine("Host cost:    " + cost.toPlainString()));
         printLine("Lower bound:  " + unit.formatQuantity(result.bound().hostCount()));
-        printLine("Gap:          " + result.getGap() + (result.isOptimal() ? " (optimal)" : " (feasible" + describeCostGap(result) + ")"));
+        printLine("Gap:          " + result.getGap()
+                + (result.isOptimal() ? " (optimal)" : " (feasible" + describeCostGap(result) + ")"));
         GapDiagnosis.explainGap(
-                        Math.min(result.plan().getObjective(), result.lastRound().incumbentObjective()),
+                        Math.min(
+                                result.plan().getObjective(), result.lastRound().incumbentObjective()),
                         result.lastRound().lowerBound(),
-                        result.lastRound().estimates(), unit)
+                        result.lastRound().estimates(),
+                        unit)
                 .ifPresent(text -> printLine("Estimate:     " + text));
         TreeForecast.fromRound(result.lastRound())
                 .ifPresent(forecast -> printLine("Open tree:    " + forecast.formatSentences()));
@@ -129,7 +132,10 @@ final class RunPresenter {
     private static String describeCostGap(RunResult result) {
         int objective = result.plan().getObjective();
         return result.getCost().isPresent()
-                ? String.format(Locale.ROOT, ", %.2f%% of the cost", 100.0 * (objective - result.bound().hostCount()) / objective)
+                ? String.format(
+                        Locale.ROOT,
+                        ", %.2f%% of the cost",
+                        100.0 * (objective - result.bound().hostCount()) / objective)
                 : "";
     }
 
@@ -209,7 +215,10 @@ final class RunPresenter {
                 "round %3d  %7.1f s  %s %s  bound %s  gap %d  tasks %d  nodes %d  open subtrees %d%s%s%s",
                 round.round(),
                 Json.toSeconds(round.totalWallTime()),
-                unit.objective().formatName(), unit.formatQuantity(round.incumbentObjective()), unit.formatQuantity(round.lowerBound()), unit.toScaledInteger(round.incumbentObjective() - round.lowerBound()),
+                unit.objective().formatName(),
+                unit.formatQuantity(round.incumbentObjective()),
+                unit.formatQuantity(round.lowerBound()),
+                unit.toScaledInteger(round.incumbentObjective() - round.lowerBound()),
                 round.taskCount(),
                 round.getNodeCount(),
                 round.openSubtreeCount(),

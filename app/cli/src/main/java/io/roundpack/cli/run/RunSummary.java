@@ -1,10 +1,10 @@
 package io.roundpack.cli.run;
 
-import io.roundpack.model.ObjectiveUnit;
 import com.google.common.base.Ascii;
 import io.roundpack.check.CheckedBound;
 import io.roundpack.engine.RoundReport;
 import io.roundpack.engine.StopReason;
+import io.roundpack.model.ObjectiveUnit;
 import io.roundpack.output.ClaimLimits;
 import io.roundpack.output.DirectoryStatus;
 import io.roundpack.output.Stop;
@@ -13,10 +13,10 @@ import io.roundpack.report.TreeForecast;
 import io.roundpack.service.proto.RunStatus;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.List;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -34,7 +34,8 @@ record RunSummary(
         Optional<RoundReport> lastRound,
         Optional<Integer> hostCount,
         Optional<CheckedBound> bound,
-        boolean hostsDiffer, ObjectiveUnit unit,
+        boolean hostsDiffer,
+        ObjectiveUnit unit,
         long remainingMillis) {
     /** Only a run of a release up to 0.7.0 has this field. */
     static final String CAVEAT_FIELD = "bound_caveat";
@@ -55,8 +56,9 @@ record RunSummary(
                 defect.isPresent() ? Optional.empty() : status.lastRound(),
                 status.hostCount(),
                 status.bound(),
-                ClaimLimits.completeDefinition(status.runFile().getDefinition()).getHostsDiffer(), ObjectiveUnit.parseCostUnit(status.runFile().getDefinition().getCostUnit()),
- status.runFile().getDeadlineUnixMillis() - System.currentTimeMillis());
+                ClaimLimits.completeDefinition(status.runFile().getDefinition()).getHostsDiffer(),
+                ObjectiveUnit.parseCostUnit(status.runFile().getDefinition().getCostUnit()),
+                status.runFile().getDeadlineUnixMillis() - System.currentTimeMillis());
     }
 
     /** Describes a directory that cannot be read. Its run id is empty. */
@@ -69,7 +71,9 @@ record RunSummary(
                 Optional.empty(),
                 Optional.empty(),
                 Optional.empty(),
-                false, ObjectiveUnit.HOSTS, 0);
+                false,
+                ObjectiveUnit.HOSTS,
+                0);
     }
 
     boolean isUnreadable() {
@@ -109,12 +113,14 @@ record RunSummary(
                 lastRound,
                 hostCount,
                 bound,
-                status.getHostsDiffer(), ObjectiveUnit.parseCostUnit(status.getCostUnit()),
+                status.getHostsDiffer(),
+                ObjectiveUnit.parseCostUnit(status.getCostUnit()),
                 status.getRemainingMillis());
     }
 
     RunSummary withCause(String newCause) {
-        return new RunSummary(runId, active, stop, newCause, lastRound, hostCount, bound, hostsDiffer, unit, remainingMillis);
+        return new RunSummary(
+                runId, active, stop, newCause, lastRound, hostCount, bound, hostsDiffer, unit, remainingMillis);
     }
 
     /** Takes the hosts and the bound from {@code local} if that has a result of the same round. */
@@ -135,7 +141,8 @@ record RunSummary(
                 lastRound,
                 local.hostCount,
                 local.bound,
-                local.hostsDiffer, unit,
+                local.hostsDiffer,
+                unit,
                 remainingMillis);
     }
 
@@ -150,7 +157,8 @@ record RunSummary(
                         local.lastRound,
                         local.hostCount,
                         local.bound,
-                        local.hostsDiffer, unit,
+                        local.hostsDiffer,
+                        unit,
                         remainingMillis)
                 : this;
     }

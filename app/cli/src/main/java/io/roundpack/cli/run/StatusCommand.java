@@ -105,7 +105,10 @@ public final class StatusCommand implements Callable<Integer> {
         }
         printFields(fields);
         if (!json) {
-            Console.printTable(RunSummary.listColumns(List.of("name", "state", "hosts", "lower_bound", "gap", "rounds", "run_id"), clusters), clusters);
+            Console.printTable(
+                    RunSummary.listColumns(
+                            List.of("name", "state", "hosts", "lower_bound", "gap", "rounds", "run_id"), clusters),
+                    clusters);
         }
         List<String> errors = states.stream()
                 .map(RunState::summary)

@@ -1,7 +1,5 @@
 package io.roundpack.cli.verify;
 
-import io.roundpack.planning.ClaimText;
-import io.roundpack.model.ObjectiveUnit;
 import static io.roundpack.verifier.VerificationException.checkCondition;
 
 import com.google.errorprone.annotations.FormatMethod;
@@ -13,12 +11,14 @@ import io.roundpack.cli.Console;
 import io.roundpack.formats.output.FleetFiles;
 import io.roundpack.formats.output.FleetIndex;
 import io.roundpack.model.BadInputException;
+import io.roundpack.model.ObjectiveUnit;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Workload;
 import io.roundpack.output.Json;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.ResultAudit;
 import io.roundpack.output.ResultLedger;
+import io.roundpack.planning.ClaimText;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.service.client.ClusterClient;
 import io.roundpack.store.AtomicFiles;
@@ -132,7 +132,9 @@ public final class VerifyCommand implements Callable<Integer> {
                 "Verified the total of %d clusters, which share no host: %d hosts, lower bound %d.",
                 plans.size(), plans.stream().mapToInt(Plan::getHostCount).sum(), lowerBound);
         if (total.containsKey("cost")) {
-            printFormatted("Verified the total cost of %s, and its lower bound %s.", total.get("cost"), total.get("cost_lower_bound"));
+            printFormatted(
+                    "Verified the total cost of %s, and its lower bound %s.",
+                    total.get("cost"), total.get("cost_lower_bound"));
         }
     }
 

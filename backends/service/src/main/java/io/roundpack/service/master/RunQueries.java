@@ -148,7 +148,7 @@ final class RunQueries {
                 .setMillisSinceStop(run.timeSinceClose().toMillis())
                 .setRemainingMillis(run.remainingTime().toMillis())
                 .setHostsDiffer(metadata.getHostsDiffer())
-.setCostUnit(metadata.getCostUnit())
+                .setCostUnit(metadata.getCostUnit())
                 .setMovesLimited(metadata.getMovesLimited())
                 .setMaxRound(metadata.getMaxRound())
                 .setMaxWorkerSeconds(metadata.getMaxWorkerSeconds())

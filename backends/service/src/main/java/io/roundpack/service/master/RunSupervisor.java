@@ -298,7 +298,7 @@ final class RunSupervisor implements LeadershipListener, Closeable {
                 .setDefinitionBytes(definition.getSerializedSize())
                 .setSpecBytes(definition.getSpec().getSerializedSize())
                 .setHostsDiffer(definition.getHostsDiffer())
-.setCostUnit(definition.getCostUnit())
+                .setCostUnit(definition.getCostUnit())
                 .setMovesLimited(definition.getMovesLimited());
         if (definition.hasBoundLimit()) {
             metadata.setBoundLimit(definition.getBoundLimit());

@@ -1,7 +1,7 @@
 package io.roundpack.formats.binding;
 
-import io.roundpack.formats.table.OptionValues;
 import io.roundpack.formats.hosts.NextHostsCsv;
+import io.roundpack.formats.table.OptionValues;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -23,7 +23,7 @@ public final class HostFields {
     public static final Field FAILURE_DOMAIN = Field.createText("failure_domain");
     public static final Field LABELS = Field.createRepeatable("labels");
     public static final Field COST = Field.createText("cost");
- public static final Field LABEL = Field.createRepeatable("label").requireDeclaration();
+    public static final Field LABEL = Field.createRepeatable("label").requireDeclaration();
     public static final Field UNIFORM = Field.createRepeatable("uniform").requireDeclaration();
     public static final Field VM_COUNT = Field.createRepeatable("vm_count");
     public static final Field RUNNING_VM_COUNT = Field.createRepeatable("running_vm_count");
@@ -52,8 +52,8 @@ public final class HostFields {
             FAILURE_DOMAIN,
             LABELS,
             LABEL,
- COST,
- UNCHECKED_CELLS,
+            COST,
+            UNCHECKED_CELLS,
             CPU_MODEL,
             CPU_SPEED,
             EVC_MODE,

@@ -1,7 +1,5 @@
 package io.roundpack.formats.hosts;
 
-import static java.util.Objects.requireNonNullElse;
-
 import io.roundpack.formats.binding.BoundColumn;
 import io.roundpack.formats.binding.HostFields;
 import io.roundpack.formats.table.Cell;
@@ -59,7 +57,9 @@ final class CostColumn {
 
     /** Adapts the copied {@code hostCells} for next-hosts.csv, in which a workbook's number is a text with --decimal-mark. */
     void adaptCell(int index, Map<String, String> hostCells) {
-        if (column.isPresent() && optionMark == DecimalMark.COMMA && cells.get(index).isNumeric()) {
+        if (column.isPresent()
+                && optionMark == DecimalMark.COMMA
+                && cells.get(index).isNumeric()) {
             hostCells.computeIfPresent(column.get().header(), (header, text) -> text.replace('.', ','));
         }
     }

@@ -113,7 +113,7 @@ final class HostsReader {
         List<HostVmCount> counts = HostVmCount.readCounts(rows, states, isEmpty);
         List<Integer> systemVmSizes = SystemVms.readSizes(rows, states, counts, vms);
         resources.readColumns(rows, states, isEmpty);
- CostColumn costs = new CostColumn(table, options.decimalMark(), isEmpty);
+        CostColumn costs = new CostColumn(table, options.decimalMark(), isEmpty);
         resources.replaceResource(
                 "memory", memory -> SystemVms.reserveMemory(memory, systemVmSizes, clusters, reading.kilobyte()));
         AddedHosts.checkHosts(rows, clusters, options.spareHosts(), currentHosts);
@@ -153,12 +153,13 @@ final class HostsReader {
                                             resource -> resource.capacities().get(index)),
                                     labels.get(index),
                                     keepOn.get(index))
-                            .withCost(costs.getCost(index)).withFailureDomain(domains.get(index).orElse("")),
+                            .withCost(costs.getCost(index))
+                            .withFailureDomain(domains.get(index).orElse("")),
                     locations.get(index),
                     count.count() > 0,
                     count));
             Map<String, String> cells = copyCells(table, row, otherHeaders);
- costs.adaptCell(index, cells);
+            costs.adaptCell(index, cells);
             // A capacity that no VM needs today may be needed the next night.
             table.binding().resourceColumns().stream()
                     .filter(column ->

@@ -76,7 +76,11 @@ record HostsTable(InputFile file, HeaderMatch match, Table table, Binding bindin
         }
         InputErrors errors = new InputErrors();
         Table table = new Table(match, errors);
-        Binding binding = new Binder(table, TableKind.HOSTS, HostFields.listFields(Declarations.listResourceNames(options)), Declarations.listResourceNames(options))
+        Binding binding = new Binder(
+                        table,
+                        TableKind.HOSTS,
+                        HostFields.listFields(Declarations.listResourceNames(options)),
+                        Declarations.listResourceNames(options))
                 .bindColumns(format, declareFilterColumns(table, format, declared, options), List.of(), undeclared);
         return new HostsTable(file, match, table, binding, errors);
     }
@@ -105,7 +109,11 @@ record HostsTable(InputFile file, HeaderMatch match, Table table, Binding bindin
     private static TableSchema declareFilterColumns(
             Table table, TableSchema format, TableSchema declared, InputOptions options) {
         Undeclared undeclared = new Undeclared();
-        new Binder(table, TableKind.HOSTS, HostFields.listFields(Declarations.listResourceNames(options)), Declarations.listResourceNames(options))
+        new Binder(
+                        table,
+                        TableKind.HOSTS,
+                        HostFields.listFields(Declarations.listResourceNames(options)),
+                        Declarations.listResourceNames(options))
                 .bindColumns(
                         format,
                         declared,

@@ -41,7 +41,8 @@ class SchemaYamlTest {
                         .addHostColumn(new ColumnSchema("cores", "cpu_day"))
                         .addHostColumn(new ColumnSchema("cores", "cpu_night", "cores", Map.of()))
                         .setResourceKind("cpu_day", ResourceKind.CPU)
-                        .setClusterPolicy("1.10", new ClusterPolicy(Map.of("cpu_day", "4"), Map.of(), null, 0, null, null))
+                        .setClusterPolicy(
+                                "1.10", new ClusterPolicy(Map.of("cpu_day", "4"), Map.of(), null, 0, null, null))
                         .build());
     }
 

@@ -49,7 +49,10 @@ public final class FleetFiles {
     private static final List<String> SUMMED_FIELDS = List.of(
             "hosts",
             "lower_bound",
-            "cost", "cost_lower_bound", "gap", "spare_hosts",
+            "cost",
+            "cost_lower_bound",
+            "gap",
+            "spare_hosts",
             "migrations",
             "moved_vms",
             "memory_moved",
@@ -71,7 +74,10 @@ public final class FleetFiles {
             "status",
             "hosts",
             "lower_bound",
-            "cost", "cost_lower_bound", "gap", "migrations",
+            "cost",
+            "cost_lower_bound",
+            "gap",
+            "migrations",
             "hosts_to_add",
             "tolerated_failures",
             "stop_reason");

@@ -133,7 +133,7 @@ public final class InstanceJson {
                 || hosts.stream()
                         .anyMatch(host -> host.keepOn()
                                 || host.cost() != null
- || !host.failureDomain().isEmpty()
+                                || !host.failureDomain().isEmpty()
                                 || !host.labels().isEmpty())
                 || workload.getVms().stream()
                         .anyMatch(vm -> !vm.spreadGroups().isEmpty()
@@ -263,7 +263,8 @@ public final class InstanceJson {
         putUnlessDefault(fields, "labels", List.copyOf(host.labels()));
         putUnlessDefault(fields, "keep_on", host.keepOn());
         // A text keeps its trailing zeros, which decide the unit of the gap.
-        putUnlessDefault(fields, "cost", host.cost() == null ? null : host.cost().toPlainString());
+        putUnlessDefault(
+                fields, "cost", host.cost() == null ? null : host.cost().toPlainString());
         putUnlessDefault(fields, "failure_domain", Strings.emptyToNull(host.failureDomain()));
         return fields;
     }
@@ -276,7 +277,7 @@ public final class InstanceJson {
                         Set.copyOf(fields.findTexts("labels")),
                         fields.isTrue("keep_on"))
                 .withCost(fields.hasField("cost") ? new BigDecimal(fields.getText("cost")) : null)
-.withFailureDomain(Strings.nullToEmpty(fields.findText("failure_domain")));
+                .withFailureDomain(Strings.nullToEmpty(fields.findText("failure_domain")));
     }
 
     private static Map<String, Object> formatUnplannedVm(UnplannedVm vm) {

@@ -1,6 +1,5 @@
 package io.roundpack.formats.output;
 
-import io.roundpack.model.Objective;
 import static io.roundpack.formats.output.SourceJson.putUnlessDefault;
 import static io.roundpack.model.BadInputException.quoteText;
 
@@ -11,6 +10,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import com.google.common.primitives.Ints;
 import io.roundpack.model.BadInputException;
+import io.roundpack.model.Objective;
 import io.roundpack.model.schema.ClusterPolicy;
 import io.roundpack.model.schema.ColumnSchema;
 import io.roundpack.model.schema.InputSchema;
@@ -62,9 +62,9 @@ public final class SchemaTree {
         putUnlessDefault(tree, "overcommit", policy.overcommit());
         putUnlessDefault(tree, "headroom", policy.headroom());
         if (policy.objective() != null) {
- tree.put("minimize", policy.objective().formatName());
- }
- if (policy.minHosts() != null) {
+            tree.put("minimize", policy.objective().formatName());
+        }
+        if (policy.minHosts() != null) {
             tree.put("min_hosts", policy.minHosts().toString());
         }
         if (policy.spareHosts() != null) {
@@ -132,7 +132,8 @@ public final class SchemaTree {
                 policy.getChild("headroom").getTextMap(),
                 policy.getChild("min_hosts").findCount(),
                 policy.getChild("spare_hosts").findCount(),
-                policy.getChild("tolerate_failures").findCount(), policy.getChild("minimize").findObjective());
+                policy.getChild("tolerate_failures").findCount(),
+                policy.getChild("minimize").findObjective());
     }
 
     /** A missing node has the empty text, which is also an empty mapping and an empty list. */

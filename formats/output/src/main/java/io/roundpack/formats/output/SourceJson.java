@@ -1,11 +1,11 @@
 package io.roundpack.formats.output;
 
-import io.roundpack.model.Objective;
 import com.google.common.base.Strings;
 import io.roundpack.model.Host;
 import io.roundpack.model.HostRecord;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.InputSource;
+import io.roundpack.model.Objective;
 import io.roundpack.model.ReadOptions;
 import io.roundpack.model.SkippedCluster;
 import io.roundpack.model.schema.InputSchema;
@@ -115,7 +115,12 @@ final class SourceJson {
         fields.put("spare_hosts", options.spareHosts());
         putUnlessDefault(fields, "min_hosts", options.minHosts());
         putUnlessDefault(fields, "tolerate_failures", options.toleratedFailures());
-        putUnlessDefault(fields, "minimize", options.objective() == Objective.HOSTS ? null : options.objective().formatName());
+        putUnlessDefault(
+                fields,
+                "minimize",
+                options.objective() == Objective.HOSTS
+                        ? null
+                        : options.objective().formatName());
         putUnlessDefault(fields, "decimal_mark", options.decimalMark());
         ReadOptions reading = options.reading();
         putUnlessDefault(fields, "sheet", reading.sheet());
@@ -179,7 +184,9 @@ final class SourceJson {
                 fields.getNumber("spare_hosts").intValueExact(),
                 fields.findCount("min_hosts"),
                 fields.findCount("tolerate_failures"),
-                fields.hasField("minimize") ? Objective.parseName("minimize", fields.getText("minimize")) : Objective.HOSTS,
+                fields.hasField("minimize")
+                        ? Objective.parseName("minimize", fields.getText("minimize"))
+                        : Objective.HOSTS,
                 decimalMark == null ? null : InputOptions.DecimalMark.valueOf(decimalMark),
                 new ReadOptions(
                         fields.findText("sheet"),

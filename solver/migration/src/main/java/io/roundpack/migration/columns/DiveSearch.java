@@ -71,7 +71,7 @@ public final class DiveSearch {
         return isComplete()
                 ? Optional.empty()
                 : Optional.of(DraftRecord.newBuilder()
-                        .setHostCount(root.hostLimit)
+                        .setHostCount(root.objective)
                         .addAllHosts(Ints.asList(hostByItem))
                         .setPenalty((float) penalty)
                         .setUnplacedCount(Collections.frequency(Ints.asList(hostByItem), Fleet.NO_HOST))

@@ -31,6 +31,9 @@ public final class Relaxation {
     public final HostModel model;
     public final Restrictions restrictions;
     public final int hostLimit;
+    /** The objective that the plans of this relaxation keep to. It is {@link #hostLimit} unless the hosts have costs. */
+    int objective;
+
     final int[] items;
     /** By item, its index in {@link #items} or {@link #ABSENT}. */
     final int[] itemIndexes;
@@ -66,6 +69,7 @@ public final class Relaxation {
         this.items = items;
         this.hosts = hosts;
         this.hostLimit = hostLimit;
+        objective = hostLimit;
         prices = new double[model.fleet.getItemCount()];
         ceilings = new double[prices.length];
         itemIndexes = new int[prices.length];
@@ -125,6 +129,10 @@ public final class Relaxation {
 
     public double getPrice(int item) {
         return prices[item] > model.minPrices[item] ? prices[item] : model.minPrices[item];
+    }
+
+    public int getObjective() {
+        return objective;
     }
 
     public double getHostPrice() {

@@ -13,7 +13,7 @@ public final class RelaxationRecords {
     /** Keeps the columns that have a weight, and the best of each host. */
     public static RelaxationRecord toRecord(Relaxation relaxation) {
         RelaxationRecord.Builder record = RelaxationRecord.newBuilder()
-                .setHostCount(relaxation.hostLimit)
+                .setHostCount(relaxation.objective)
                 .setHostPrice((float) relaxation.hostPrice)
                 .setEstimate((float) relaxation.estimateBound());
         for (double price : relaxation.prices) {
@@ -35,7 +35,18 @@ public final class RelaxationRecords {
 
     /** Returns the relaxation on {@code hostCount} hosts that starts from {@code record}, which may be empty. */
     public static Relaxation toRelaxation(HostModel model, RelaxationRecord record, int hostCount) {
-        Relaxation relaxation = new Relaxation(model, Restrictions.createRoot(model.fleet), hostCount);
+        return loadRecord(new Relaxation(model, Restrictions.createRoot(model.fleet), hostCount), record);
+    }
+
+    /** As {@link #toRelaxation(HostModel, RelaxationRecord, int)}, on exactly {@code hosts}, which cost at most {@code objective}. It proves no bound. */
+    public static Relaxation toRelaxation(HostModel model, RelaxationRecord record, int objective, int[] hosts) {
+        Relaxation relaxation =
+                new Relaxation(model, Restrictions.createRoot(model.fleet).limitHosts(hosts), hosts.length);
+        relaxation.objective = objective;
+        return loadRecord(relaxation, record);
+    }
+
+    private static Relaxation loadRecord(Relaxation relaxation, RelaxationRecord record) {
         relaxation.hostPrice = record.getHostPrice();
         for (int item = 0; item < record.getPricesCount(); item++) {
             relaxation.prices[item] = record.getPrices(item);

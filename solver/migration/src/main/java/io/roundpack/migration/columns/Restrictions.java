@@ -43,6 +43,15 @@ public final class Restrictions {
         return new Restrictions(fleet.getHosts(), fixedHosts, ImmutableSetMultimap.of(), requiredHosts, excludedHosts);
     }
 
+    /** Returns the restrictions that also exclude every listed host but {@code hosts}. */
+    Restrictions limitHosts(int[] hosts) {
+        BitSet otherHosts = new BitSet();
+        otherHosts.set(0, table.getListedCount());
+        Arrays.stream(hosts).forEach(otherHosts::clear);
+        otherHosts.or(excludedHosts);
+        return new Restrictions(table, fixedHosts, barredItemsByHost, requiredHosts, otherHosts);
+    }
+
     /** Returns the child in which {@code host} is used or not. */
     public Restrictions branchOnHost(int host, boolean isUsed) {
         BitSet hosts = (BitSet) (isUsed ? requiredHosts : excludedHosts).clone();

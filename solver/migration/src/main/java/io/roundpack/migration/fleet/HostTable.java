@@ -230,9 +230,9 @@ public final class HostTable {
 
     /** Returns the greatest host count at which a plan can save moves. Among hosts with types, none is added for that. */
     public int getMaxUsefulCount() {
- if (supply.hasCosts()) {
- return supply.getExistingCost();
- }
+        if (supply.hasCosts()) {
+            return supply.getExistingCost();
+        }
         return Math.max(
                 supply.getMinHostCount(),
                 hasTypes() ? Math.min(supply.getExistingHostCount(), getMaxActiveCount()) : getMaxActiveCount());

@@ -22,7 +22,7 @@ public final class MoveBound {
 
     private record Source(long stayingCount, long cost) {}
 
- public MoveBound(Fleet fleet) {
+    public MoveBound(Fleet fleet) {
         vmCount = fleet.getVms().size();
         HostTable hosts = fleet.getHosts();
         sources = groupVms(
@@ -32,7 +32,8 @@ public final class MoveBound {
                         vm -> vm.host)
                 .stream()
                 .map(vms -> new Source(countStayingVms(fleet, vms), hosts.getCost(vms.get(0).host)))
-                .sorted((first, second) -> Long.compare(second.stayingCount * first.cost, first.stayingCount * second.cost))
+                .sorted((first, second) ->
+                        Long.compare(second.stayingCount * first.cost, first.stayingCount * second.cost))
                 .toList();
         stayingCounts = new long[sources.size() + 1];
         totalCosts = new long[sources.size() + 1];

@@ -2,7 +2,6 @@ package io.roundpack.migration.order;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import io.roundpack.model.HostSupply;
 import com.google.common.primitives.Ints;
 import io.roundpack.migration.fleet.Fleet;
 import io.roundpack.migration.fleet.HostTable;
@@ -11,6 +10,7 @@ import io.roundpack.migration.proto.GoalRecord;
 import io.roundpack.migration.proto.MoveRecord;
 import io.roundpack.migration.proto.Obstacle;
 import io.roundpack.migration.proto.PlanRecord;
+import io.roundpack.model.HostSupply;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
 import java.util.ArrayList;
@@ -78,7 +78,9 @@ public final class MoveOrder {
             return false;
         }
         HostSupply supply = fleet.getInstance().getHostSupply();
-        int[] counts = fleet.getHosts().countTypes(Ints.toArray(Lists.newArrayList(Iterables.concat(plan.getHostsList(), plan.getRestartHostsList()))));
+        int[] counts = fleet.getHosts()
+                .countTypes(Ints.toArray(
+                        Lists.newArrayList(Iterables.concat(plan.getHostsList(), plan.getRestartHostsList()))));
         return Arrays.stream(supply.completeCounts(counts)).sum() > supply.getExistingHostCount() - spareCount;
     }
 
@@ -87,7 +89,7 @@ public final class MoveOrder {
         int listedCount = fleet.getHosts().getListedCount();
         return goal.hasExistingHostLimit()
                 && (plan.getHostCount() > goal.getExistingHostLimit()
- || lacksSpares(fleet, plan)
+                        || lacksSpares(fleet, plan)
                         || Collections.max(plan.getHostsList()) >= listedCount
                         || plan.getRestartHostsList().stream().anyMatch(host -> host >= listedCount)
                         || plan.getMovesList().stream().anyMatch(move -> move.getTargetHost() >= listedCount));

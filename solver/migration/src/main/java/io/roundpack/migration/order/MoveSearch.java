@@ -229,7 +229,7 @@ public final class MoveSearch {
         int optionalCount = 0;
         int freeCount = maxHostCount;
         // Each has the item count in its upper half, and the cost in its lower one.
- long[] optionalHosts = new long[targetHosts.length];
+        long[] optionalHosts = new long[targetHosts.length];
         for (int host : targetHosts) {
             double excess = 0;
             for (int dimension = 0; dimension < dimensionCount && itemCounts[host] > 0; dimension++) {

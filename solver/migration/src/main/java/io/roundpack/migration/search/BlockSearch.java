@@ -29,15 +29,20 @@ public final class BlockSearch {
 
     /** Returns {@code hostCount} hosts: those that are kept on, those of {@code hostByItem}, and the others to which the most VMs could return. */
     public static int[] selectHosts(Fleet fleet, int[] hostByItem, int hostCount) {
-        long[] values =
-                new long[Indexes.findHostLimit(hostByItem, fleet.getHosts().getListedCount()) + fleet.getInstance().getHostSupply().computeMaxHostCount(hostCount)];
+        long[] values = new long
+                [Indexes.findHostLimit(hostByItem, fleet.getHosts().getListedCount())
+                        + fleet.getInstance().getHostSupply().computeMaxHostCount(hostCount)];
         for (int item = 0; item < hostByItem.length; item++) {
             values[hostByItem[item]] += Integer.MAX_VALUE;
             if (fleet.getOrigin(item) != Fleet.NO_HOST) {
                 values[fleet.getOrigin(item)] += fleet.getMoveCost(item);
             }
         }
-        return fleet.getHosts().extendSelection(fleet.getHosts().rankHosts(values.length, host -> (double) values[host]), new BitSet(), hostCount);
+        return fleet.getHosts()
+                .extendSelection(
+                        fleet.getHosts().rankHosts(values.length, host -> (double) values[host]),
+                        new BitSet(),
+                        hostCount);
     }
 
     /** Returns {@code partCount} disjoint sets of the used hosts, such that many moves stay within one set. */

@@ -162,7 +162,8 @@ public final class HostMatcher {
                 freeHosts.add(host);
                 int cost = table.getCost(host);
                 int target = freeHosts.stream()
-                        .filter(free -> (table.isKeptOn(free) || table.getCost(free) <= cost) && table.canHold(free, pattern))
+                        .filter(free ->
+                                (table.isKeptOn(free) || table.getCost(free) <= cost) && table.canHold(free, pattern))
                         .findFirst()
                         .orElse(host);
                 freeHosts.remove(target);

@@ -7,6 +7,8 @@ import io.roundpack.model.HostSupply;
 import io.roundpack.model.Instance;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Chooses the hosts that stay on: those that are the most expensive to empty, as far as their capacity suffices. */
 public final class HostSelection {
@@ -33,7 +35,10 @@ public final class HostSelection {
     public HostSelection(Fleet fleet, int hostCount, int[] typeCounts, double sizeShare) {
         this.fleet = fleet;
         table = fleet.getHosts();
-        costs = computeCosts(fleet, table.getListedCount() + fleet.getInstance().getHostSupply().computeMaxHostCount(hostCount), MAX_SIZE_WEIGHT * sizeShare);
+        costs = computeCosts(
+                fleet,
+                table.getListedCount() + fleet.getInstance().getHostSupply().computeMaxHostCount(hostCount),
+                MAX_SIZE_WEIGHT * sizeShare);
         ranking = table.rankHosts(costs.length, host -> costs[host]);
         int[] missingCounts = typeCounts.clone();
         missingCounts[HostSupply.UNLIMITED_TYPE] = 0;
@@ -67,6 +72,27 @@ public final class HostSelection {
             }
         }
         return costs;
+    }
+
+    /** Returns {@code hostByItem} with the items of each other host on an unused selected one of its type, if there is one. */
+    public int[] adoptPlacement(int[] hostByItem) {
+        BitSet freeHosts = (BitSet) selected.clone();
+        Arrays.stream(hostByItem).forEach(freeHosts::clear);
+        Map<Integer, Integer> targetByHost = new HashMap<>();
+        return Arrays.stream(hostByItem)
+                .map(host -> selected.get(host)
+                        ? host
+                        : targetByHost.computeIfAbsent(host, unused -> takeHost(freeHosts, host)))
+                .toArray();
+    }
+
+    private int takeHost(BitSet freeHosts, int replacedHost) {
+        int host = freeHosts.stream()
+                .filter(free -> table.getType(free) == table.getType(replacedHost))
+                .findFirst()
+                .orElse(replacedHost);
+        freeHosts.clear(host);
+        return host;
     }
 
     public int[] listHosts() {
@@ -129,7 +155,7 @@ public final class HostSelection {
             int removed = ranking[index];
             boolean fits = selected.get(removed);
             candidateCount += fits ? 1 : 0;
- fits &= table.getCost(added) <= table.getCost(removed);
+            fits &= table.getCost(added) <= table.getCost(removed);
             for (int dimension = 0; fits && dimension < slacks.length; dimension++) {
                 fits = computeLoss(removed, added, dimension) <= slacks[dimension];
             }

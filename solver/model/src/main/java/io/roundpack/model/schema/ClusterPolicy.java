@@ -1,8 +1,8 @@
 package io.roundpack.model.schema;
 
-import io.roundpack.model.Objective;
 import com.google.common.collect.ImmutableMap;
 import io.roundpack.model.InputOptions;
+import io.roundpack.model.Objective;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +18,7 @@ public record ClusterPolicy(
         @Nullable Integer minHosts,
         @Nullable Integer spareHosts,
         @Nullable Integer toleratedFailures,
- @Nullable Objective objective) {
+        @Nullable Objective objective) {
     public ClusterPolicy {
         overcommit = ImmutableMap.copyOf(overcommit);
         headroom = ImmutableMap.copyOf(headroom);

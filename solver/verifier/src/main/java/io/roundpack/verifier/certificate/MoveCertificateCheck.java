@@ -138,7 +138,8 @@ public final class MoveCertificateCheck {
     private long computeBound(Leaf leaf, int objective) {
         HostSupply supply = workload.getInstance().getHostSupply();
         return leaf.computeBound(
-                Math.min(supply.computeMaxHostCount(objective), maxCountedHostCount), supply.computeAddedHostLimit(objective));
+                Math.min(supply.computeMaxHostCount(objective), maxCountedHostCount),
+                supply.computeAddedHostLimit(objective));
     }
 
     /** Returns the claims that need a count tree, divided into independent tasks. */

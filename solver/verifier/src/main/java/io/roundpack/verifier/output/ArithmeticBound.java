@@ -1,11 +1,11 @@
 package io.roundpack.verifier.output;
 
-import com.google.common.primitives.ImmutableIntArray;
-import com.google.common.math.IntMath;
-import io.roundpack.model.HostSupply;
 import com.google.common.math.BigIntegerMath;
+import com.google.common.math.IntMath;
+import com.google.common.primitives.ImmutableIntArray;
 import io.roundpack.model.ConflictGroups;
 import io.roundpack.model.ExactDemands;
+import io.roundpack.model.HostSupply;
 import io.roundpack.model.HostType;
 import io.roundpack.model.Instance;
 import io.roundpack.model.Resource;

@@ -1,6 +1,5 @@
 package io.roundpack.verifier.output;
 
-import io.roundpack.model.ObjectiveUnit;
 import static io.roundpack.verifier.VerificationException.checkCondition;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -10,6 +9,7 @@ import io.roundpack.formats.output.InstanceJson;
 import io.roundpack.formats.output.PlanCsv;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Instance;
+import io.roundpack.model.ObjectiveUnit;
 import io.roundpack.model.PackingRecords;
 import io.roundpack.model.Plan;
 import io.roundpack.model.UnplannedVm;
@@ -68,7 +68,8 @@ public record AuditedOutput(Plan plan, Manifest manifest, int lowerBound) {
                 result.fields().get("cause"));
         Plan plan = parsePlan(directory, instanceJson, placementCsv);
         ObjectiveUnit unit = plan.getWorkload().getObjectiveUnit();
-        AuditedOutput output = new AuditedOutput(plan, run.manifests().get(round), result.getObjective(unit.getBoundField(), unit));
+        AuditedOutput output =
+                new AuditedOutput(plan, run.manifests().get(round), result.getObjective(unit.getBoundField(), unit));
         checkInstance(output.plan.getWorkload(), run);
         PlacementAudit.checkPlan(output.plan);
         result.checkField(
@@ -139,19 +140,22 @@ public record AuditedOutput(Plan plan, Manifest manifest, int lowerBound) {
 
     private void checkResult(JsonRecord result, AuditedRun run) {
         ObjectiveUnit unit = plan.getWorkload().getObjectiveUnit();
- int objective = plan.getObjective();
- int gap = unit.toScaledInteger(objective - lowerBound);
+        int objective = plan.getObjective();
+        int gap = unit.toScaledInteger(objective - lowerBound);
         // The migration phase may save a host, and spends hosts only for a limit or a price of moves, or for a
         // plan that the existing hosts can execute beside their stopped VMs.
         checkCondition(
-                objective >= manifest.getLowerBound() && (objective <= manifest.getIncumbentObjective()
+                objective >= manifest.getLowerBound()
+                        && (objective <= manifest.getIncumbentObjective()
                                 || !plan.getWorkload().canAddHosts()
                                 || plan.getWorkload().getUnplannedVms().stream()
                                         .anyMatch(vm -> vm.kind() == UnplannedVm.Kind.STOPPED)
                                 || Stream.of("max_moves", "power_off_price", "fewest_moves")
                                         .anyMatch(result::hasField)),
                 "%s has the objective %d, outside the ledger's range [%d, %d]",
-                PlanCsv.PLACEMENT_FILE_NAME, objective, manifest.getLowerBound(),
+                PlanCsv.PLACEMENT_FILE_NAME,
+                objective,
+                manifest.getLowerBound(),
                 manifest.getIncumbentObjective());
         result.checkField("input_sha256", plan.getWorkload().getSource().sha256());
         result.checkField("hosts", plan.getHostCount());
@@ -188,7 +192,8 @@ public record AuditedOutput(Plan plan, Manifest manifest, int lowerBound) {
                 offset < 0, "%s differs at byte %d from what the ledger and the placement imply", fileName, offset);
     }
 
-    private static void checkRoundLog(List<String> lines, List<Manifest> manifests, int resultRound, ObjectiveUnit unit) {
+    private static void checkRoundLog(
+            List<String> lines, List<Manifest> manifests, int resultRound, ObjectiveUnit unit) {
         checkCondition(
                 lines.size() > resultRound && lines.size() <= manifests.size(),
                 "%s has %d lines for %d committed rounds",

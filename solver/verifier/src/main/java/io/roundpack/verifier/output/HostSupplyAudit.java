@@ -1,7 +1,5 @@
 package io.roundpack.verifier.output;
 
-import java.math.BigDecimal;
-import io.roundpack.model.ObjectiveUnit;
 import static io.roundpack.model.BadInputException.quoteText;
 import static io.roundpack.verifier.VerificationException.checkCondition;
 import static io.roundpack.verifier.VerificationException.checkValue;
@@ -9,11 +7,13 @@ import static io.roundpack.verifier.VerificationException.checkValue;
 import io.roundpack.model.HostSupply;
 import io.roundpack.model.HostType;
 import io.roundpack.model.Instance;
+import io.roundpack.model.ObjectiveUnit;
 import io.roundpack.model.Resource;
 import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
 import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.output.HostRules.Needs;
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.HashSet;
 import java.util.List;
@@ -49,7 +49,7 @@ final class HostSupplyAudit {
         HostSupplyAudit audit = new HostSupplyAudit(workload, instance);
         try {
             audit.checkCounts();
- audit.checkCosts();
+            audit.checkCosts();
             // The bounds of a release up to 0.7.0 are claimed only for the size of the smallest host.
             if (workload.describeHostSizes().isEmpty()) {
                 audit.checkCapacities();
@@ -101,7 +101,8 @@ final class HostSupplyAudit {
 
     private void checkCosts() {
         ObjectiveUnit unit = workload.getObjectiveUnit();
-        checkCondition(unit.objective() == workload.getSource().getObjective(), "the objective differs from --minimize");
+        checkCondition(
+                unit.objective() == workload.getSource().getObjective(), "the objective differs from --minimize");
         for (int host : openHosts) {
             BigDecimal cost = unit.isCost() ? workload.getHosts().get(host).cost() : BigDecimal.ONE;
             BigDecimal typeCost = unit.toQuantity(supply.getCost(workload.getTypeOfHost(host)));

@@ -1,13 +1,13 @@
 package io.roundpack.verifier.output;
 
-import java.math.BigDecimal;
-import io.roundpack.model.ObjectiveUnit;
 import static io.roundpack.verifier.VerificationException.checkCondition;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.jr.ob.JSON;
+import io.roundpack.model.ObjectiveUnit;
 import io.roundpack.verifier.VerificationException;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.Map;
 
 /** A JSON object under audit. {@code location} names it in error messages. */

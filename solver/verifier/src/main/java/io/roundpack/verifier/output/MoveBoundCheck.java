@@ -17,7 +17,6 @@ import io.roundpack.model.Workload;
 import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.certificate.MoveCertificateCheck;
 import io.roundpack.verifier.proto.HostClaims;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -32,7 +31,7 @@ public final class MoveBoundCheck {
 
     private final long runningCount;
     /** For each host, by descending VMs per cost. */
- private final List<StayingCount> stayingCounts;
+    private final List<StayingCount> stayingCounts;
 
     private final long splitCount;
 
@@ -100,7 +99,9 @@ public final class MoveBoundCheck {
             }
         }
         return vmsByHost.keySet().stream()
-                .map(host -> new StayingCount(countStayingVms(workload, workload.getTypeOfHost(host), vmsByHost.get(host)), supply.getCost(workload.getTypeOfHost(host))))
+                .map(host -> new StayingCount(
+                        countStayingVms(workload, workload.getTypeOfHost(host), vmsByHost.get(host)),
+                        supply.getCost(workload.getTypeOfHost(host))))
                 .sorted((first, second) -> Long.compare(second.vmCount * first.cost, first.vmCount * second.cost))
                 .toList();
     }

@@ -1,7 +1,5 @@
 package io.roundpack.verifier.output;
 
-import java.util.Objects;
-import java.util.Collections;
 import static io.roundpack.model.BadInputException.quoteText;
 import static io.roundpack.verifier.VerificationException.checkCondition;
 import static io.roundpack.verifier.VerificationException.checkValue;
@@ -20,10 +18,12 @@ import io.roundpack.verifier.VerificationException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -47,10 +47,10 @@ public final class PlacementAudit {
         activeHosts.addAll(RestartAudit.checkRestarts(plan).keySet());
         checkValue("the host count", plan.getHostCount(), countHosts(workload, activeHosts));
         if (workload.getObjectiveUnit().isCost()) {
- checkCost(plan, activeHosts);
- }
- if (workload.hasCurrentHosts()) {
- checkHostActions(workload, activeHosts, plan.getHostCount(), plan.listHostActions());
+            checkCost(plan, activeHosts);
+        }
+        if (workload.hasCurrentHosts()) {
+            checkHostActions(workload, activeHosts, plan.getHostCount(), plan.listHostActions());
         }
     }
 

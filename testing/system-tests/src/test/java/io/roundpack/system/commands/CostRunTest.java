@@ -63,7 +63,8 @@ class CostRunTest extends CommandTestBase {
         assertThat(result.get("gap").intValue()).isEqualTo(475);
         assertThat(result.get("hosts").intValue()).isEqualTo(3);
         assertThat(Files.readString(output.directory().resolve("report.html"))).contains("at most 4.75 in cost");
-        assertThat(Files.readString(output.directory().resolve("next-hosts.csv"))).contains("cost", "2.25");
+        assertThat(Files.readString(output.directory().resolve("next-hosts.csv")))
+                .contains("cost", "2.25");
         checkOutput();
         harness.startCommand("resume", output, "--max-gap=474").expectExit(1);
     }
@@ -97,6 +98,7 @@ class CostRunTest extends CommandTestBase {
                 "solve",
                 Files.write(harness.resolvePath("vms.csv"), vms),
                 "--hosts=" + Files.write(harness.resolvePath("hosts.csv"), hosts),
+                "--host=a=1500,b=1500,c=1500,d=1500",
                 "--minimize=cost",
                 "--workers=2",
                 "--max-rounds=3",
@@ -120,8 +122,8 @@ class CostRunTest extends CommandTestBase {
             cluster.startWorker(2);
             solve.expectExit(0);
 
-            JsonNode listed = RunOutput.parseJson(
-                            harness.runCommand("list", "--json", cluster.getClusterOption()).readStdout())
+            JsonNode listed = RunOutput.parseJson(harness.runCommand("list", "--json", cluster.getClusterOption())
+                            .readStdout())
                     .get(0);
             assertThat(listed.get("cost")).isEqualTo(output.readResult().get("cost"));
         }

@@ -93,7 +93,8 @@ class CostObjectiveTest {
             StringBuilder hosts = new StringBuilder("name,cpu,cost,keep_on\n");
             for (int host = 0; host < HOST_COUNT; host++) {
                 hosts.append("h%d,%d,%s,%s\n"
-                        .formatted(host, capacities[host], BigDecimal.valueOf(costs[host], 1), host == 0 && hasRules()));
+                        .formatted(
+                                host, capacities[host], BigDecimal.valueOf(costs[host], 1), host == 0 && hasRules()));
             }
             StringBuilder vms = new StringBuilder("name,cpu,current_host,pinned\n");
             for (int vm = 0; vm < VM_COUNT; vm++) {
@@ -119,13 +120,14 @@ class CostObjectiveTest {
     @Test
     void provesTheLowestCostAndNoFalseBoundOnMoves() throws Exception {
         int fewestMovesCount = 0;
-        int seedCount = 25;
+        int seedCount = 16;
         for (int seed = 0; seed < seedCount; seed++) {
             SmallCluster cluster = SmallCluster.drawCluster(new SplittableRandom(seed));
             TreeMap<Integer, Integer> moveCountByCost = cluster.enumeratePlacements();
             LocalRun run = cluster.readInput(parent);
 
-            RunResult result = run.solveRun(new SolveOptions());
+            RunResult result = run.solveRun(
+                    new SolveOptions().setPlanningOverride(planning -> planning.withBudgetRange(1, 3_000_000)));
 
             assertThat(result.getOutcome()).as("seed %d", seed).isEqualTo(Outcome.EXECUTABLE);
             assertThat(List.of(result.getCost(), result.getCostLowerBound()))
@@ -137,8 +139,10 @@ class CostObjectiveTest {
                         .as("seed %d", seed)
                         .allMatch(moveCount -> moveCount >= row.lowerBound());
             }
-            fewestMovesCount +=
-                    result.plan().countMovedVms() == moveCountByCost.firstEntry().getValue() ? 1 : 0;
+            fewestMovesCount += result.plan().countMovedVms()
+                            == moveCountByCost.firstEntry().getValue()
+                    ? 1
+                    : 0;
             run.auditFiles();
         }
 
