@@ -3,7 +3,6 @@ package io.roundpack.system.exactness;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.hash.Hashing;
 import io.roundpack.store.DirectoryRunStore;
 import io.roundpack.system.harness.ProcessHarness;
 import io.roundpack.verifier.VerificationException;
@@ -13,7 +12,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
@@ -88,7 +86,7 @@ class HostRuleFilesTest {
             """)
     void bothCheckersRejectAnEditedFile(String fileName, String pattern, String replacement, String expectedMessage)
             throws IOException {
-        copyWithEdit(fileName, pattern, replacement);
+        EditedFiles.copyWithEdit(original, copy, fileName, pattern, replacement);
 
         assertThatThrownBy(() -> auditFiles(copy))
                 .isInstanceOf(VerificationException.class)
@@ -109,29 +107,10 @@ class HostRuleFilesTest {
             """)
     void bothCheckersRejectAFalseBound(String fileName, String pattern, String replacement, String expectedMessage)
             throws IOException {
-        copyWithEdit(fileName, pattern, replacement);
+        EditedFiles.copyWithEdit(original, copy, fileName, pattern, replacement);
 
         assertThatThrownBy(() -> auditFiles(copy)).isInstanceOf(VerificationException.class);
         assertThat(harness.startStandaloneChecker(copy).expectExit(1).readStderr())
                 .contains(expectedMessage);
-    }
-
-    /** Also updates the file's hash in result.json, which would otherwise reveal the edit. */
-    private void copyWithEdit(String fileName, String pattern, String replacement) throws IOException {
-        try (Stream<Path> files = Files.list(original)) {
-            for (Path file : files.filter(Files::isRegularFile).toList()) {
-                Files.copy(file, copy.resolve(file.getFileName()));
-            }
-        }
-        Path file = copy.resolve(fileName);
-        assertThat(file).content().containsPattern(pattern);
-        String oldHash = hashFile(file);
-        Files.writeString(file, Files.readString(file).replaceFirst(pattern, replacement));
-        Path result = copy.resolve("result.json");
-        Files.writeString(result, Files.readString(result).replace(oldHash, hashFile(file)));
-    }
-
-    private static String hashFile(Path file) throws IOException {
-        return Hashing.sha256().hashBytes(Files.readAllBytes(file)).toString();
     }
 }
