@@ -40,6 +40,9 @@ public final class PackingRules {
     public PackingRules(Instance problemInstance) {
         this.problemInstance = problemInstance;
         this.instance = RuleRelaxation.relaxInstance(problemInstance);
+        problemInstance
+                .getFailureRules()
+                .ifPresent(rules -> RelaxationAudit.checkRelaxation(problemInstance, rules, instance));
         this.rootTypes = Suppliers.memoize(() -> new TypeTable(instance));
     }
 

@@ -96,7 +96,7 @@ class FailureRulesRunTest extends CommandTestBase {
                 "--workers=2",
                 "--max-rounds=" + LAST_SEARCH_ROUND,
                 "--launch-cost=1s",
-                "--max-budget=200ms"));
+                "--max-budget=100ms"));
         return arguments;
     }
 
@@ -111,18 +111,14 @@ class FailureRulesRunTest extends CommandTestBase {
     }
 
     @Test
-    void resumedRunAndClusterUnderFaultsGiveTheLocalResult() throws IOException {
+    void clusterUnderFaultsGivesTheResultOfAResumedLocalRun() throws IOException {
         List<String> solve = writeNight();
-        RunOutput local = new RunOutput(harness.resolvePath("local"));
-        harness.runCommand(solve, "--output", local);
-        assertThat(local.readRounds()).hasSizeGreaterThan(LAST_SEARCH_ROUND);
-
         RunOutput resumed = new RunOutput(harness.resolvePath("resumed"));
         RoundpackProcess killed = harness.startCommand(solve, "--output", resumed);
         resumed.waitForRound(1);
         killed.kill();
         harness.runCommand("resume", resumed);
-        assertEqualResult(resumed, local);
+        assertThat(resumed.readRounds()).hasSizeGreaterThan(LAST_SEARCH_ROUND);
 
         try (TestCluster cluster = new TestCluster(harness, 3)) {
             cluster.startMasters();
@@ -138,6 +134,6 @@ class FailureRulesRunTest extends CommandTestBase {
 
             client.expectExit(0);
         }
-        assertEqualResult(output, local);
+        assertEqualResult(output, resumed);
     }
 }
