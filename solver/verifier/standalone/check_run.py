@@ -725,29 +725,51 @@ def weigh_values(weights, values):
     return sum(weight * value for weight, value in zip(weights, values))
 
 
+def compute_max_sum(thresholds, costs, classes, ranges, max_objective):
+    """Returns the greatest sum of thresholds of fractional counts within `ranges` and `max_objective`, or -1."""
+    ranking = sorted(range(len(costs)), key=lambda index: -Fraction(thresholds[index], costs[index]))
+    counts, class_counts = [ranges[index][0] for index in range(len(costs))], Counter()
+    for name, count in zip(classes, counts):
+        class_counts[name] += count
+    for index in ranking:
+        name = classes[index]
+        added_count = min(ranges[index][1] - counts[index], max(0, ranges[name][0] - class_counts[name]))
+        counts[index], class_counts[name] = counts[index] + added_count, class_counts[name] + added_count
+    free_cost, max_sum = max_objective - weigh_values(costs, counts), weigh_values(thresholds, counts)
+    if free_cost < 0 or any(not ranges[name][0] <= count <= ranges[name][1] for name, count in class_counts.items()):
+        return -1
+    for index in ranking:
+        name = classes[index]
+        free_count = min(ranges[index][1] - counts[index], ranges[name][1] - class_counts[name])
+        added_cost = min(free_cost, costs[index] * free_count)
+        class_counts[name], free_cost = class_counts[name] + free_count, free_cost - added_cost
+        max_sum += Fraction(thresholds[index] * added_cost, costs[index])
+    return max_sum
+
+
 def check_host_counts(types, cuts, steps, max_objective):
     """Checks that no counts of the host types with a cost of at most `max_objective` satisfy all cuts."""
     existing_types = types.hosts_by_type[1:]
     costs = [int(min(map(types.costs.get_cost, hosts)) / types.costs.unit) for hosts in types.hosts_by_type]
-    root = [(0, max(0, max_objective - weigh_values(costs[1:], map(len, existing_types))) // costs[0])]
-    open_nodes = [root + [(len(types.required_hosts.intersection(hosts)), len(hosts)) for hosts in existing_types]]
+    # A node has a range for each type, by its index, and for each cost class, by its name.
+    classes = ["added", *(f"cost {cost}" for cost in costs[1:])]
+    root = {0: (0, max(0, max_objective - weigh_values(costs[1:], map(len, existing_types))) // costs[0])}
+    for index, hosts in enumerate(existing_types, 1):
+        root[index] = len(types.required_hosts.intersection(hosts)), len(hosts)
+    for index, name in enumerate(classes):
+        root[name] = 0, root.get(name, (0, 0))[1] + root[index][1]
+    open_nodes = [root]
     for step in steps:
         check_condition(open_nodes, "the steps continue after their last leaf")
         ranges = open_nodes.pop()
         if "cut" not in step:
-            index, count = step["host_type"], step["count"]
-            check_condition(index >= 0 and ranges[index][0] <= count < ranges[index][1], f"{step} is out of range")
-            for child_range in ((count + 1, ranges[index][1]), (ranges[index][0], count)):
-                open_nodes.append([*ranges[:index], child_range, *ranges[index + 1:]])
-            continue
-        free_cost, max_sum = max_objective - weigh_values(costs, [lower for lower, _ in ranges]), 0
-        if free_cost >= 0:
+            key, count = step["host_type"] if "host_type" in step else classes[step["cost_class"]], step["count"]
+            check_condition(ranges[key][0] <= count < ranges[key][1], f"{step} is out of range")
+            open_nodes += [ranges | {key: (count + 1, ranges[key][1])}, ranges | {key: (ranges[key][0], count)}]
+        elif compute_max_sum([0] * len(costs), costs, classes, ranges, max_objective) >= 0:
             total, thresholds = cuts[step["cut"]]
-            rates = map(Fraction, thresholds, costs)
-            for rate, cost, (lower, upper) in sorted(zip(rates, costs, ranges), reverse=True):
-                added_cost = min(free_cost, cost * (upper - lower))
-                free_cost, max_sum = free_cost - added_cost, max_sum + rate * (cost * lower + added_cost)
-            check_condition(max_sum < total, f"bound {max_objective + 1} does not follow from cut {step['cut']}")
+            is_violated = compute_max_sum(thresholds, costs, classes, ranges, max_objective) < total
+            check_condition(is_violated, f"bound {max_objective + 1} does not follow from cut {step['cut']}")
     check_condition(not open_nodes, "the steps end with an open node")
 
 

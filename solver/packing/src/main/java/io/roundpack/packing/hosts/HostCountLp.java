@@ -8,6 +8,7 @@ import io.roundpack.packing.simplex.LinearProgram;
 import io.roundpack.packing.simplex.SparseVectors;
 import io.roundpack.search.WorkBudget;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -26,25 +27,29 @@ final class HostCountLp {
     /** By cut. Non-negative integers in proportion to the duals. */
     final long[] multipliers;
 
-    /** The arrays are indexed by host type. */
-    HostCountLp(AvailableHosts hosts, List<HostCut> cuts, int[] minCounts, int[] maxCounts, WorkBudget budget) {
-        int rowCount = cuts.size();
+    /** The counts n have a sum of n(t) coefficients(t) of at least {@code total}. */
+    private record Row(double[] coefficients, double total) {}
+
+    HostCountLp(AvailableHosts hosts, List<HostCut> cuts, CountRanges ranges, WorkBudget budget) {
+        int[] minCounts = ranges.minCounts;
+        int[] maxCounts = ranges.maxCounts;
+        List<Row> constraints = listRows(cuts, ranges);
+        int rowCount = constraints.size();
         double[] scales = new double[rowCount];
         double[] demands = new double[rowCount];
         double[][] rows = new double[rowCount][];
         double maxActivity = 1 + Arrays.stream(maxCounts).sum();
         for (int row = 0; row < rowCount; row++) {
-            rows[row] = cuts.get(row).thresholds().stream()
-                    .mapToDouble(BigInteger::doubleValue)
-                    .toArray();
-            double deficit = cuts.get(row).total().doubleValue();
+            rows[row] = constraints.get(row).coefficients;
+            double deficit = constraints.get(row).total;
             scales[row] = 1;
             for (int hostType = 0; hostType < minCounts.length; hostType++) {
                 deficit -= minCounts[hostType] * rows[row][hostType];
                 scales[row] =
                         Math.max(scales[row], minCounts[hostType] < maxCounts[hostType] ? rows[row][hostType] : 0);
             }
-            demands[row] = -Doubles.constrainToRange(deficit / scales[row], -1, maxActivity);
+            demands[row] = -Doubles.constrainToRange(
+                    deficit / scales[row], row < cuts.size() ? -1 : -maxActivity, maxActivity);
         }
         // The columns are the rows' surpluses, the counts above their minimum, and the violation.
         int columnCount = rowCount + minCounts.length + 1;
@@ -60,7 +65,7 @@ final class HostCountLp {
             costs[rowCount + hostType] = hosts.getRelativeCost(hostType);
             upperBounds[rowCount + hostType] = maxCounts[hostType] - minCounts[hostType];
             for (int row = 0; row < rowCount && minCounts[hostType] < maxCounts[hostType]; row++) {
-                if (rows[row][hostType] > 0) {
+                if (rows[row][hostType] != 0) {
                     columns.addEntry(row, -rows[row][hostType] / scales[row]);
                 }
             }
@@ -82,11 +87,42 @@ final class HostCountLp {
         double[] values = simplex.computeValues();
         counts = new double[minCounts.length];
         Arrays.setAll(counts, hostType -> minCounts[hostType] + values[rowCount + hostType]);
-        double[] duals = new double[rowCount];
+        double[] duals = new double[cuts.size()];
         Arrays.setAll(duals, row -> -simplex.getDual(row) > 1e-9 ? -simplex.getDual(row) / scales[row] : 0);
         double maxDual = Math.max(Double.MIN_NORMAL, Doubles.max(duals));
         multipliers = Arrays.stream(duals)
                 .mapToLong(dual -> (long) (dual / maxDual * MAX_MULTIPLIER))
                 .toArray();
+    }
+
+    /** Returns a row for each cut, and then for each limit of a cost class that its types' ranges do not imply. */
+    private static List<Row> listRows(List<HostCut> cuts, CountRanges ranges) {
+        List<Row> rows = new ArrayList<>();
+        for (HostCut cut : cuts) {
+            rows.add(new Row(
+                    cut.thresholds().stream()
+                            .mapToDouble(BigInteger::doubleValue)
+                            .toArray(),
+                    cut.total().doubleValue()));
+        }
+        int[] lowest = ranges.sumByClass(ranges.minCounts);
+        int[] highest = ranges.sumByClass(ranges.maxCounts);
+        for (int index = 1; index < lowest.length; index++) {
+            if (ranges.minClassCounts[index] > lowest[index]) {
+                rows.add(createClassRow(ranges, index, 1, ranges.minClassCounts[index]));
+            }
+            if (ranges.maxClassCounts[index] < highest[index]) {
+                rows.add(createClassRow(ranges, index, -1, ranges.maxClassCounts[index]));
+            }
+        }
+        return rows;
+    }
+
+    private static Row createClassRow(CountRanges ranges, int classIndex, int sign, int limit) {
+        return new Row(
+                Arrays.stream(ranges.classByType)
+                        .mapToDouble(index -> index == classIndex ? sign : 0)
+                        .toArray(),
+                sign * limit);
     }
 }

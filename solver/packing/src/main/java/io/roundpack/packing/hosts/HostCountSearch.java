@@ -29,6 +29,10 @@ public final class HostCountSearch {
     private static final int MAX_TREE_SIZE = 100_000;
 
     private static final int MAX_NODE_COUNT = 200;
+    /** With costs, splits gain a part of a host on most inputs, so they get a larger tree. */
+    private static final int COST_TREE_FACTOR = 10;
+
+    private static final int MAX_TESTED_CUT_COUNT = 16;
     private static final double FIRST_STEP_SHARE = 0.25;
     private static final double MIN_FRACTION = 1e-6;
     private static final int THRESHOLD_WORK = 60;
@@ -57,14 +61,14 @@ public final class HostCountSearch {
     /** Returns about the fractional objective that the free cuts of {@code node} need. */
     public static double estimateVolume(PackingNode node) {
         AvailableHosts hosts = node.getHosts();
-        int[] maxCounts = hosts.copyMaxCounts();
-        maxCounts[UNLIMITED_TYPE] = Math.min(maxCounts[UNLIMITED_TYPE], node.countItems());
+        CountRanges ranges = new CountRanges(hosts.getSupply(), 0);
+        Arrays.setAll(ranges.minCounts, hosts::getMinCount);
+        Arrays.setAll(ranges.maxCounts, hosts::getMaxCount);
+        ranges.maxCounts[UNLIMITED_TYPE] = Math.min(hosts.getMaxCount(UNLIMITED_TYPE), node.countItems());
         if (hosts.getFreeCuts().isEmpty()) {
             return hosts.sumMinCosts();
         }
-        double[] counts = new HostCountLp(
-                        hosts, hosts.getFreeCuts(), hosts.copyMinCounts(), maxCounts, new WorkBudget(Long.MAX_VALUE))
-                .counts;
+        double[] counts = new HostCountLp(hosts, hosts.getFreeCuts(), ranges, new WorkBudget(Long.MAX_VALUE)).counts;
         return IntStream.range(0, counts.length)
                 .mapToDouble(hostType -> counts[hostType] * hosts.getSupply().getCost(hostType))
                 .reduce(0, Double::sum);
@@ -103,7 +107,10 @@ public final class HostCountSearch {
     /** Returns a certificate for {@code bound}, if the cuts imply it within a small tree. */
     public Optional<BoundCertificate> proveBound(int bound) {
         int lpSize = (1 + cuts.size()) * supply.getTypeCount();
-        return proveBound(bound, Ints.constrainToRange(MAX_TREE_SIZE / lpSize, 1, MAX_NODE_COUNT));
+        return proveBound(
+                bound,
+                Ints.constrainToRange(
+                        (supply.hasCosts() ? COST_TREE_FACTOR : 1) * MAX_TREE_SIZE / lpSize, 1, MAX_NODE_COUNT));
     }
 
     /** Returns a certificate for {@code bound}, if the sum of the cuts times {@code multipliers} implies it. */
@@ -142,18 +149,13 @@ public final class HostCountSearch {
         final HostTypeArgument.Builder argument = HostTypeArgument.newBuilder();
         private final Map<HostTypeCut, Integer> indexByCut = new HashMap<>();
         private final int maxObjective;
-        private final int[] minCounts = new int[supply.getTypeCount()];
-        private final int[] maxCounts = new int[supply.getTypeCount()];
+        private final CountRanges ranges;
         private int remainingNodeCount;
 
         Tree(int maxObjective, int maxNodeCount) {
             this.maxObjective = maxObjective;
             remainingNodeCount = maxNodeCount;
-            maxCounts[UNLIMITED_TYPE] = supply.computeAddedHostLimit(maxObjective);
-            for (int hostType = 1; hostType < minCounts.length; hostType++) {
-                minCounts[hostType] = supply.getExistingType(hostType).minCount();
-                maxCounts[hostType] = supply.getExistingType(hostType).maxCount();
-            }
+            ranges = new CountRanges(supply, maxObjective);
         }
 
         Optional<BoundCertificate> createCertificate(boolean isRefuted) {
@@ -167,23 +169,24 @@ public final class HostCountSearch {
 
         /** Appends the steps of the current node, and returns whether they close it. */
         boolean refuteNode() {
-            if (supply.sumCosts(minCounts) > maxObjective) {
+            if (ranges.isEmpty()) {
                 return addLeaf(0);
             }
-            for (HostCut cut : cuts) {
+            boolean isRoot = argument.getStepsCount() == 0;
+            // The sum of the LP subsumes each cut but for rounding errors, and costs far less than a test of many.
+            for (HostCut cut : isRoot || cuts.size() <= MAX_TESTED_CUT_COUNT ? cuts : List.<HostCut>of()) {
                 if (isViolated(cut.total(), cut.thresholds())) {
                     return addLeaf(addCut(cut.definition()));
                 }
             }
             // If every host may be used, the counts at their maximum satisfy all cuts.
-            if (cuts.isEmpty() || supply.sumCosts(maxCounts) <= maxObjective) {
+            if (cuts.isEmpty() || ranges.allowsAllHosts()) {
                 return false;
             }
-            boolean isRoot = argument.getStepsCount() == 0;
             if (--remainingNodeCount <= 0 && isRoot && rootSum != null) {
                 return closeBySum(rootSum);
             }
-            HostCountLp lp = new HostCountLp(hosts, cuts, minCounts, maxCounts, budget);
+            HostCountLp lp = new HostCountLp(hosts, cuts, ranges, budget);
             Sum sum = addCuts(lp.multipliers);
             rootSum = isRoot ? sum : rootSum;
             return closeBySum(sum) || (remainingNodeCount > 0 && splitNode(lp.counts));
@@ -201,25 +204,41 @@ public final class HostCountSearch {
             return addLeaf(addCut(HostTypeCut.newBuilder().setSum(definition).build()));
         }
 
-        /** Splits on the most fractional of {@code counts}. */
+        /** Types of one cost can stand in for each other, so it splits on a fractional class before any of {@code counts}. */
         private boolean splitNode(double[] counts) {
-            int selected = -1;
-            double maxFraction = MIN_FRACTION;
-            for (int hostType = 0; hostType < counts.length; hostType++) {
-                double fraction = Math.abs(counts[hostType] - Math.rint(counts[hostType]));
-                if (fraction > maxFraction
-                        && counts[hostType] > minCounts[hostType]
-                        && counts[hostType] < maxCounts[hostType]) {
-                    maxFraction = fraction;
-                    selected = hostType;
-                }
+            double[] classCounts = new double[counts.length];
+            for (int hostType = 1; hostType < counts.length && supply.hasCosts(); hostType++) {
+                classCounts[ranges.classByType[hostType]] += counts[hostType];
             }
+            boolean byCost = findSplit(classCounts, ranges.minClassCounts, ranges.maxClassCounts) >= 0;
+            double[] values = byCost ? classCounts : counts;
+            int[] minCounts = byCost ? ranges.minClassCounts : ranges.minCounts;
+            int[] maxCounts = byCost ? ranges.maxClassCounts : ranges.maxCounts;
+            int selected = findSplit(values, minCounts, maxCounts);
             if (selected < 0) {
                 return false;
             }
-            int count = (int) counts[selected];
-            argument.addStepsBuilder().getSplitBuilder().setHostType(selected).setCount(count);
+            int count = (int) values[selected];
+            argument.addStepsBuilder()
+                    .getSplitBuilder()
+                    .setHostType(selected)
+                    .setCount(count)
+                    .setByCost(byCost);
             return refuteChild(maxCounts, selected, count) && refuteChild(minCounts, selected, count + 1);
+        }
+
+        /** Returns the index of the most fractional of {@code counts} that is inside its range, or -1. */
+        private static int findSplit(double[] counts, int[] minCounts, int[] maxCounts) {
+            int selected = -1;
+            double maxFraction = MIN_FRACTION;
+            for (int index = 0; index < counts.length; index++) {
+                double fraction = Math.abs(counts[index] - Math.rint(counts[index]));
+                if (fraction > maxFraction && counts[index] > minCounts[index] && counts[index] < maxCounts[index]) {
+                    maxFraction = fraction;
+                    selected = index;
+                }
+            }
+            return selected;
         }
 
         private boolean refuteChild(int[] bounds, int hostType, int childBound) {
@@ -230,35 +249,9 @@ public final class HostCountSearch {
             return isRefuted;
         }
 
-        /** Returns whether even the hosts with the highest {@code thresholds} per cost, one of them in part, stay below {@code total}. */
         private boolean isViolated(BigInteger total, List<BigInteger> thresholds) {
-            budget.charge((long) THRESHOLD_WORK * minCounts.length);
-            long freeCost = maxObjective - supply.sumCosts(minCounts);
-            BigInteger sum = BigInteger.ZERO;
-            for (int hostType : IntStream.range(0, minCounts.length)
-                    .boxed()
-                    .sorted((first, second) -> compareRatios(thresholds, second, first))
-                    .toList()) {
-                long cost = supply.getCost(hostType);
-                long addedCost = Math.min(freeCost, cost * (maxCounts[hostType] - minCounts[hostType]));
-                freeCost -= addedCost;
-                sum = sum.add(thresholds
-                        .get(hostType)
-                        .multiply(BigInteger.valueOf(cost * minCounts[hostType] + addedCost))
-                        .divide(BigInteger.valueOf(cost)));
-            }
-            return sum.compareTo(total) < 0;
-        }
-
-        private int compareRatios(List<BigInteger> thresholds, int firstType, int secondType) {
-            int firstCost = supply.getCost(firstType);
-            int secondCost = supply.getCost(secondType);
-            return firstCost == secondCost
-                    ? thresholds.get(firstType).compareTo(thresholds.get(secondType))
-                    : thresholds
-                            .get(firstType)
-                            .multiply(BigInteger.valueOf(secondCost))
-                            .compareTo(thresholds.get(secondType).multiply(BigInteger.valueOf(firstCost)));
+            budget.charge((long) THRESHOLD_WORK * thresholds.size());
+            return ranges.computeMaxSum(thresholds).compareTo(total) < 0;
         }
 
         private int addCut(HostTypeCut definition) {

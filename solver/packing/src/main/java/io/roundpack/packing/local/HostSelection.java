@@ -3,6 +3,7 @@ package io.roundpack.packing.local;
 import static io.roundpack.model.HostSupply.UNLIMITED_TYPE;
 
 import com.google.common.primitives.Ints;
+import io.roundpack.model.HostSupply;
 import io.roundpack.packing.lp.WarmStart;
 import io.roundpack.packing.node.AvailableHosts;
 import io.roundpack.packing.node.PackingNode;
@@ -18,6 +19,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -42,16 +44,16 @@ public final class HostSelection {
     /** The error of a count from an inexact LP. */
     private static final double COUNT_TOLERANCE = 0.2;
 
-    /** With costs, the types that an exchange starts from, and the hosts by which it changes each. */
-    private static final int MAX_EXCHANGED_TYPE_COUNT = 6;
+    /** With costs, the cost classes that an exchange starts from, and the hosts by which it changes each. */
+    private static final int MAX_EXCHANGED_CLASS_COUNT = 5;
 
-    private static final int MAX_EXCHANGED_HOST_COUNT = 3;
+    private static final int MAX_EXCHANGED_HOST_COUNT = 5;
     /** With costs, a rounded count may be this far below that of the LP, since few sums of costs are close to a target. */
-    private static final int MAX_COUNT_DEFICIT = 2;
+    private static final int MAX_COUNT_DEFICIT = 4;
     /** A host that stays on for the minimum host count in any case changes no cost. */
     private static final double MIN_COST_CHANGE = 0.5;
 
-    private static final int NO_TYPE = -1;
+    private static final IntPredicate ANY_TYPE = hostType -> true;
     private static final int ROW_WORK = 6;
 
     private final PackingNode node;
@@ -257,50 +259,57 @@ public final class HostSelection {
 
     /** Returns the number of hosts of each type. Their objective is at most {@code maxObjective}, if the ranges allow it. */
     int[] selectCounts(int maxObjective, WorkBudget budget) {
-        removeHosts(maxObjective, NO_TYPE, budget);
-        addHosts(maxObjective, NO_TYPE, budget);
+        removeHosts(maxObjective, ANY_TYPE, budget);
+        addHosts(maxObjective, ANY_TYPE, budget);
         boolean isImproved = true;
         while (isImproved && !budget.isOverrun()) {
-            isImproved = hosts.getSupply().hasCosts()
-                    ? exchangeSeveralHosts(maxObjective, budget)
-                    : tryExchange(findBestChange(1, Integer.MAX_VALUE, NO_TYPE, budget), 1, maxObjective, budget);
+            isImproved = tryExchange(ANY_TYPE, 1, ANY_TYPE, maxObjective, budget)
+                    || (hosts.getSupply().hasCosts() && exchangeCostClasses(maxObjective, budget));
         }
         return counts.clone();
     }
 
-    /** Hosts of different costs do not replace each other one for one, so it tries several changes of each promising type. */
-    private boolean exchangeSeveralHosts(int maxObjective, WorkBudget budget) {
+    /** Hosts of different costs do not replace each other one for one, so it tries several changes of the most promising costs. */
+    private boolean exchangeCostClasses(int maxObjective, WorkBudget budget) {
+        HostSupply supply = hosts.getSupply();
         boolean isImproved = false;
         for (int sign : new int[] {1, -1}) {
             double logPenalty = computeLogPenalty(0, 0);
-            int[] hostTypes = IntStream.range(0, counts.length)
+            int[] costs = IntStream.range(0, counts.length)
                     .filter(hostType -> isInRange(hostType, sign))
                     .mapToObj(hostType -> Map.entry(hostType, rateChange(hostType, sign, logPenalty, budget)))
                     .sorted(Map.Entry.comparingByValue())
-                    .limit(MAX_EXCHANGED_TYPE_COUNT)
-                    .mapToInt(Map.Entry::getKey)
+                    .mapToInt(entry -> supply.getCost(entry.getKey()))
+                    .distinct()
+                    .limit(MAX_EXCHANGED_CLASS_COUNT)
                     .toArray();
-            for (int hostType : hostTypes) {
+            for (int classCost : costs) {
+                IntPredicate isInClass = hostType -> supply.getCost(hostType) == classCost;
+                isImproved |= sign > 0 && tryExchange(isInClass, 1, isInClass, maxObjective, budget);
                 for (int count = 1; count <= MAX_EXCHANGED_HOST_COUNT; count++) {
-                    isImproved |= tryExchange(hostType, sign * count, maxObjective, budget);
+                    isImproved |= tryExchange(isInClass, sign * count, isInClass.negate(), maxObjective, budget);
                 }
             }
         }
         return isImproved;
     }
 
-    /** Changes the count of {@code hostType} at the expense or in favor of other types, and keeps that only if it is better. */
-    private boolean tryExchange(int hostType, int change, int maxObjective, WorkBudget budget) {
-        if (hostType == NO_TYPE || !isInRange(hostType, change)) {
-            return false;
-        }
+    /** Changes the hosts of {@code changedTypes} by {@code change}, adapts {@code otherTypes} to the objective, and keeps that only if it is better. */
+    private boolean tryExchange(
+            IntPredicate changedTypes, int change, IntPredicate otherTypes, int maxObjective, WorkBudget budget) {
         int[] previousCounts = counts.clone();
         double logPenalty = computeLogPenalty(0, 0);
-        changeCount(hostType, change);
-        removeHosts(maxObjective, hostType, budget);
-        addHosts(maxObjective, hostType, budget);
-        if (computeObjective(0, 0) <= maxObjective && computeLogPenalty(0, 0) < logPenalty - 1e-9) {
-            return true;
+        int changedCount = 0;
+        while (changedCount < Math.abs(change)
+                && changeBestType(Integer.signum(change), Integer.MAX_VALUE, changedTypes, budget)) {
+            changedCount++;
+        }
+        if (changedCount == Math.abs(change)) {
+            removeHosts(maxObjective, otherTypes, budget);
+            addHosts(maxObjective, otherTypes, budget);
+            if (computeObjective(0, 0) <= maxObjective && computeLogPenalty(0, 0) < logPenalty - 1e-9) {
+                return true;
+            }
         }
         for (int type = 0; type < counts.length; type++) {
             if (counts[type] != previousCounts[type]) {
@@ -310,32 +319,28 @@ public final class HostSelection {
         return false;
     }
 
-    private void removeHosts(int maxObjective, int fixedType, WorkBudget budget) {
-        while (computeObjective(0, 0) > maxObjective) {
-            int hostType = findBestChange(-1, Integer.MAX_VALUE, fixedType, budget);
-            if (hostType == NO_TYPE) {
-                return;
-            }
-            changeCount(hostType, -1);
+    private void removeHosts(int maxObjective, IntPredicate hostTypes, WorkBudget budget) {
+        boolean isChanged = true;
+        while (isChanged && computeObjective(0, 0) > maxObjective) {
+            isChanged = changeBestType(-1, Integer.MAX_VALUE, hostTypes, budget);
         }
     }
 
-    private void addHosts(int maxObjective, int fixedType, WorkBudget budget) {
-        for (int hostType = findBestChange(1, maxObjective, fixedType, budget);
-                hostType != NO_TYPE;
-                hostType = findBestChange(1, maxObjective, fixedType, budget)) {
-            changeCount(hostType, 1);
+    private void addHosts(int maxObjective, IntPredicate hostTypes, WorkBudget budget) {
+        boolean isChanged = true;
+        while (isChanged) {
+            isChanged = changeBestType(1, maxObjective, hostTypes, budget);
         }
     }
 
-    /** Returns the host type but {@code fixedType} with the best rate of a {@code change} within {@code maxObjective}, or {@link #NO_TYPE}. */
-    private int findBestChange(int change, int maxObjective, int fixedType, WorkBudget budget) {
-        int bestType = NO_TYPE;
+    /** Applies {@code change} to the one of {@code hostTypes} with the best rate within {@code maxObjective}, and returns false if there is none. */
+    private boolean changeBestType(int change, int maxObjective, IntPredicate hostTypes, WorkBudget budget) {
+        int bestType = -1;
         double lowestRate = Double.POSITIVE_INFINITY;
         double logPenalty = computeLogPenalty(0, 0);
         for (int hostType = 0; hostType < counts.length; hostType++) {
-            if (hostType != fixedType
-                    && isInRange(hostType, change)
+            if (isInRange(hostType, change)
+                    && hostTypes.test(hostType)
                     && computeObjective(hostType, change) <= maxObjective) {
                 double rate = rateChange(hostType, change, logPenalty, budget);
                 if (rate < lowestRate) {
@@ -344,7 +349,10 @@ public final class HostSelection {
                 }
             }
         }
-        return bestType;
+        if (bestType >= 0) {
+            changeCount(bestType, change);
+        }
+        return bestType >= 0;
     }
 
     private boolean isInRange(int hostType, int change) {

@@ -32,7 +32,7 @@ class HostCountSearchTest {
         int splitCount = 0;
         for (int seed = 0; seed < SEED_COUNT; seed++) {
             SeededRandom random = new SeededRandom(seed);
-            int maxCost = seed % 2 == 0 ? 1 : 9;
+            int maxCost = List.of(1, 3, 9).get(seed % 3);
             List<HostType> types = Stream.generate(() -> new HostType(
                             ImmutableLongArray.of(1),
                             random.nextInt(2),

@@ -10,7 +10,10 @@ import io.roundpack.verifier.certificate.HostTypeCuts.Cut;
 import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** Checks the tree of docs/host-types.md which shows that no host counts with an objective up to a limit satisfy all cuts. */
@@ -21,27 +24,36 @@ final class HostCountProof {
     private final List<int[]> rankings;
 
     private final int maxObjective;
-    /** The bounds on the count of each host type at the current node. */
+    /** By host type, the index of the bounds of its cost class. The unlimited type is a class of its own. */
+    private final int[] classIndexes;
+    /** The bounds on the count of each host type at the current node, and then on that of each class. */
     private final int[] lowerBounds;
 
     private final int[] upperBounds;
     /** The splits from the current node up to the root. */
     private final Deque<Branch> branches = new ArrayDeque<>();
 
-    /** A split whose child 0 or 1 holds the current node, with the bounds that its host type had before it. */
+    /** A split whose child 0 or 1 holds the current node, with the bounds that its host type or cost class had before it. */
     private record Branch(HostCountSplit split, int lowerBound, int upperBound, boolean isLastChild) {}
 
     HostCountProof(HostSupply supply, List<Cut> cuts, int maxObjective) {
         this.supply = supply;
         this.cuts = cuts;
         this.maxObjective = maxObjective;
-        lowerBounds = new int[supply.getTypeCount()];
+        classIndexes = new int[supply.getTypeCount()];
+        lowerBounds = new int[2 * classIndexes.length];
         upperBounds = new int[lowerBounds.length];
         upperBounds[HostSupply.UNLIMITED_TYPE] =
                 Math.max(0, maxObjective - supply.getExistingCost()) / supply.getCost(HostSupply.UNLIMITED_TYPE);
-        for (int hostType = 1; hostType < lowerBounds.length; hostType++) {
+        classIndexes[HostSupply.UNLIMITED_TYPE] = classIndexes.length;
+        upperBounds[classIndexes.length] = upperBounds[HostSupply.UNLIMITED_TYPE];
+        Map<Integer, Integer> indexByCost = new HashMap<>();
+        for (int hostType = 1; hostType < classIndexes.length; hostType++) {
             lowerBounds[hostType] = supply.getExistingType(hostType).minCount();
             upperBounds[hostType] = supply.getExistingType(hostType).maxCount();
+            classIndexes[hostType] = indexByCost.computeIfAbsent(
+                    supply.getCost(hostType), cost -> classIndexes.length + 1 + indexByCost.size());
+            upperBounds[classIndexes[hostType]] += upperBounds[hostType];
         }
         rankings = cuts.stream().map(this::rankHostTypes).toList();
     }
@@ -82,50 +94,88 @@ final class HostCountProof {
 
     private void enterFirstChild(HostCountSplit split) {
         int hostType = split.getHostType();
-        checkCondition(hostType >= 0 && hostType < lowerBounds.length, "host type %d does not exist", hostType);
+        checkCondition(hostType >= 0 && hostType < classIndexes.length, "host type %d does not exist", hostType);
+        int index = getBoundIndex(split);
         checkCondition(
-                lowerBounds[hostType] <= split.getCount() && split.getCount() < upperBounds[hostType],
+                lowerBounds[index] <= split.getCount() && split.getCount() < upperBounds[index],
                 "count (%d) must be in [%d, %d)",
                 split.getCount(),
-                lowerBounds[hostType],
-                upperBounds[hostType]);
-        branches.push(new Branch(split, lowerBounds[hostType], upperBounds[hostType], false));
-        upperBounds[hostType] = split.getCount();
+                lowerBounds[index],
+                upperBounds[index]);
+        branches.push(new Branch(split, lowerBounds[index], upperBounds[index], false));
+        upperBounds[index] = split.getCount();
     }
 
     /** Moves from a leaf to the next node in depth-first order, or returns false if there is none. */
     private boolean moveToNextNode() {
         while (!branches.isEmpty()) {
             Branch branch = branches.pop();
-            int hostType = branch.split.getHostType();
-            lowerBounds[hostType] = branch.lowerBound;
-            upperBounds[hostType] = branch.upperBound;
+            int index = getBoundIndex(branch.split);
+            lowerBounds[index] = branch.lowerBound;
+            upperBounds[index] = branch.upperBound;
             if (!branch.isLastChild) {
                 branches.push(new Branch(branch.split, branch.lowerBound, branch.upperBound, true));
-                lowerBounds[hostType] = branch.split.getCount() + 1;
+                lowerBounds[index] = branch.split.getCount() + 1;
                 return true;
             }
         }
         return false;
     }
 
+    /** Returns the index of the bounds that {@code split} divides. */
+    private int getBoundIndex(HostCountSplit split) {
+        return split.getByCost() ? classIndexes[split.getHostType()] : split.getHostType();
+    }
+
+    /**
+     * Returns the lowest counts of the node, by the index of their bounds, or nothing if it is empty. A cost class that needs more hosts than
+     * its types do gets them in the order of {@code ranking}.
+     */
+    private Optional<long[]> computeLowestCounts(int[] ranking) {
+        long[] counts = new long[lowerBounds.length];
+        for (int hostType : ranking) {
+            counts[hostType] = lowerBounds[hostType];
+            counts[classIndexes[hostType]] += counts[hostType];
+        }
+        for (int hostType : ranking) {
+            int classIndex = classIndexes[hostType];
+            long addedCount = Math.min(
+                    upperBounds[hostType] - counts[hostType],
+                    Math.max(0, lowerBounds[classIndex] - counts[classIndex]));
+            counts[hostType] += addedCount;
+            counts[classIndex] += addedCount;
+        }
+        boolean isInBounds = IntStream.range(0, counts.length)
+                .allMatch(index -> lowerBounds[index] <= counts[index] && counts[index] <= upperBounds[index]);
+        return isInBounds && sumCosts(counts) <= maxObjective ? Optional.of(counts) : Optional.empty();
+    }
+
+    private long sumCosts(long[] counts) {
+        return IntStream.range(0, classIndexes.length)
+                .mapToLong(hostType -> counts[hostType] * supply.getCost(hostType))
+                .reduce(0, Math::addExact);
+    }
+
     /** Solves the fractional knapsack. A sum of thresholds is an integer, so the fractional host's part is rounded down. */
     private void checkLeaf(int cutIndex) {
-        long freeCost = maxObjective
-                - IntStream.range(0, lowerBounds.length)
-                        .mapToLong(hostType -> (long) lowerBounds[hostType] * supply.getCost(hostType))
-                        .reduce(0, Math::addExact);
-        if (freeCost < 0) {
+        if (computeLowestCounts(IntStream.range(0, classIndexes.length).toArray())
+                .isEmpty()) {
             return;
         }
         checkCondition(cutIndex >= 0 && cutIndex < cuts.size(), "cut %d does not exist", cutIndex);
         Cut cut = cuts.get(cutIndex);
+        long[] counts = computeLowestCounts(rankings.get(cutIndex)).orElseThrow();
+        long freeCost = maxObjective - sumCosts(counts);
         BigInteger maxSum = BigInteger.ZERO;
         for (int hostType : rankings.get(cutIndex)) {
+            int classIndex = classIndexes[hostType];
+            long freeCount =
+                    Math.min(upperBounds[hostType] - counts[hostType], upperBounds[classIndex] - counts[classIndex]);
+            counts[classIndex] += freeCount;
             long cost = supply.getCost(hostType);
-            long addedCost = Math.min(freeCost, cost * (upperBounds[hostType] - lowerBounds[hostType]));
+            long addedCost = Math.min(freeCost, cost * freeCount);
             freeCost -= addedCost;
-            maxSum = maxSum.add(multiplyThreshold(cut, hostType, cost * lowerBounds[hostType] + addedCost)
+            maxSum = maxSum.add(multiplyThreshold(cut, hostType, cost * counts[hostType] + addedCost)
                     .divide(BigInteger.valueOf(cost)));
         }
         checkCondition(

@@ -105,7 +105,7 @@ public final class RootPrices {
                 argument.getStepsList().stream()
                         .map(step -> step.hasSplit()
                                 ? ImmutableMap.of(
-                                        "host_type",
+                                        step.getSplit().getByCost() ? "cost_class" : "host_type",
                                         step.getSplit().getHostType(),
                                         "count",
                                         step.getSplit().getCount())

@@ -278,7 +278,8 @@ class HostTypeArgumentsTest {
         HostCountStep.Builder split = HostCountStep.newBuilder();
         split.getSplitBuilder()
                 .setHostType(random.nextInt(supply.getTypeCount()))
-                .setCount(random.nextInt(2));
+                .setCount(random.nextInt(2))
+                .setByCost(random.nextBoolean());
         List<HostCountStep> leaves = IntStream.range(0, cuts.getCutsCount())
                 .mapToObj(cut -> HostCountStep.newBuilder().setCut(cut).build())
                 .toList();

@@ -21,7 +21,7 @@ final class SmallSupplies {
     static Instance generateInstance(Random random) {
         int dimensionCount = 1 + random.nextInt(2);
         List<HostType> types = new ArrayList<>();
-        int maxCost = random.nextBoolean() ? 1 : 7;
+        int maxCost = 1 + random.nextInt(3) * random.nextInt(4);
         for (int count = random.nextInt(4); count > 0; count--) {
             types.add(new HostType(
                     ImmutableLongArray.copyOf(random.longs(dimensionCount, 0, MAX_CAPACITY + 1)),
