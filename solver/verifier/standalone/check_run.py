@@ -9,6 +9,7 @@ It needs only Python's standard library and shares no code with Roundpack. docs/
 import csv
 import json
 import math
+import operator
 import re
 import sys
 from collections import Counter, defaultdict
@@ -175,6 +176,9 @@ class HostRules:
 
     def list_needs(self, vm: dict) -> tuple:
         """Overcommit applies to a sum. So a host must physically have what the VM needs, or as much as its own."""
+        if "needs" in vm:
+            # That of a virtual item.
+            return vm["needs"]
         min_capacities = []
         has_choice = vm.get("current_host") is not None or "host_types" in self.instance
         for dimension in self.physical_dimensions if has_choice and "kind" not in vm else []:
@@ -620,7 +624,8 @@ def check_price_bound(instance, certificate, rows):
     threshold = (total - 1) // (bound - 1)
     host_by_name, items_by_host = dict(rows), defaultdict(set)
     for vm, item in zip(instance["vms"], instance["vm_items"]):
-        items_by_host[host_by_name[vm["name"]]].add(item)
+        if vm["name"] in host_by_name:
+            items_by_host[host_by_name[vm["name"]]].add(item)
     for host, items in items_by_host.items():
         dual_value = compute_dual_value(items)
         check_condition(dual_value <= threshold, f"host {host!r} has the dual value {dual_value}, above {threshold}")
@@ -685,7 +690,7 @@ class HostTypes:
         factors = cut.get("multipliers") or cut.get("weights") or cut.get("item_prices") or []
         check_condition(min(factors, default=0) >= 0, f"a {cut['kind']} cut has a negative factor")
         if cut["kind"] == "min_host_count":
-            return get_policy_count(self.instance, "min_hosts"), [1] * len(host_types)
+            return get_min_host_count(self.instance), [1] * len(host_types)
         if cut["kind"] == "sum":
             terms = [earlier_cuts[index] for index in cut["cuts"]]
             thresholds = [weigh_values(factors, [term[1][index] for term in terms]) for index in host_types]
@@ -719,6 +724,120 @@ class HostTypes:
         sizes = Counter(group for item_groups in groups for group in item_groups)
         pinned_hosts = {vm["current_host"] for vms in members for vm in vms if vm.get("pinned")}
         check_condition(max([len(pinned_hosts), *sizes.values()]) == len(items), f"no rule separates the items {items}")
+
+
+class RuleRelaxation:
+    """Checks the further hosts and the virtual items of docs/rule-search.md against the named hosts and VMs."""
+
+    def __init__(self, instance: dict) -> None:
+        self.instance, self.types, self.open_hosts = instance, HostTypes(instance), list_open_hosts(instance)
+        self.tolerates_failure = get_policy_count(instance, "tolerate_failures") > 0
+        self.pinned_hosts = [next((vm["current_host"] for vm in vms if vm.get("pinned")), None)
+                             for vms in self.types.vms_by_item]
+        self.unpinned_items = [item for item, host in enumerate(self.pinned_hosts) if host is None]
+        divisors = [reduce(math.gcd, column) for column in zip(*self.types.demands)]
+
+        def list_loads(host, compute_quantity):
+            """Every load is a multiple of the divisor."""
+            return [divisor and max(0, compute_quantity(resource)) * resource["scale"] // divisor * divisor
+                    for resource, divisor in zip(self.types.rules.resources_by_host[host], divisors)]
+
+        hosts = [None, *self.open_hosts]
+        self.capacities = {host: list_loads(host, compute_usable_quantity) for host in hosts}
+        self.limits = {host: list_loads(host, compute_limit_quantity) for host in hosts}
+        self.headrooms = [max(self.limits[host][dimension] - self.capacities[host][dimension] for host in hosts)
+                          for dimension in range(len(divisors))]
+
+    def count_restart_hosts(self, accepting_types: frozenset) -> int:
+        """Returns the hosts of these types that must be on, so that the largest one may fail."""
+        items = [item for item, types in enumerate(self.types.types_by_item) if types <= accepting_types]
+        hosts = [host for host in self.open_hosts if self.types.type_by_host[host] in accepting_types]
+        max_count = 2 if any(self.pinned_hosts[item] is None for item in items) else 0
+        for dimension, added_limit in enumerate(self.limits[None]):
+            demands = Counter()
+            for item in items:
+                demands[self.pinned_hosts[item]] += self.types.demands[item][dimension]
+            deficit = demands.pop(None, 0) + sum(demands.values()) - max(demands.values(), default=0)
+            limits, count, failed_limit = sorted(self.limits[host][dimension] for host in hosts), 0, 0
+            while deficit > 0:
+                limit, count = limits.pop() if limits else added_limit, count + 1
+                deficit, failed_limit = deficit - min(limit, failed_limit), max(limit, failed_limit)
+            max_count = max(max_count, count)
+        return max_count if self.tolerates_failure else 0
+
+    def count_group_hosts(self) -> int:
+        """The restart of a member of an anti-affinity group needs a host without a member."""
+        members = [(group, host is None) for vms, host in zip(self.types.vms_by_item, self.pinned_hosts)
+                   for vm in vms for group in vm["anti_affinity_groups"]]
+        restarting_groups = {group for group, restarts in members if restarts and self.tolerates_failure}
+        sizes = Counter(group for group, _ in members) + Counter(restarting_groups)
+        return max([0, *sizes.values(), *count_spread_members(self.instance).values()])
+
+    def is_standby(self, entry: dict, marker_count: int, restart_count: int) -> bool:
+        """Without headroom, a restart empties a host, which an unpinned host of the item's size may replace."""
+        pinned_hosts, has_types = set(self.pinned_hosts) - {None}, "host_types" in self.instance
+        required_hosts = self.types.required_hosts if has_types else pinned_hosts
+        return (
+            not (any(self.headrooms) or entry["restriction"] or (has_types and self.types.costs.is_minimized))
+            and len(required_hosts) + marker_count < restart_count
+            and any(all(map(operator.le, entry["demands"], self.capacities[host]))
+                    for host in (self.open_hosts - pinned_hosts if has_types else [None]))
+        )
+
+    def is_reservation(self, entry: dict, item: int) -> bool:
+        """The restart host of `item` has room for all of it but the headroom."""
+        triples = zip(entry["demands"], self.types.demands[item], self.headrooms)
+        return all(0 <= reserved <= max(0, demand - headroom) for reserved, demand, headroom in triples)
+
+    def check_relaxation(self, relaxation: dict) -> dict:
+        """Returns an instance without failure rules that has a VM for each virtual item."""
+        instance, entries = self.instance, relaxation["virtual_items"]
+        restart_count = self.count_restart_hosts(frozenset(range(len(self.types.capacities))))
+        min_count = max(get_min_host_count(instance), len(self.types.required_hosts), restart_count)
+        is_needed = relaxation["min_host_count"] <= max(min_count, self.count_group_hosts())
+        check_condition(is_needed, f"no failure rule needs {relaxation['min_host_count']} hosts")
+        items_by_restriction = defaultdict(list)
+        for item in self.unpinned_items:
+            items_by_restriction[instance["items"][item].get("restriction", 0)].append(item)
+        markers = Counter((entry["restriction"], *entry["conflict_groups"]) for entry in entries
+                          if entry["conflict_groups"] and not any(entry["demands"]))
+        for (restriction, *_), count in markers.items():
+            max_count = self.count_restart_hosts(self.types.types_by_item[items_by_restriction[restriction][0]])
+            check_condition(count <= max_count, f"restriction {restriction} does not need {count} hosts")
+        sized_entries = [entry for entry in entries if any(entry["demands"])]
+        keeps_spread_groups = relaxation["keeps_spread_groups"]
+        ignores_spread = not keeps_spread_groups or max(count_spread_members(instance).values(), default=0) < 2
+        vms = [vm if keeps_spread_groups else dict(vm, spread_groups=[]) for vm in instance["vms"]]
+        for index, entry in enumerate(entries):
+            items = items_by_restriction[entry["restriction"]]
+            if entry in sized_entries:
+                is_standby = ignores_spread and self.is_standby(entry, sum(markers.values()), restart_count)
+                items = [] if is_standby else [item for item in items if self.is_reservation(entry, item)]
+                is_single = self.tolerates_failure and len(sized_entries) == 1 and not entry["conflict_groups"]
+                check_condition(is_single and (is_standby or items), f"no restart leaves room for {entry['demands']}")
+            # A virtual item may use the hosts of its real one, and a marker conflicts only with those of its kind.
+            needs = [self.types.rules.list_needs(vm) for item in items[:1] for vm in self.types.vms_by_item[item]]
+            groups = [("marker", entry["restriction"], *entry["conflict_groups"])] if entry["conflict_groups"] else []
+            vms.append({"name": index, "demands": entry["demands"], "anti_affinity_groups": groups,
+                        "needs": combine_needs(needs)})
+        item_count = len(instance["items"])
+        return dict(instance, vms=vms, items=instance["items"] + entries, rule_host_count=relaxation["min_host_count"],
+                    vm_items=instance["vm_items"] + list(range(item_count, item_count + len(entries))))
+
+
+def combine_needs(needs: list[tuple]) -> tuple:
+    """Returns the needs of VMs that share a host."""
+    allowed_sets = [allowed_hosts for _, allowed_hosts, _ in needs if allowed_hosts]
+    return (
+        frozenset().union(*(labels for labels, _, _ in needs)),
+        reduce(frozenset.intersection, allowed_sets) if allowed_sets else frozenset(),
+        tuple(capacity for _, _, min_capacities in needs for capacity in min_capacities),
+    )
+
+
+def get_min_host_count(instance: dict) -> int:
+    """Includes the hosts that a checked RuleRelaxation keeps on."""
+    return max(get_policy_count(instance, "min_hosts"), instance["rule_host_count"])
 
 
 def weigh_values(weights, values):
@@ -775,11 +894,12 @@ def check_host_counts(types, cuts, steps, max_objective):
 
 def check_host_type_bound(instance, certificate, rows):
     types, bound, cuts = HostTypes(instance), certificate["bound"], []
-    if bound <= max(get_policy_count(instance, "min_hosts"), len(types.required_hosts)):
+    if bound <= max(get_min_host_count(instance), len(types.required_hosts)):
         return f"{types.costs.describe_bound(bound)}: the rules keep that many on."
     host_by_name, items_by_host = dict(rows), defaultdict(set)
     for vm, item in zip(instance["vms"], instance["vm_items"]):
-        items_by_host[host_by_name[vm["name"]]].add(item)
+        if vm["name"] in host_by_name:
+            items_by_host[host_by_name[vm["name"]]].add(item)
     for cut in certificate["host_cuts"]:
         cuts.append(types.derive_cut(cut, cuts))
         for host, items in items_by_host.items() if cut["kind"] == "prices" else []:
@@ -854,6 +974,7 @@ def check_caveat(result, is_required):
 def check_run(directory):
     instance, result = read_json(directory / "instance.json"), read_json(directory / "result.json")
     check_condition(instance["format_version"] in (1, 2), "instance.json: format_version must be 1 or 2")
+    instance["rule_host_count"] = 0
     rows, certificate = read_rows(directory / "placement.csv"), read_json(directory / "root-prices.json")
     check_placement(instance, rows)
     restart_loads = check_restarts(directory, instance, result, rows)
@@ -868,7 +989,11 @@ def check_run(directory):
     check_condition(result.get("proof_check") != "failed", "result.json records a failed proof check")
     if instance["source"].get("rounded_resources"):
         print("The next bound is for demands that were rounded up. `roundpack verify` checks that for the exact ones.")
-    if "relaxation" in certificate:
+    is_rounded_relaxation = "relaxation" in certificate and instance["source"].get("rounded_resources")
+    if "relaxation" in certificate and not is_rounded_relaxation:
+        instance = RuleRelaxation(instance).check_relaxation(certificate["relaxation"])
+        print("The next bound also counts the hosts and the room that the failure rules are shown to need.")
+    if is_rounded_relaxation:
         print(f"Not checked: the bound {certificate['bound']} for the failure rules. `roundpack verify --full` does.")
     elif certificate["argument"] == "volume":
         print(check_volume_bound(instance, certificate))
