@@ -20,6 +20,9 @@ public final class PlanSummary {
 
     /** Returns why the host count includes the hosts of {@link Plan#listKeptEmptyHosts}. */
     public static String labelEmptyHosts(Plan plan) {
+        if (plan.listActiveHosts().size() == plan.getHostCount()) {
+            return "Empty hosts that restarts need, included in the count";
+        }
         return HostAction.countsAllHosts(plan.getWorkload(), plan.listActiveHosts())
                 ? "Empty hosts that are counted because the plan adds a host"
                 : "Empty hosts that a rule keeps on, included in the count";

@@ -37,11 +37,13 @@ class FailureRulesRunTest extends CommandTestBase {
     void restartHasAStandbyHostWithoutCurrentHosts() throws IOException {
         Files.writeString(harness.resolvePath("vms.csv"), "name,cpu\ndb,4\n");
 
-        harness.runCommand(
-                "solve", "vms.csv", "--host=cpu=32", "--tolerate-failures=1", "--workers=1", "--output", output);
+        String summary = harness.runCommand(
+                        "solve", "vms.csv", "--host=cpu=32", "--tolerate-failures=1", "--workers=1", "--output", output)
+                .readStdout();
 
         assertOptimalResult(2);
         assertThat(readFile("restarts.csv")).isEqualTo("name,host,restart_host\ndb,0,1\n");
+        assertThat(summary).contains("Empty hosts that restarts need");
     }
 
     /** The cluster spread repairs its group, headroom restarts within its headroom, and full lacks a host. */

@@ -107,6 +107,21 @@ class FailureRuleFilesTest {
         assertRejection(expectedVerifierMessage, expectedScriptMessage);
     }
 
+    /** The standalone checker reads no ledger, so it derives what the restarts need from the named hosts and VMs. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            "min_host_count":\\d+          | "min_host_count":4 | no failure rule needs 4 hosts
+            \\[8,5]                        | [9,5]              | no restart leaves room
+            (\\{"demands":\\[8,5][^}]*})   | $1,$1              | no restart leaves room
+            (\\{"demands":\\[0,0][^}]*})   | $1,$1              | does not need 3 hosts
+            """)
+    void bothCheckersRejectAStricterRelaxation(String pattern, String replacement, String expectedMessage)
+            throws IOException {
+        EditedFiles.copyWithEdit(original, copy, "root-prices.json", pattern, replacement);
+
+        assertRejection("root-prices.json", expectedMessage);
+    }
+
     @Test
     void bothCheckersRejectASpreadGroupInOneDomain() throws IOException {
         EditedFiles.copyWithEdit(original, copy, "placement.csv", "db1,h2", "db1,standby");
