@@ -778,7 +778,7 @@ class RuleRelaxation:
         pinned_hosts, has_types = set(self.pinned_hosts) - {None}, "host_types" in self.instance
         required_hosts = self.types.required_hosts if has_types else pinned_hosts
         return (
-            not (any(self.headrooms) or entry["restriction"] or (has_types and self.types.costs.is_minimized))
+            not (any(self.headrooms) or entry["restriction"] or len(set(self.types.costs.cost_by_host.values())) > 1)
             and len(required_hosts) + marker_count < restart_count
             and any(all(map(operator.le, entry["demands"], self.capacities[host]))
                     for host in (self.open_hosts - pinned_hosts if has_types else [None]))
