@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 
 /** The only source of the plans of a fleet with failure rules. Each has passed the exact check of its assignment. */
 final class RuleGate {
-    /** The cost of a move in a repair, relative to that of an overload by one mean item. */
+    /** The highest weight of a move in a repair. */
     private static final double MOVE_WEIGHT = 0.5;
 
     private static final double FIRST_ATTEMPT_WORK_PER_ITEM = 30_000;
@@ -30,6 +30,10 @@ final class RuleGate {
     /** Repairs end after this many in a row have saved no move. */
     private static final int MAX_STALLED_ATTEMPT_COUNT = 12;
 
+    /** A small fleet gets more attempts, of which some start from the current placement. */
+    private static final int MAX_SMALL_ITEM_COUNT = 100;
+
+    private static final int SMALL_FLEET_FACTOR = 8;
     private static final int BLOCKED_ATTEMPT_COUNT = 6;
 
     private final Fleet fleet;
@@ -101,7 +105,9 @@ final class RuleGate {
     /** Returns the repair with the fewest moves. Once one on {@code hosts} has failed, the next may exchange some of them. */
     private Optional<HostAssignment> repairPlacement(int[] hostByItem, int[] hosts, int objective, WorkBudget budget) {
         HostAssignment start = new HostAssignment(hostByItem, new int[0]);
-        int minMoveCount = fleet.countMovedVms(hostByItem);
+        HostAssignment current = new HostAssignment(fleet.copyOrigins(), new int[0]);
+        boolean isSmall = hostByItem.length <= MAX_SMALL_ITEM_COUNT;
+        int minMoveCount = isSmall ? 0 : fleet.countMovedVms(hostByItem);
         double attemptWork = Math.max(MIN_ATTEMPT_WORK, FIRST_ATTEMPT_WORK_PER_ITEM * hostByItem.length);
         Optional<HostAssignment> best = Optional.empty();
         int bestMoveCount = Integer.MAX_VALUE;
@@ -109,15 +115,25 @@ final class RuleGate {
                 attempt == 0
                         || (!budget.isExhausted()
                                 && bestMoveCount > minMoveCount
-                                && stalledCount < MAX_STALLED_ATTEMPT_COUNT);
+                                && stalledCount < MAX_STALLED_ATTEMPT_COUNT * (isSmall ? SMALL_FLEET_FACTOR : 1));
                 attempt++) {
-            int exchangeCount = attempt % 2 * random.nextInt(MAX_EXCHANGE_COUNT + 1);
-            int[] selected = best.isPresent()
+            int[] selected = best.isPresent() && attempt % 2 == 0
                     ? best.get().listActiveHosts(getRules())
-                    : selection.selectHosts(hosts, hostByItem, objective, exchangeCount, random, budget);
+                    : selection.selectHosts(
+                            hosts,
+                            hostByItem,
+                            objective,
+                            attempt % 3 / 2 * (1 + random.nextInt(MAX_EXCHANGE_COUNT)),
+                            random,
+                            budget);
             WorkBudget slice = budget.createSlice((long) attemptWork);
             Optional<HostAssignment> repaired = RuleRepair.repairAssignment(
-                    model, start, selected, MOVE_WEIGHT * random.nextDouble(), random, slice);
+                    model,
+                    isSmall && attempt % 5 == 4 ? current : start,
+                    selected,
+                    RuleRepair.Weights.drawWeights(MOVE_WEIGHT * random.nextDouble(), random),
+                    random,
+                    slice);
             int moveCount = repaired.map(assignment -> fleet.countMovedVms(assignment.copyHosts()))
                     .orElse(Integer.MAX_VALUE);
             attemptWork *= slice.isExhausted() ? ATTEMPT_GROWTH : 1;
@@ -162,7 +178,7 @@ final class RuleGate {
                             model,
                             new HostAssignment(finalHosts, assignment.copyRestartHosts()),
                             assignment.listActiveHosts(getRules()),
-                            MOVE_WEIGHT,
+                            new RuleRepair.Weights(0, 1),
                             random,
                             new WorkBudget(0));
             valid.ifPresent(present -> addPlan(plan.toBuilder(), present));

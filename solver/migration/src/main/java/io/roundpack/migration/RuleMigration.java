@@ -1,6 +1,8 @@
 package io.roundpack.migration;
 
 import com.google.common.base.Suppliers;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.roundpack.migration.bound.MoveBounds;
 import io.roundpack.migration.fleet.Fleet;
@@ -9,12 +11,10 @@ import io.roundpack.migration.proto.MigrationResult;
 import io.roundpack.migration.proto.MigrationState;
 import io.roundpack.migration.proto.PlanRecord;
 import io.roundpack.model.HostAssignment;
-import io.roundpack.model.Instance;
 import io.roundpack.model.PackingRecords;
-import io.roundpack.model.Placement;
-import io.roundpack.model.RuleRelaxation;
 import io.roundpack.packing.node.SeededRandom;
-import io.roundpack.packing.rules.RelaxedPlacements;
+import io.roundpack.packing.rules.RelaxedRecords;
+import io.roundpack.packing.rules.ReservedInstance;
 import io.roundpack.packing.rules.RuleModel;
 import io.roundpack.packing.strategy.Budgets;
 import io.roundpack.records.moves.MoveCertificate;
@@ -31,9 +31,10 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The migration phase of a problem with failure rules. The ordinary phase runs on the {@link RuleRelaxation}, whose virtual items are new
+ * The migration phase of a problem with failure rules. The ordinary phase runs on the incumbent's {@link ReservedInstance}, whose virtual items are new
  * VMs to it. Its state is nested in this one, and its plans count only once they have passed the {@link RuleGate}. See
  * docs/rule-search.md.
  */
@@ -53,39 +54,76 @@ final class RuleMigration implements MigrationPhase {
     private static final long MERGE_WORK = WorkBudget.UNITS_PER_SECOND / 5;
     private static final long FALLBACK_WORK_PER_ITEM = 100_000;
 
-    private final Instance instance;
-    private final Instance relaxedInstance;
+    /**
+     * The ordinary phase for one incumbent.
+     *
+     * @param start that incumbent on the phase's instance
+     * @param digest identifies the phase's virtual items
+     */
+    private record InnerPhase(Solution incumbent, MigrationProblem problem, Solution start, long digest) {}
+
+    private final ProblemRecord record;
     private final Fleet fleet;
-    private final MigrationProblem relaxation;
     private final Supplier<RuleModel> model;
+    /** Serves the calls that do not depend on the virtual items. */
+    private final Supplier<MigrationProblem> plainProblem;
+
+    private volatile @Nullable InnerPhase lastPhase;
 
     RuleMigration(ProblemRecord record) {
-        instance = PackingRecords.toInstance(record);
-        relaxedInstance = RuleRelaxation.relaxInstance(instance);
-        fleet = new Fleet(record.toBuilder().clearFailureRules().build());
-        relaxation = new MigrationProblem(RelaxedPlacements.relaxRecord(record, relaxedInstance));
+        this.record = record;
+        ProblemRecord plainRecord = record.toBuilder().clearFailureRules().build();
+        fleet = new Fleet(plainRecord);
+        plainProblem = Suppliers.memoize(() -> new MigrationProblem(plainRecord));
         model = Suppliers.memoize(() -> new RuleModel(
-                instance,
+                PackingRecords.toInstance(record),
                 fleet.copyOrigins(),
                 IntStream.range(0, fleet.getItemCount()).map(fleet::getMoveCost).toArray()));
     }
 
+    private InnerPhase getPhase(Solution incumbent) {
+        InnerPhase phase = lastPhase;
+        if (phase == null || !phase.incumbent.equals(incumbent)) {
+            ReservedInstance reserved = ReservedInstance.fromAssignment(model.get(), toAssignment(incumbent));
+            ProblemRecord relaxed = RelaxedRecords.relaxRecord(record, reserved.instance());
+            Hasher hasher = Hashing.farmHashFingerprint64().newHasher();
+            relaxed.getRestrictionsList().forEach(restriction -> hasher.putBytes(restriction.toByteArray()));
+            relaxed.getItemsList().stream()
+                    .skip(fleet.getItemCount())
+                    .forEach(item -> hasher.putBytes(item.toByteArray()));
+            phase = new InnerPhase(
+                    incumbent,
+                    relaxed.getItemsCount() == fleet.getItemCount()
+                            ? plainProblem.get()
+                            : new MigrationProblem(relaxed),
+                    new Solution(
+                            reserved.placement().computeObjective(reserved.instance()),
+                            PackingRecords.toRecord(reserved.placement()).toByteString()),
+                    hasher.hash().asLong());
+            lastPhase = phase;
+        }
+        return phase;
+    }
+
     @Override
     public Reserve estimateReserve(RoundLimits limits) {
-        return relaxation.estimateReserve(limits);
+        return plainProblem.get().estimateReserve(limits);
     }
 
     @Override
     public List<HeuristicTask> planFollowUps(SearchState state, RoundLimits limits) {
-        return relaxation.planFollowUps(relaxState(state, MigrationState.getDefaultInstance()), limits);
+        return getPhase(state.incumbent())
+                .problem
+                .planFollowUps(relaxState(state, MigrationState.getDefaultInstance()), limits);
     }
 
     @Override
     public RoundRequest planRound(SearchState state, RoundLimits limits) {
-        MigrationState parsed = parseState(state.hints());
+        MigrationState parsed = readState(state);
         // A round of repairs alone is no round of the relaxation.
         int round = Math.min(limits.round(), parsed.getRelaxedState().getOutcomesCount() + 1);
-        List<HeuristicTask> tasks = new ArrayList<>(relaxation
+        List<HeuristicTask> tasks = new ArrayList<>(getPhase(state.incumbent())
+                .problem
                 .planRound(
                         relaxState(state, parsed),
                         new RoundLimits(round, limits.slotCount(), limits.minBudget(), limits.suggestedBudget()))
@@ -114,7 +152,7 @@ final class RuleMigration implements MigrationPhase {
 
     @Override
     public ByteString runTask(SearchState state, ByteString input, long seed, WorkBudget budget) {
-        MigrationState parsed = parseState(state.hints());
+        MigrationState parsed = readState(state);
         RuleGate gate = createGate(state.incumbent(), parsed, seed);
         MigrationResult.Builder result = MigrationResult.newBuilder();
         if (input.equals(REPAIR_INPUT)) {
@@ -122,7 +160,8 @@ final class RuleMigration implements MigrationPhase {
             gate.repairBlockedPlan(budget);
         } else {
             WorkBudget repairBudget = new WorkBudget(budget.getRemaining() / REPAIR_DIVISOR);
-            ByteString relaxedResult = relaxation.runTask(relaxState(state, parsed), input, seed, budget);
+            ByteString relaxedResult =
+                    getPhase(state.incumbent()).problem.runTask(relaxState(state, parsed), input, seed, budget);
             if (relaxedResult.isEmpty()) {
                 return relaxedResult;
             }
@@ -135,7 +174,10 @@ final class RuleMigration implements MigrationPhase {
         gate.getPlans().listAllPlans().stream()
                 .filter(plan -> !knownPlans.contains(plan))
                 .forEach(result::addValidPlans);
-        return result.setWorkUnits(Math.max(1, budget.getUsed())).build().toByteString();
+        return result.setReserveDigest(parsed.getReserveDigest())
+                .setWorkUnits(Math.max(1, budget.getUsed()))
+                .build()
+                .toByteString();
     }
 
     /** The plan that the relaxation would deliver gets two thirds of the work. */
@@ -154,19 +196,21 @@ final class RuleMigration implements MigrationPhase {
 
     @Override
     public Solution mergeResults(SearchState state, List<ByteString> results) {
-        MigrationState parsed = parseState(state.hints());
+        MigrationState parsed = readState(state);
         MigrationState.Builder next = parsed.toBuilder();
         PlanSet plans = readPlans(parsed);
         List<ByteString> relaxedResults = new ArrayList<>();
         for (ByteString bytes : results) {
             MigrationResult result = PackingRecords.parseMessage(MigrationResult.parser(), bytes);
             plans = plans.addPlans(result.getValidPlansList());
-            if (result.hasTask()) {
+            // A follow-up may have had another incumbent.
+            if (result.hasTask() && result.getReserveDigest() == parsed.getReserveDigest()) {
                 relaxedResults.add(bytes);
             }
         }
         if (!relaxedResults.isEmpty()) {
-            next.setRelaxedState(parseState(relaxation
+            next.setRelaxedState(parseState(getPhase(state.incumbent())
+                    .problem
                     .mergeResults(relaxState(state, parsed), relaxedResults)
                     .content()));
         }
@@ -232,11 +276,12 @@ final class RuleMigration implements MigrationPhase {
     @Override
     public ByteString computeFallback(
             Solution incumbent, ByteString content, long maxBudget, BooleanSupplier isTimedOut) {
-        MigrationState parsed = parseState(content);
+        MigrationState parsed = readState(new SearchState(incumbent, 0, content));
         SearchState relaxed = relaxState(new SearchState(incumbent, 0, content), parsed);
         MigrationState.Builder next = parsed.toBuilder()
-                .setRelaxedState(parseState(
-                        relaxation.computeFallback(relaxed.incumbent(), relaxed.hints(), maxBudget, isTimedOut)));
+                .setRelaxedState(parseState(getPhase(incumbent)
+                        .problem
+                        .computeFallback(relaxed.incumbent(), relaxed.hints(), maxBudget, isTimedOut)));
         RuleGate gate = createGate(incumbent, parsed, 0);
         long work = Math.min(maxBudget, FALLBACK_WORK_PER_ITEM * fleet.getItemCount());
         repairPlans(gate, readPlans(next.getRelaxedState()), new WorkBudget(work, isTimedOut));
@@ -244,16 +289,24 @@ final class RuleMigration implements MigrationPhase {
         return completeState(gate, next).toByteString();
     }
 
+    /** The inner phase's objective is no higher than the incumbent's. Its tasks still see whether the search has a gap. */
     private SearchState relaxState(SearchState state, MigrationState parsed) {
-        Placement placement =
-                RelaxedPlacements.relaxAssignment(instance, relaxedInstance, toAssignment(state.incumbent()));
-        // The relaxation's objective is no higher than the incumbent's. Its tasks still see whether the search has a
-        // gap.
-        int objective = placement.computeObjective(relaxedInstance);
+        Solution start = getPhase(state.incumbent()).start;
         return new SearchState(
-                new Solution(objective, PackingRecords.toRecord(placement).toByteString()),
-                objective - (state.incumbent().objective() - state.lowerBound()),
+                start,
+                start.objective() - (state.incumbent().objective() - state.lowerBound()),
                 parsed.getRelaxedState().toByteString());
+    }
+
+    /** Drops an inner state that belongs to other virtual items, as that of another build may. */
+    private MigrationState readState(SearchState state) {
+        MigrationState parsed = parseState(state.hints());
+        return parsed.getReserveDigest() == getPhase(state.incumbent()).digest
+                ? parsed
+                : parsed.toBuilder()
+                        .clearRelaxedState()
+                        .setReserveDigest(getPhase(state.incumbent()).digest)
+                        .build();
     }
 
     private RuleGate createGate(Solution incumbent, MigrationState state, long seed) {

@@ -150,6 +150,16 @@ public final class HostSupply {
                 || restrictions.get(restriction - 1).get(type);
     }
 
+    /** Returns the existing types that accept the items of {@code restriction}. */
+    public BitSet findAllowedTypes(int restriction) {
+        BitSet types = new BitSet();
+        types.set(1, getTypeCount());
+        if (restriction != UNRESTRICTED) {
+            types.and(restrictions.get(restriction - 1));
+        }
+        return types;
+    }
+
     /** Returns whether {@code type} accepts {@code item}, whatever its demands. */
     public boolean acceptsItem(int type, int item) {
         return isTypeAllowed(getRestriction(item), type);

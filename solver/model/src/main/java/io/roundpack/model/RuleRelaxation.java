@@ -109,19 +109,13 @@ public final class RuleRelaxation {
             restrictionByItem.add(item.restriction);
         }
         List<BitSet> restrictions = IntStream.range(1, supply.getRestrictionCount())
-                .mapToObj(this::findAllowedTypes)
+                .mapToObj(supply::findAllowedTypes)
                 .toList();
         return new Instance(
                 instance.copyCapacities(),
                 demands.toArray(long[][]::new),
                 groups.toArray(int[][]::new),
                 new HostSupply(supply.getExistingTypes(), restrictions, restrictionByItem.build(), minHostCount));
-    }
-
-    private BitSet findAllowedTypes(int restriction) {
-        return IntStream.range(1, supply.getTypeCount())
-                .filter(type -> supply.isTypeAllowed(restriction, type))
-                .collect(BitSet::new, BitSet::set, BitSet::or);
     }
 
     /** A spread group adds a host for each domain that it lacks. Any other group needs a further host for a restart. */
@@ -218,7 +212,7 @@ public final class RuleRelaxation {
                 .filter(item -> !isPinned(item))
                 .forEach(item -> itemCounts[supply.getRestriction(item)]++);
         List<BitSet> allowedTypes = IntStream.range(0, itemCounts.length)
-                .mapToObj(this::findAllowedTypes)
+                .mapToObj(supply::findAllowedTypes)
                 .toList();
         ConflictGroups groups = instance.getConflictGroups();
         int groupId = groups.getGroupCount() == 0 ? 0 : groups.getId(groups.getGroupCount() - 1) + 1;

@@ -2,6 +2,7 @@ package io.roundpack.packing.rules;
 
 import static io.roundpack.packing.rules.RuleModel.NO_HOST;
 
+import com.google.common.primitives.Doubles;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /** Finds the restart hosts of a {@link Layout}, and reserves capacity for the restarts that do not fit. */
@@ -179,36 +181,57 @@ final class RestartPlanner {
      */
     boolean reserveCapacity(ActiveHost failed, int preferredHost) {
         int[] items = listRestartedItems(failed);
+        return reserveCapacity(
+                failed, items, index -> selectReserveHost(items[index], preferredHost, /* mustFit= */ false));
+    }
+
+    /** Like {@link #reserveCapacity}, but overloads no host. The items of {@code failed} must have valid restart hosts. */
+    void reserveFreeCapacity(ActiveHost failed) {
+        int[] items = listRestartedItems(failed);
+        int[] validHosts =
+                Arrays.stream(items).map(item -> layout.restartHostByItem[item]).toArray();
+        if (!reserveCapacity(
+                failed, items, index -> selectReserveHost(items[index], targets.get(0).index, /* mustFit= */ true))) {
+            var unused = reserveCapacity(failed, items, index -> validHosts[index]);
+        }
+    }
+
+    /** Lowers no limit unless {@code selector} has a host for every index of {@code items}. */
+    private boolean reserveCapacity(ActiveHost failed, int[] items, IntUnaryOperator selector) {
         int count = 0;
         for (; count < items.length; count++) {
             excludeHosts(items[count], failed);
-            int target = selectReserveHost(items[count], preferredHost);
+            int target = selector.applyAsInt(count);
             if (target == NO_HOST) {
                 break;
             }
             addRestart(items[count], target);
-            ActiveHost host = layout.getHost(target);
+        }
+        for (int index = 0; index < count && count == items.length; index++) {
+            ActiveHost host = layout.getHost(layout.restartHostByItem[items[index]]);
             Arrays.setAll(
                     host.limits,
                     dimension -> Math.min(
                             host.limits[dimension],
                             host.restartCapacities[dimension]
-                                    - (restartLoads[target][dimension] - host.loads[dimension])));
+                                    - (restartLoads[host.index][dimension] - host.loads[dimension])));
         }
         removeRestarts(items, count);
         return count == items.length;
     }
 
-    private int selectReserveHost(int item, int preferredHost) {
+    private int selectReserveHost(int item, int preferredHost, boolean mustFit) {
         int bestHost = NO_HOST;
         double minCost = Double.POSITIVE_INFINITY;
         int count = 0;
         for (int index = 0; index < targets.size() && count < MAX_CANDIDATE_COUNT && minCost > 0; index++) {
             ActiveHost host = targets.get(index);
-            if (isCandidate(item, host)) {
-                count++;
-                double cost = computeReserveCost(item, host)
-                        * (host.index == preferredHost ? PREFERRED_HOST_DISCOUNT : 1 + random.nextDouble() / 4);
+            count += isCandidate(item, host) ? 1 : 0;
+            if (mustFit ? canRestart(item, host) : isCandidate(item, host)) {
+                double discount = host.index == preferredHost
+                        ? PREFERRED_HOST_DISCOUNT
+                        : 1 + (mustFit ? (double) index / targets.size() : random.nextDouble() / 4);
+                double cost = computeReserveCost(item, host) * discount;
                 if (cost < minCost) {
                     minCost = cost;
                     bestHost = host.index;
@@ -228,7 +251,9 @@ final class RestartPlanner {
                 return Double.POSITIVE_INFINITY;
             }
             double reserveGrowth = overload - host.loads[dimension] + host.limits[dimension];
-            cost += model.scales[dimension] * (Math.max(0, reserveGrowth) + Math.min(demand, Math.max(0, overload)));
+            cost += model.scales[dimension]
+                    * (Doubles.constrainToRange(reserveGrowth, 0, demand)
+                            + Doubles.constrainToRange(overload, 0, demand));
         }
         return cost;
     }

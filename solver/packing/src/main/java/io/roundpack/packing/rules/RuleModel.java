@@ -128,6 +128,16 @@ public final class RuleModel {
         return projected;
     }
 
+    /** Returns {@code quantities} by the dimensions of the instance, with 0 in the dominated ones and within the capacities. */
+    long[] toInstanceQuantities(double[] quantities) {
+        long[] expanded = new long[instance.getDimensionCount()];
+        for (int dimension = 0; dimension < dimensionCount; dimension++) {
+            expanded[dimensions[dimension]] =
+                    Math.min((long) quantities[dimension], instance.getCapacity(dimensions[dimension]));
+        }
+        return expanded;
+    }
+
     public Instance getInstance() {
         return instance;
     }

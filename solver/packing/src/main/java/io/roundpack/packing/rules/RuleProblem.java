@@ -71,7 +71,7 @@ public final class RuleProblem implements SearchProblem {
                 instance, origins, Arrays.stream(origins).map(host -> 1).toArray()));
         selection = Suppliers.memoize(() -> new ActiveHostSelection(model.get()));
         relaxation =
-                relaxationFactory.apply(RelaxedPlacements.relaxRecord(record, RuleRelaxation.relaxInstance(instance)));
+                relaxationFactory.apply(RelaxedRecords.relaxRecord(record, RuleRelaxation.relaxInstance(instance)));
     }
 
     @Override

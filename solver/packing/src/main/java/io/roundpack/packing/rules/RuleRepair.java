@@ -24,17 +24,33 @@ public final class RuleRepair {
 
     private static final int PREFERRED_RANK_COUNT = 3;
 
+    /**
+     * What the search pays at first, where a conflict costs 0.3.
+     *
+     * @param move for each moved VM
+     * @param overload for an overload by one mean item
+     */
+    public record Weights(double move, double overload) {
+        /** With this weight, the search resolves conflicts without an overload for as long as it can. */
+        private static final double HIGH_OVERLOAD_WEIGHT = 3000;
+
+        /** A tight placement needs a high weight of overloads, and dense conflicts a low one. So this draws either. */
+        public static Weights drawWeights(double move, SeededRandom random) {
+            return new Weights(move, random.nextInt(2) == 0 ? 1 : HIGH_OVERLOAD_WEIGHT);
+        }
+    }
+
     private final Layout layout;
     private final RuleModel model;
     private final ViolationSearch search;
     private final SeededRandom random;
     private int preferredHost = NO_HOST;
 
-    private RuleRepair(Layout layout, double moveWeight, SeededRandom random) {
+    private RuleRepair(Layout layout, Weights weights, SeededRandom random) {
         this.layout = layout;
         this.random = random;
         model = layout.model;
-        search = new ViolationSearch(layout, moveWeight, random);
+        search = new ViolationSearch(layout, weights, random);
     }
 
     /**
@@ -42,19 +58,18 @@ public final class RuleRepair {
      * it only searches for the restart hosts of {@code start} as it is.
      *
      * @param start may break any rule. Its restart hosts, if any, are tried first
-     * @param moveWeight the cost of a move, relative to that of an overload by one mean item
      */
     public static Optional<HostAssignment> repairAssignment(
             RuleModel model,
             HostAssignment start,
             int[] hosts,
-            double moveWeight,
+            Weights weights,
             SeededRandom random,
             WorkBudget budget) {
         Layout layout = new Layout(model, start.copyHosts(), hosts);
         Arrays.setAll(layout.restartHostByItem, start::getRestartHost);
         budget.charge((SETUP_WORK_PER_ITEM + 10L * model.dimensionCount) * model.itemCount);
-        return new RuleRepair(layout, moveWeight, random).repairLayout(budget);
+        return new RuleRepair(layout, weights, random).repairLayout(budget);
     }
 
     private Optional<HostAssignment> repairLayout(WorkBudget budget) {

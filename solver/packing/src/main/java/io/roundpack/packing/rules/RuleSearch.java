@@ -110,7 +110,8 @@ final class RuleSearch {
     private Optional<HostAssignment> repairOnHosts(
             HostAssignment start, int[] hosts, int maxObjective, int exchangeCount, WorkBudget budget) {
         int[] selected = selection.selectHosts(hosts, start.copyHosts(), maxObjective, exchangeCount, random, budget);
-        return RuleRepair.repairAssignment(model, start, selected, MOVE_WEIGHT, random, budget);
+        return RuleRepair.repairAssignment(
+                model, start, selected, RuleRepair.Weights.drawWeights(MOVE_WEIGHT, random), random, budget);
     }
 
     private void offerAssignment(HostAssignment assignment) {

@@ -11,13 +11,13 @@ import java.util.List;
 
 /**
  * Brings each host of a {@link Layout} within its limits, and each group apart. A step exchanges up to two items of a violated host
- * for up to two of another, to lower the weighted violations plus the cost of the moves. The weight of a constraint grows while it
+ * for up to two of another, or else all items of both, to lower the weighted violations plus the cost of the moves. The weight of a constraint grows while it
  * is violated, so the cheapest remedies come first.
  */
 final class ViolationSearch {
     private static final double WEIGHT_GROWTH = 1.25;
     private static final double WEIGHT_RETENTION = 0.8;
-    private static final double MAX_WEIGHT = 1e6;
+    private static final double MAX_WEIGHT = 1e8;
 
     /** In mean items: what any overload costs on top of its amount, so that overloads concentrate on few hosts. */
     private static final double OVERLOAD_SURCHARGE = 0.05;
@@ -38,12 +38,17 @@ final class ViolationSearch {
      *
      * @param conflictCost what their conflicts cost, which an exchange may save
      */
-    private record Subset(int first, int second, double[] demands, double conflictCost) {}
+    private record Subset(int first, int second, double[] demands, double conflictCost) {
+        int[] listItems() {
+            return first == NO_ITEM ? new int[0] : second == NO_ITEM ? new int[] {first} : new int[] {first, second};
+        }
+    }
 
     private final Layout layout;
     private final RuleModel model;
     private final SeededRandom random;
     private final double moveWeight;
+    private final double minOverloadWeight;
     /** By host index and dimension. */
     private final double[][] weights;
 
@@ -60,17 +65,18 @@ final class ViolationSearch {
     private Subset bestOutgoing;
     private Subset bestIncoming;
     private int bestTarget;
+    private boolean isSwapBest;
 
-    /** @param moveWeight the cost of a move, relative to that of an overload by one mean item */
-    ViolationSearch(Layout layout, double moveWeight, SeededRandom random) {
+    ViolationSearch(Layout layout, RuleRepair.Weights searchWeights, SeededRandom random) {
         this.layout = layout;
-        this.moveWeight = moveWeight;
+        moveWeight = searchWeights.move();
+        minOverloadWeight = searchWeights.overload();
         this.random = random;
         model = layout.model;
         weights = new double[layout.getHostLimit()][0];
         for (ActiveHost host : layout.hosts) {
             weights[host.index] = new double[model.dimensionCount];
-            Arrays.fill(weights[host.index], 1);
+            Arrays.fill(weights[host.index], minOverloadWeight);
         }
         groupWeights = new double[model.itemsByGroup.length];
         Arrays.fill(groupWeights, 1);
@@ -166,9 +172,6 @@ final class ViolationSearch {
     }
 
     private double computeConflictCost(int item, int host) {
-        if (item == NO_ITEM) {
-            return 0;
-        }
         double cost = 0;
         for (int group : model.groupsByItem[item]) {
             cost += groupWeights[group] * layout.countConflicts(item, group, host);
@@ -209,7 +212,8 @@ final class ViolationSearch {
     private boolean runStep(ActiveHost source) {
         computeExcesses(source, sourceExcesses);
         double overloadCost = computeOverloadCost(source, sourceExcesses, emptySubset.demands, emptySubset.demands);
-        double sufficientScore = -SUFFICIENT_GAIN * (overloadCost + computeConflictCost(source));
+        double conflictCost = computeConflictCost(source);
+        double sufficientScore = -SUFFICIENT_GAIN * (overloadCost + conflictCost);
         List<Subset> outgoing = listSubsets(source).stream()
                 .filter(subset -> overloadCost > 0 ? subset != emptySubset : subset.conflictCost > 0)
                 .toList();
@@ -221,16 +225,24 @@ final class ViolationSearch {
                 index++) {
             ActiveHost target = layout.hosts.get((offset + index) % layout.hosts.size());
             count += target != source && scoreExchanges(source, overloadCost, outgoing, target) ? 1 : 0;
+            if (conflictCost > 0 && target.domain != source.domain) {
+                scoreSwap(source, target);
+            }
         }
         if (bestTarget != NO_HOST) {
-            moveSubset(bestOutgoing, bestTarget);
-            moveSubset(bestIncoming, source.index);
+            int[] incomingItems = isSwapBest ? layout.getHost(bestTarget).items.toArray() : bestIncoming.listItems();
+            for (int item : isSwapBest ? source.items.toArray() : bestOutgoing.listItems()) {
+                layout.moveItem(item, bestTarget);
+            }
+            for (int item : incomingItems) {
+                layout.moveItem(item, source.index);
+            }
             subsetsByHost.set(bestTarget, List.of());
         }
         raiseWeights(source);
         if (++stepCount % (layout.hosts.size() + 16) == 0) {
-            decayWeights(groupWeights);
-            layout.hosts.forEach(host -> decayWeights(weights[host.index]));
+            decayWeights(groupWeights, 1);
+            layout.hosts.forEach(host -> decayWeights(weights[host.index], minOverloadWeight));
         }
         return bestTarget != NO_HOST;
     }
@@ -268,17 +280,48 @@ final class ViolationSearch {
                     // The stored costs may be out of date, so they only filter.
                     score += subset.conflictCost
                             + incoming.conflictCost
-                            + computeConflictChange(source.index, subset, target.index, incoming);
+                            + computeConflictChange(
+                                    source.index, subset.listItems(), target.index, incoming.listItems());
                     if (score < bestScore) {
                         bestScore = score;
                         bestOutgoing = subset;
                         bestIncoming = incoming;
                         bestTarget = target.index;
+                        isSwapBest = false;
                     }
                 }
             }
         }
         return true;
+    }
+
+    /** An exchange of all items changes their domains and keeps both patterns, which a tight placement would not find again. */
+    private void scoreSwap(ActiveHost source, ActiveHost target) {
+        if (canHoldItems(source, target) && canHoldItems(target, source)) {
+            int[] outgoing = source.items.toArray();
+            int[] incoming = target.items.toArray();
+            double score = computeConflictChange(source.index, outgoing, target.index, incoming);
+            for (int item : outgoing) {
+                score -= moveWeight * countSavedMoves(item, source, target);
+            }
+            for (int item : incoming) {
+                score -= moveWeight * countSavedMoves(item, target, source);
+            }
+            if (score < bestScore) {
+                bestScore = score;
+                bestTarget = target.index;
+                isSwapBest = true;
+            }
+        }
+    }
+
+    private boolean canHoldItems(ActiveHost host, ActiveHost other) {
+        boolean canHold = Vectors.isWithin(other.loads, host.limits);
+        for (int index = 0; index < other.items.size() && canHold; index++) {
+            canHold = !model.isPinned(other.items.get(index)) && model.acceptsItem(host.type, other.items.get(index));
+        }
+        work += 10 + model.dimensionCount + 3L * other.items.size();
+        return canHold;
     }
 
     private boolean acceptsSubset(ActiveHost host, Subset subset) {
@@ -300,39 +343,25 @@ final class ViolationSearch {
                 : model.computeMoveCost(item, source.index) - model.computeMoveCost(item, target.index);
     }
 
-    private double computeConflictChange(int source, Subset outgoing, int target, Subset incoming) {
-        double change = tryMove(outgoing.first, target)
-                + tryMove(outgoing.second, target)
-                + tryMove(incoming.first, source)
-                + tryMove(incoming.second, source);
-        setHost(outgoing.first, source);
-        setHost(outgoing.second, source);
-        setHost(incoming.first, target);
-        setHost(incoming.second, target);
-        return change;
-    }
-
-    private double tryMove(int item, int host) {
-        if (item == NO_ITEM) {
-            return 0;
+    private double computeConflictChange(int source, int[] outgoing, int target, int[] incoming) {
+        double change = tryMoves(outgoing, target) + tryMoves(incoming, source);
+        for (int item : outgoing) {
+            layout.hostByItem[item] = source;
         }
-        double change = computeConflictCost(item, host) - computeConflictCost(item, layout.hostByItem[item]);
-        layout.hostByItem[item] = host;
+        for (int item : incoming) {
+            layout.hostByItem[item] = target;
+        }
+        work += 30;
         return change;
     }
 
-    private void setHost(int item, int host) {
-        if (item != NO_ITEM) {
+    private double tryMoves(int[] items, int host) {
+        double change = 0;
+        for (int item : items) {
+            change += computeConflictCost(item, host) - computeConflictCost(item, layout.hostByItem[item]);
             layout.hostByItem[item] = host;
         }
-    }
-
-    private void moveSubset(Subset subset, int host) {
-        for (int item : new int[] {subset.first, subset.second}) {
-            if (item != NO_ITEM) {
-                layout.moveItem(item, host);
-            }
-        }
+        return change;
     }
 
     /** Returns the empty subset, and a random sample of the single items and pairs that may move. */
@@ -379,8 +408,8 @@ final class ViolationSearch {
         }
     }
 
-    private void decayWeights(double[] values) {
-        Arrays.setAll(values, index -> 1 + WEIGHT_RETENTION * (values[index] - 1));
+    private void decayWeights(double[] values, double minWeight) {
+        Arrays.setAll(values, index -> minWeight + WEIGHT_RETENTION * (values[index] - minWeight));
         work += values.length;
     }
 }

@@ -8,7 +8,6 @@ import io.roundpack.model.Instance;
 import io.roundpack.model.PackingRecords;
 import io.roundpack.model.Placement;
 import io.roundpack.model.RuleRelaxation;
-import io.roundpack.packing.rules.RelaxedPlacements;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;

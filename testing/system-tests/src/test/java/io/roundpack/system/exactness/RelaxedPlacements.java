@@ -1,24 +1,21 @@
-package io.roundpack.packing.rules;
+package io.roundpack.system.exactness;
 
-import static io.roundpack.packing.rules.RuleModel.NO_HOST;
+import static io.roundpack.model.Workload.NO_HOST;
 
 import io.roundpack.model.FailureRules;
 import io.roundpack.model.HostAssignment;
 import io.roundpack.model.Instance;
-import io.roundpack.model.PackingRecords;
 import io.roundpack.model.Placement;
 import io.roundpack.model.RuleRelaxation;
-import io.roundpack.records.packing.ProblemRecord;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
 
-/** Carries a problem and its assignments over to its {@link RuleRelaxation}, by the construction of docs/rule-search.md. */
-public final class RelaxedPlacements {
+/** Carries an assignment over to the {@link RuleRelaxation}, by the construction of docs/rule-search.md. */
+final class RelaxedPlacements {
     private final Instance relaxation;
     private final FailureRules rules;
     private final HostAssignment assignment;
@@ -45,21 +42,8 @@ public final class RelaxedPlacements {
                 .forEach(pinnedHosts::set);
     }
 
-    /** Returns {@code record} with the items and hosts of {@code relaxation}. Virtual items have no current host. */
-    public static ProblemRecord relaxRecord(ProblemRecord record, Instance relaxation) {
-        ProblemRecord relaxed = PackingRecords.toRecord(relaxation);
-        int virtualCount = record.getCurrentHostsCount() == 0 ? 0 : relaxed.getItemsCount() - record.getItemsCount();
-        return record.toBuilder()
-                .clearFailureRules()
-                .clearItems()
-                .addAllItems(relaxed.getItemsList())
-                .setMinHostCount(relaxed.getMinHostCount())
-                .addAllCurrentHosts(Collections.nCopies(virtualCount, NO_HOST))
-                .build();
-    }
-
     /** Returns a placement of the {@code relaxation} of {@code instance} whose objective is at most that of the valid {@code assignment}. */
-    public static Placement relaxAssignment(Instance instance, Instance relaxation, HostAssignment assignment) {
+    static Placement relaxAssignment(Instance instance, Instance relaxation, HostAssignment assignment) {
         RelaxedPlacements placements = new RelaxedPlacements(instance, relaxation, assignment);
         placements.assignVirtualItems();
         return new Placement(placements.hostByItem, placements.rules::getType);
