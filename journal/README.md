@@ -125,6 +125,7 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [Exit statuses that a script can act on](exit-statuses.md)
 - [One immutable result, published by one rename](atomic-results.md)
 - [Cold start](cold-start.md)
+- [Cold workers](cold-workers.md)
 - [The fixed cost of a night](fixed-cost.md)
 
 ## Measurements of releases
