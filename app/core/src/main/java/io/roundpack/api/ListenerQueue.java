@@ -32,6 +32,11 @@ final class ListenerQueue implements ProgressListener {
     }
 
     @Override
+    public void onPlanCommitted(CommittedPlan plan) {
+        enqueueCall(() -> listener.onPlanCommitted(plan));
+    }
+
+    @Override
     public void onWarning(String message) {
         enqueueCall(() -> listener.onWarning(message));
     }

@@ -12,6 +12,12 @@ public interface ProgressListener {
      */
     void onRoundCommitted(RoundReport round);
 
+    /**
+     * Called after {@link #onRoundCommitted} for each round that may have improved the plan. Every plan starts from the
+     * input's current hosts, so execute only one of them.
+     */
+    default void onPlanCommitted(CommittedPlan plan) {}
+
     /** Called from any thread when the run starts to wait for a cluster that is unreachable or full. */
     default void onWarning(String message) {}
 }

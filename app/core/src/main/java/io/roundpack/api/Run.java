@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Futures;
 import io.grpc.Deadline;
 import io.roundpack.api.ClusterExecution.StartMode;
+import io.roundpack.engine.RoundReport;
 import io.roundpack.engine.StopReason;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.ObjectiveUnit;
@@ -293,7 +294,10 @@ public final class Run implements Closeable {
         try {
             RoundLog log = directory.getRoundLog();
             boolean isListenerIdle = queue.isEmpty();
-            log.appendNewRounds().forEach(queue::onRoundCommitted);
+            for (RoundReport round : log.appendNewRounds()) {
+                queue.onRoundCommitted(round);
+                CommittedPlan.findPlan(directory, setup.workload(), round).ifPresent(queue::onPlanCommitted);
+            }
             if (log.getRejection().isPresent()) {
                 // Only this copy may be at fault, so a cluster's run continues for its other clients.
                 detach();

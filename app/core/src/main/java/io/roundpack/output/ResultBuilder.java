@@ -20,6 +20,7 @@ import io.roundpack.runtime.TaskCode;
 import io.roundpack.service.proto.RunDefinition;
 import io.roundpack.store.BlobId;
 import io.roundpack.verifier.VerificationException;
+import io.roundpack.verifier.output.ArithmeticBound;
 import io.roundpack.verifier.output.AuditedOutput;
 import java.io.IOException;
 import java.time.Duration;
@@ -54,16 +55,39 @@ public final class ResultBuilder {
 
     /** Considers the rounds that {@code directory} has reported so far. */
     public ResultBuilder(OutputDirectory directory, Workload workload) throws IOException {
+        this(directory, workload, directory.getRoundLog().getReports(), /* readsCurrentResult= */ true);
+    }
+
+    private ResultBuilder(
+            OutputDirectory directory, Workload workload, List<RoundReport> rounds, boolean readsCurrentResult)
+            throws IOException {
         this.directory = directory;
         this.workload = workload;
+        this.rounds = rounds;
         definition = directory.getRunFile().getDefinition();
         problem = ProblemRecord.parseFrom(definition.getSpec().getProblem());
-        rounds = directory.getRoundLog().getReports();
+        current = readsCurrentResult ? readCurrentRecord(directory, workload, rounds) : Optional.empty();
+    }
+
+    private static Optional<ResultRecord> readCurrentRecord(
+            OutputDirectory directory, Workload workload, List<RoundReport> rounds) throws IOException {
         Optional<ResultRecord> stored = ResultStore.readRecord(directory.getPath());
-        current = rounds.isEmpty()
+        return rounds.isEmpty()
                         || stored.filter(record -> record.getIndex() > 0).isPresent()
                 ? stored
                 : new LegacyResultImporter(directory, workload, rounds).importRecord(stored);
+    }
+
+    /** Returns the result of the last of {@code rounds} with its proof checks owed, whatever result is published. */
+    public static RunResult previewResult(OutputDirectory directory, Workload workload, List<RoundReport> rounds)
+            throws IOException {
+        ResultBuilder builder = new ResultBuilder(directory, workload, rounds, /* readsCurrentResult= */ false);
+        RoundReport round = rounds.get(rounds.size() - 1);
+        CheckedBound bound = CheckedBound.createUnchecked(ArithmeticBound.limitBound(workload, round.lowerBound()))
+                .withMoveProofOwed(workload.hasCurrentHosts());
+        return builder.buildResult(
+                        builder.preparePlan(Duration.ZERO), new Stop(StopReason.DETACHED), bound, round.totalWallTime())
+                .reported();
     }
 
     /** Returns the published result, which may be that of an earlier round. */
