@@ -4,9 +4,9 @@ import com.google.common.hash.Hashing;
 import com.google.common.io.Resources;
 import io.roundpack.engine.SearchTaskFunction;
 import io.roundpack.migration.MigrationProblem;
+import io.roundpack.migration.shards.ShardFunction;
 import io.roundpack.packing.PackingProblem;
 import io.roundpack.packing.region.ShardTask;
-import io.roundpack.search.StandaloneFunction;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.module.ModuleDescriptor;
@@ -60,7 +60,7 @@ public final class TaskCode {
     public static SearchTaskFunction createTaskFunction() {
         return new SearchTaskFunction(
                         VERSION, PackingProblem::parse, VerifierChecks::parseProblem, MigrationProblem::parse)
-                .withStandaloneFunctions(ShardTask::runTask, StandaloneFunction.UNSUPPORTED);
+                .withStandaloneFunctions(ShardTask::runTask, new ShardFunction());
     }
 
     private static String computeVersion() {

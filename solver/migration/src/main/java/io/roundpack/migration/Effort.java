@@ -7,6 +7,7 @@ import io.roundpack.migration.fleet.Fleet;
 import io.roundpack.migration.proto.MigrationState;
 import io.roundpack.migration.proto.MigrationTask;
 import io.roundpack.migration.proto.ProofEffort;
+import io.roundpack.migration.shards.ShardSearch;
 import io.roundpack.search.RoundLimits;
 import io.roundpack.search.WorkBudget;
 
@@ -25,6 +26,8 @@ record Effort(int itemCount, boolean limitsMoves, boolean hasCosts) {
     private static final int MAX_RELAXED_ITEM_COUNT = 4000;
     /** In a larger fleet, a pass of exact pricing that a round can afford does not beat the counting bound. */
     private static final int MAX_PROVEN_ITEM_COUNT = 2500;
+
+    private static final int MAX_UNSHARDED_ITEM_COUNT = 4000;
 
     private static final long OPENING_WORK_PER_ITEM = 1_000_000;
     private static final long MAX_ANNEALED_OPENING_WORK = WorkBudget.UNITS_PER_SECOND;
@@ -74,6 +77,11 @@ record Effort(int itemCount, boolean limitsMoves, boolean hasCosts) {
     /** A large fleet, or one with costs, has only the counting bound. */
     boolean isLarge() {
         return hasCosts || itemCount > MAX_PROVEN_ITEM_COUNT;
+    }
+
+    /** Returns whether the phase begins with a {@link ShardSearch} instead of the opening. */
+    boolean usesShards() {
+        return itemCount > MAX_UNSHARDED_ITEM_COUNT;
     }
 
     boolean usesRelaxation() {

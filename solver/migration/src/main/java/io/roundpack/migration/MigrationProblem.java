@@ -10,7 +10,9 @@ import io.roundpack.migration.fleet.MoveBound;
 import io.roundpack.migration.proto.MigrationResult;
 import io.roundpack.migration.proto.MigrationState;
 import io.roundpack.migration.proto.MigrationTask;
+import io.roundpack.migration.proto.Obstacle;
 import io.roundpack.migration.search.HostMatcher;
+import io.roundpack.migration.shards.ShardSearch;
 import io.roundpack.model.PackingRecords;
 import io.roundpack.model.Placement;
 import io.roundpack.packing.node.SeededRandom;
@@ -61,6 +63,9 @@ public final class MigrationProblem implements MigrationPhase {
 
     @Override
     public Reserve estimateReserve(RoundLimits limits) {
+        if (effort.usesShards()) {
+            return ShardSearch.estimateReserve(fleet.getItemCount(), limits);
+        }
         return new Reserve(
                 fleet.getRecord().hasMaxMoves()
                                 || fleet.getInstance().getHostSupply().hasCosts()
@@ -72,21 +77,40 @@ public final class MigrationProblem implements MigrationPhase {
 
     @Override
     public List<HeuristicTask> planFollowUps(SearchState state, RoundLimits limits) {
+        if (effort.usesShards()) {
+            return List.of();
+        }
         MigrationState empty = MigrationState.getDefaultInstance();
         int taskCount = Math.min(Effort.OPENING_COUNT, limits.slotCount());
-        // The search of a large fleet nearly always goes on to fewer hosts, which discards the plan.
-        List<MigrationTask> tasks = createSelector(empty, state.incumbent(), 1).selectOpenings(taskCount).stream()
-                .map(task -> task.toBuilder().setNeedsOptimum(effort.isLarge()).build())
-                .toList();
+        List<MigrationTask> tasks = createSelector(empty, state.incumbent(), 1).selectOpenings(taskCount);
         return toHeuristics(tasks, empty, limits);
     }
 
     @Override
     public RoundRequest planRound(SearchState state, RoundLimits limits) {
         MigrationState parsed = parseState(state);
+        if (effort.usesShards() && !parsed.getShardSearch().getIsFinished()) {
+            return new RoundRequest(
+                    1, loadShardSearch(parsed, state.incumbent()).planPass(limits), 0, 0);
+        }
+        // All passes of the shards together have one outcome, or none if they end without a plan on their host count.
+        int round = effort.usesShards() ? parsed.getOutcomesCount() + 1 : limits.round();
+        RoundLimits ownLimits =
+                new RoundLimits(round, limits.slotCount(), limits.minBudget(), limits.suggestedBudget());
         List<MigrationTask> tasks =
-                createSelector(parsed, state.incumbent(), limits.round()).selectTasks(effort.countTasks(limits));
+                createSelector(parsed, state.incumbent(), round).selectTasks(effort.countTasks(ownLimits));
         return new RoundRequest(1, toHeuristics(tasks, parsed, limits), 0, 0);
+    }
+
+    private ShardSearch loadShardSearch(MigrationState state, Solution incumbent) {
+        if (state.hasShardSearch()) {
+            return new ShardSearch(fleet, state.getShardSearch());
+        }
+        int hostCount = selectMinHostCount(incumbent);
+        int[] hosts = createFindings(state, incumbent, 0)
+                .selectHosts(fleet, hostCount)
+                .listHosts();
+        return ShardSearch.startSearch(fleet, hostCount, hosts);
     }
 
     private TaskSelector createSelector(MigrationState state, Solution incumbent, int round) {
@@ -105,9 +129,6 @@ public final class MigrationProblem implements MigrationPhase {
     @Override
     public ByteString runTask(SearchState state, ByteString input, long seed, WorkBudget budget) {
         MigrationTask task = PackingRecords.parseMessage(MigrationTask.parser(), input);
-        if (task.getNeedsOptimum() && state.lowerBound() < state.incumbent().objective()) {
-            return ByteString.EMPTY;
-        }
         MigrationState parsed = parseState(state);
         return new TaskRunner(
                         parsed,
@@ -121,13 +142,13 @@ public final class MigrationProblem implements MigrationPhase {
     @Override
     public Solution mergeResults(SearchState state, List<ByteString> results) {
         MigrationState parsed = parseState(state);
-        MigrationState merged = new ResultMerger(
-                        parsed,
-                        createFindings(parsed, state.incumbent(), 0),
-                        results.stream()
-                                .map(bytes -> PackingRecords.parseMessage(MigrationResult.parser(), bytes))
-                                .toList())
-                .mergeResults(selectMinHostCount(state.incumbent()));
+        List<MigrationResult> parsedResults = results.stream()
+                .map(bytes -> PackingRecords.parseMessage(MigrationResult.parser(), bytes))
+                .toList();
+        ResultMerger merger = new ResultMerger(parsed, createFindings(parsed, state.incumbent(), 0), parsedResults);
+        MigrationState merged = parsedResults.get(0).hasShard()
+                ? merger.mergeShards(loadShardSearch(parsed, state.incumbent()))
+                : merger.mergeResults(selectMinHostCount(state.incumbent()));
         return new Solution(new PlanSet(merged, fleet.getRecord()).selectPlan().getMovesCount(), merged.toByteString());
     }
 
@@ -140,6 +161,14 @@ public final class MigrationProblem implements MigrationPhase {
     public ByteString computeFallback(
             Solution incumbent, ByteString content, long maxBudget, BooleanSupplier isTimedOut) {
         SearchState state = new SearchState(incumbent, 0, content);
+        if (parseState(state).hasShardSearch()
+                && new PlanSet(parseState(state), fleet.getRecord())
+                                .selectPlan()
+                                .getObstacle()
+                        == Obstacle.NO_OBSTACLE) {
+            // Even a shortened pass has had far more work than the caller has.
+            return content;
+        }
         long work = Math.min(maxBudget, FALLBACK_BUDGET_PER_ITEM * fleet.getItemCount());
         WorkBudget budget = new WorkBudget(MIN_FALLBACK_BUDGET + work, isTimedOut);
         ByteString repaired = runFallback(

@@ -10,6 +10,7 @@ import io.roundpack.migration.proto.MigrationTask;
 import io.roundpack.migration.proto.PlanRecord;
 import io.roundpack.migration.proto.RelaxationRecord;
 import io.roundpack.migration.proto.RoundOutcome;
+import io.roundpack.migration.shards.ShardSearch;
 import io.roundpack.records.moves.MoveCertificate;
 import io.roundpack.search.WorkBudget;
 import java.util.ArrayList;
@@ -23,6 +24,8 @@ import java.util.List;
 final class ResultMerger {
     /** The work for ordering the moves of merged parts. */
     private static final long ORDERING_BUDGET = WorkBudget.UNITS_PER_SECOND / 5;
+
+    private static final long SHARD_ORDERING_WORK_PER_ITEM = 20_000;
     /** Further tasks add more size than quality to the warm start. */
     private static final int MAX_MERGED_RELAXATION_COUNT = 8;
 
@@ -64,6 +67,23 @@ final class ResultMerger {
                 .clearCertificates()
                 .addAllCertificates(bounds.certificates())
                 .build();
+    }
+
+    /** Every pass yields a plan, on further hosts while items are left out. */
+    MigrationState mergeShards(ShardSearch search) {
+        ShardSearch merged = search.mergeResults(results);
+        next.setShardSearch(merged.getRecord());
+        WorkBudget budget =
+                new WorkBudget(Math.max(ORDERING_BUDGET, SHARD_ORDERING_WORK_PER_ITEM * findings.fleet.getItemCount()));
+        int[] placement = merged.createPlacement();
+        findings.offerPlacement(placement, budget);
+        int hostCount = merged.getRecord().getHostCount();
+        if (findings.getPlans().plans().isEmpty()
+                || (merged.getRecord().getIsFinished() && findings.hasPlan(hostCount))) {
+            return mergeResults(hostCount);
+        }
+        results.forEach(result -> next.setWorkUnits(next.getWorkUnits() + result.getWorkUnits()));
+        return findings.getPlans().writePlans(next).build();
     }
 
     private List<MigrationResult> listParts(MigrationTask.Method method) {

@@ -69,7 +69,8 @@ final class TaskRunner {
             case EXECUTABLE -> new ExecutableSearch(findings, minHostCount).searchPlans(budget);
             case PROOF -> provePart(task, budget);
             case BRANCHING -> new ColumnSearch(findings, loadRelaxation(task.getHostCounts(0))).raiseBound(budget);
-            case UNRECOGNIZED -> throw new IllegalArgumentException("The method of task (" + task + ") is unknown.");
+            case SHARD, UNRECOGNIZED ->
+                throw new IllegalArgumentException("The method of task (" + task + ") is unknown.");
         }
         if (task.getMethod() == MigrationTask.Method.OPENING && !findings.hasPlan(minHostCount)) {
             return MigrationResult.getDefaultInstance();

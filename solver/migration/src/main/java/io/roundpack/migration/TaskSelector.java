@@ -112,7 +112,7 @@ final class TaskSelector {
 
     /** Returns up to about {@code taskCount} tasks, or none if further work is unlikely to pay. */
     List<MigrationTask> selectTasks(int taskCount) {
-        if (plans.plans().isEmpty()) {
+        if (plans.findPlan(minHostCount).isEmpty()) {
             return selectFirstTasks(taskCount);
         }
         List<MigrationTask> rowTasks = selectRowTasks(taskCount);
@@ -166,7 +166,7 @@ final class TaskSelector {
             }
         }
         int hostCount = Math.max(minHostCount, selected.getHostCount());
-        if (!hasLargeGap(hostCount) || effort.computeRemainingWork(state) <= 0) {
+        if (isSettledByShards(hostCount) || !hasLargeGap(hostCount) || effort.computeRemainingWork(state) <= 0) {
             return List.of();
         }
         Forecast forecast = new Forecast(state, round, computeCost(hostCount), bounds.computeBound(hostCount));
@@ -190,6 +190,13 @@ final class TaskSelector {
             tasks.addAll(Collections.nCopies(countMemoryTasks(searchCount), createTask(Method.MEMORY, hostCount)));
         }
         return tasks;
+    }
+
+    /** Annealing hardly improves the plan of an auction, unless it is for memory, which the auction ignores. */
+    private boolean isSettledByShards(int hostCount) {
+        return state.getShardSearch().getIsComplete()
+                && state.getShardSearch().getHostCount() == hostCount
+                && fleet.getRecord().getGoal().getMemoryCost() == 0;
     }
 
     /** Without a cost, memory only breaks ties, which pays once the first dives have settled the moves. */

@@ -12,6 +12,7 @@ import io.roundpack.migration.proto.HostState;
 import io.roundpack.migration.proto.MigrationRecord;
 import io.roundpack.migration.proto.MigrationState;
 import io.roundpack.migration.proto.PlanRecord;
+import io.roundpack.migration.shards.ShardFunction;
 import io.roundpack.model.Placement;
 import io.roundpack.packing.PackingProblem;
 import io.roundpack.packing.node.SeededRandom;
@@ -58,7 +59,11 @@ class MigrationProblemTest {
             List<ByteString> results = new ArrayList<>();
             for (HeuristicTask task : tasks) {
                 long seed = 100L * roundCount + results.size();
-                results.add(problem.runTask(createState(), task.input(), seed, new WorkBudget(task.budget())));
+                WorkBudget budget = new WorkBudget(task.budget());
+                results.add(
+                        task.isStandalone()
+                                ? new ShardFunction().runTask(task.input(), seed, budget)
+                                : problem.runTask(createState(), task.input(), seed, budget));
             }
             content = problem.mergeResults(createState(), results).content();
         }
@@ -168,6 +173,29 @@ class MigrationProblemTest {
         assertThat(phase.roundCount).isEqualTo(1);
         assertThat(phase.parseState().getPlans(0).getMovesCount() - phase.computeBound())
                 .isLessThan(shortenedGap);
+    }
+
+    @Test
+    void largeFleetHasAPlanAfterALostShardAndFewMovesAfterTheNextPass() throws Exception {
+        Phase phase = new Phase(createFleet(5000, 700, 200));
+        List<HeuristicTask> shards = shortenTasks(phase.planRound(2));
+        assertThat(shards).hasSize(2).allMatch(HeuristicTask::isStandalone);
+
+        phase.runRound(shards.subList(0, 1));
+        assertThat(phase.parseState().getPlans(0).getHostCount()).isGreaterThan(phase.incumbent.objective());
+
+        for (List<HeuristicTask> tasks = phase.planRound(2); !tasks.isEmpty(); tasks = phase.planRound(2)) {
+            phase.runRound(shortenTasks(tasks));
+        }
+        PlanRecord plan = phase.parseState().getPlans(0);
+        assertThat(phase.roundCount).isLessThan(6);
+        assertThat(plan.getHostCount()).isLessThanOrEqualTo(phase.incumbent.objective());
+        assertThat(phase.fleet.isFeasible(Ints.toArray(plan.getHostsList()))).isTrue();
+        assertThat(plan.getMovesCount()).isBetween(phase.computeBound(), phase.computeBound() * 3 / 2);
+    }
+
+    private static List<HeuristicTask> shortenTasks(List<HeuristicTask> tasks) {
+        return tasks.stream().map(task -> task.withBudget(task.budget() / 10)).toList();
     }
 
     @Test

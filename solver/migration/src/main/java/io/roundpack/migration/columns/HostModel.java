@@ -20,6 +20,7 @@ public final class HostModel {
     /** Has the capacities of a new host, which no other exceeds. */
     public final PackingNode node;
 
+    final PackedDemands packed;
     final int dimensionCount;
 
     /** Indexed by {@code item * dimensionCount + dimension}. */
@@ -42,6 +43,7 @@ public final class HostModel {
     public HostModel(Fleet fleet) {
         this.fleet = fleet;
         node = ItemNode.createNode(fleet.getInstance());
+        packed = new PackedDemands(fleet.getInstance());
         dimensionCount = node.getDimensionCount();
 
         demands = new long[fleet.getItemCount() * dimensionCount];

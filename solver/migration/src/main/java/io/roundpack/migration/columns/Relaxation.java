@@ -63,7 +63,7 @@ public final class Relaxation {
         Arrays.fill(ceilings, MAX_PRICE);
     }
 
-    private Relaxation(HostModel model, Restrictions restrictions, int[] items, int[] hosts, int hostLimit) {
+    Relaxation(HostModel model, Restrictions restrictions, int[] items, int[] hosts, int hostLimit) {
         this.model = model;
         this.restrictions = restrictions;
         this.items = items;

@@ -1,0 +1,53 @@
+package io.roundpack.migration.shards;
+
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import io.roundpack.migration.columns.Auction;
+import io.roundpack.migration.columns.Draft;
+import io.roundpack.migration.columns.HostModel;
+import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.fleet.MoveBound;
+import io.roundpack.migration.proto.MigrationResult;
+import io.roundpack.migration.proto.ShardResult;
+import io.roundpack.migration.proto.ShardTask;
+import io.roundpack.model.PackingRecords;
+import io.roundpack.packing.node.SeededRandom;
+import io.roundpack.records.packing.ProblemRecord;
+import io.roundpack.search.StandaloneFunction;
+import io.roundpack.search.WorkBudget;
+
+/** Searches one shard for a draft with few moves. It reads nothing but its {@link ShardTask}. */
+public final class ShardFunction implements StandaloneFunction {
+    private static final long SETUP_WORK_PER_DEMAND = 1000;
+
+    @Override
+    public ByteString runTask(ByteString input, long seed, WorkBudget budget) {
+        ShardTask task = PackingRecords.parseMessage(ShardTask.parser(), input);
+        Fleet fleet = new Fleet(PackingRecords.parseMessage(ProblemRecord.parser(), task.getProblem()));
+        budget.chargeFixedWork(SETUP_WORK_PER_DEMAND
+                * fleet.getItemCount()
+                * fleet.getInstance().getDimensionCount());
+        Draft start = new Draft(fleet, Ints.toArray(task.getHostsList()), Ints.toArray(task.getActiveHostsList()));
+        Draft draft = new Auction(new HostModel(fleet), start, new SeededRandom(seed), budget)
+                .findDraft(
+                        new Auction.Pressure(task.getMaxMeanPrice(), task.getReserveCost()),
+                        new MoveBound(fleet).computeBound(fleet.getHosts().countHosts(start.activeHosts)));
+        ShardResult.Builder shard = ShardResult.newBuilder()
+                .addAllItems(task.getFleetItemsList())
+                .addAllDealtHosts(task.getFleetHostsList())
+                .setUnplacedSize(draft.unplacedSize)
+                .setMovedCount(draft.movedCount);
+        for (int host : draft.hostByItem) {
+            shard.addHosts(host == Fleet.NO_HOST ? host : task.getFleetHosts(host));
+        }
+        for (int host : draft.activeHosts) {
+            shard.addActiveHosts(task.getFleetHosts(host));
+        }
+        return MigrationResult.newBuilder()
+                .setTask(task.getTask())
+                .setShard(shard)
+                .setWorkUnits(budget.getUsed())
+                .build()
+                .toByteString();
+    }
+}

@@ -1,0 +1,181 @@
+package io.roundpack.migration.shards;
+
+import com.google.common.math.IntMath;
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import io.roundpack.migration.columns.Draft;
+import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.fleet.Indexes;
+import io.roundpack.migration.proto.MigrationResult;
+import io.roundpack.migration.proto.MigrationTask;
+import io.roundpack.migration.proto.ShardResult;
+import io.roundpack.migration.proto.ShardSearchRecord;
+import io.roundpack.packing.node.SeededRandom;
+import io.roundpack.search.HeuristicTask;
+import io.roundpack.search.Refinement;
+import io.roundpack.search.RoundLimits;
+import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+
+/**
+ * The driver's side of the search from the current placement. It holds a draft on the incumbent's host count. A pass deals
+ * that into shards, each of which one task improves, and the next pass deals it differently and pays more for the items
+ * that are still left out. See journal/move-shards.md.
+ */
+public final class ShardSearch {
+    /** A smaller shard offers an item too few partners, and the tables of a larger one exceed the cache. */
+    private static final int MIN_SHARD_SIZE = 2500;
+
+    private static final int MAX_SHARD_SIZE = 5000;
+    private static final int MAX_ATTEMPT_COUNT = 4;
+
+    private static final long FIRST_WORK_PER_ITEM = 1_500_000;
+    private static final long WORK_PER_ITEM = 1_000_000;
+    private static final int MAX_LAUNCH_FACTOR = 4;
+
+    /** In moves: the limit of the first pass on the mean price of an item, and its growth with each pass. */
+    private static final double FIRST_MAX_MEAN_PRICE = 60;
+
+    private static final double PRICE_GROWTH = 1.5;
+    private static final double FIRST_RESERVE_COST = 10;
+    private static final double RESERVE_COST = 10;
+
+    /** A pass that leaves more than this share of the unplaced size has stalled. */
+    private static final double STALLED_SHARE = 0.9;
+
+    private static final int MAX_STALLED_COUNT = 4;
+    private static final int MAX_PASS_COUNT = 20;
+    private static final int RESERVED_PASS_COUNT = 5;
+
+    private final Fleet fleet;
+    private final ShardSearchRecord record;
+    private final Draft draft;
+
+    public ShardSearch(Fleet fleet, ShardSearchRecord record) {
+        this.fleet = fleet;
+        this.record = record;
+        draft = new Draft(fleet, Ints.toArray(record.getHostsList()), Ints.toArray(record.getActiveHostsList()));
+    }
+
+    /** Starts from the current placement on the ascending {@code activeHosts}, whose objective is {@code hostCount}. */
+    public static ShardSearch startSearch(Fleet fleet, int hostCount, int[] activeHosts) {
+        return new ShardSearch(
+                fleet,
+                writeDraft(
+                        ShardSearchRecord.newBuilder().setHostCount(hostCount), Drafts.keepItems(fleet, activeHosts)));
+    }
+
+    private static ShardSearchRecord writeDraft(ShardSearchRecord.Builder record, Draft draft) {
+        return record.clearHosts()
+                .addAllHosts(Ints.asList(draft.hostByItem))
+                .clearActiveHosts()
+                .addAllActiveHosts(Ints.asList(draft.activeHosts))
+                .build();
+    }
+
+    public ShardSearchRecord getRecord() {
+        return record.getIsFinished()
+                ? record.toBuilder().clearHosts().clearActiveHosts().build()
+                : record;
+    }
+
+    /** Returns the draft with further hosts for the items that it leaves out. */
+    public int[] createPlacement() {
+        return Drafts.completeDraft(fleet, draft);
+    }
+
+    public static Refinement.Reserve estimateReserve(int itemCount, RoundLimits limits) {
+        int shardCount = countShards(itemCount, limits.slotCount());
+        return new Refinement.Reserve(RESERVED_PASS_COUNT, FIRST_WORK_PER_ITEM * itemCount / shardCount, shardCount);
+    }
+
+    private static int countShards(int itemCount, int slotCount) {
+        int waveCount = IntMath.divide(itemCount, MAX_SHARD_SIZE * slotCount, RoundingMode.CEILING);
+        return Ints.constrainToRange(itemCount / MIN_SHARD_SIZE, 1, waveCount * slotCount);
+    }
+
+    /** Returns the tasks of the next pass. Slots that no shard needs repeat the others with their own seeds. */
+    public List<HeuristicTask> planPass(RoundLimits limits) {
+        return planPass(countShards(fleet.getItemCount(), limits.slotCount()), limits);
+    }
+
+    /** As {@link #planPass(RoundLimits)}, with at most {@code shardCount} shards. */
+    public List<HeuristicTask> planPass(int shardCount, RoundLimits limits) {
+        int pass = record.getPassCount();
+        List<Shard> shards = new ShardDealer(fleet, draft, pass == 0, new SeededRandom(pass))
+                .dealShards(shardCount).stream()
+                        .filter(shard -> pass == 0 || hasUnplacedItem(shard))
+                        .toList();
+        int[][] vmsByItem = Indexes.groupIndexes(
+                fleet.getVms().stream().mapToInt(vm -> vm.item).toArray(), fleet.getItemCount());
+        int attemptCount = Ints.constrainToRange(limits.slotCount() / shards.size(), 1, MAX_ATTEMPT_COUNT);
+        List<HeuristicTask> tasks = new ArrayList<>();
+        for (int index = 0; index < shards.size(); index++) {
+            ByteString input = shards.get(index)
+                    .createTask(fleet, vmsByItem, draft)
+                    .setTask(MigrationTask.newBuilder()
+                            .setMethod(MigrationTask.Method.SHARD)
+                            .addHostCounts(record.getHostCount())
+                            .setPartIndex(index)
+                            .setPartCount(shards.size())
+                            .setRound(1))
+                    .setMaxMeanPrice(FIRST_MAX_MEAN_PRICE * StrictMath.pow(PRICE_GROWTH, pass))
+                    .setReserveCost(pass == 0 ? FIRST_RESERVE_COST : RESERVE_COST * (1 + record.getStalledCount()))
+                    .build()
+                    .toByteString();
+            long work = (pass == 0 ? FIRST_WORK_PER_ITEM : WORK_PER_ITEM) * shards.get(index).items.length;
+            long budget = Math.max(work, Math.min(limits.minBudget(), MAX_LAUNCH_FACTOR * work));
+            tasks.addAll(Collections.nCopies(
+                    attemptCount, HeuristicTask.createStandalone("migration_shard", input, budget)));
+        }
+        return tasks;
+    }
+
+    private boolean hasUnplacedItem(Shard shard) {
+        return Arrays.stream(shard.items).anyMatch(item -> draft.hostByItem[item] == Fleet.NO_HOST);
+    }
+
+    /** Returns the search after a pass, of whose tasks any may be missing from {@code results}. */
+    public ShardSearch mergeResults(List<MigrationResult> results) {
+        Map<Integer, ShardResult> bestByShard = new TreeMap<>();
+        for (MigrationResult result : results) {
+            bestByShard.merge(
+                    result.getTask().getPartIndex(),
+                    result.getShard(),
+                    BinaryOperator.minBy(Comparator.comparingDouble(ShardResult::getUnplacedSize)
+                            .thenComparingInt(ShardResult::getMovedCount)));
+        }
+        int[] hostByItem = draft.hostByItem.clone();
+        BitSet activeHosts = new BitSet();
+        Arrays.stream(draft.activeHosts).forEach(activeHosts::set);
+        for (ShardResult shard : bestByShard.values()) {
+            for (int index = 0; index < shard.getItemsCount(); index++) {
+                hostByItem[shard.getItems(index)] = shard.getHosts(index);
+            }
+            shard.getDealtHostsList().forEach(activeHosts::clear);
+            shard.getActiveHostsList().forEach(activeHosts::set);
+        }
+        Draft merged = new Draft(fleet, hostByItem, activeHosts.stream().toArray());
+        int stalledCount = merged.unplacedSize > STALLED_SHARE * draft.unplacedSize ? record.getStalledCount() + 1 : 0;
+        int passCount = record.getPassCount() + 1;
+        return new ShardSearch(
+                fleet,
+                writeDraft(
+                        record.toBuilder()
+                                .setPassCount(passCount)
+                                .setIsComplete(merged.isComplete())
+                                .setStalledCount(stalledCount)
+                                .setIsFinished(merged.isComplete()
+                                        || stalledCount >= MAX_STALLED_COUNT
+                                        || passCount >= MAX_PASS_COUNT),
+                        merged));
+    }
+}
