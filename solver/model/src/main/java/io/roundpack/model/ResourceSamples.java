@@ -38,11 +38,19 @@ public record ResourceSamples(int firstDimension, int endDimension) {
 
     /** Returns the greatest sample of {@code vm}, in the resource's unit. Samples may differ in their scale. */
     public BigDecimal computePeak(Vm vm, List<Resource> dimensions) {
-        return streamDimensions()
-                .mapToObj(dimension -> dimensions
-                        .get(dimension)
-                        .toQuantity(BigInteger.valueOf(vm.demands().get(dimension))))
-                .reduce(BigDecimal.ZERO, BigDecimal::max);
+        BigDecimal peak = BigDecimal.ZERO;
+        long maxDemand = 0;
+        for (int dimension = firstDimension; dimension < endDimension; dimension++) {
+            Resource resource = dimensions.get(dimension);
+            maxDemand = Math.max(maxDemand, vm.demands().get(dimension));
+            // The conversion is costly, so it is made once for each run of samples with one scale.
+            if (dimension + 1 == endDimension
+                    || !dimensions.get(dimension + 1).scale().equals(resource.scale())) {
+                peak = peak.max(resource.toQuantity(BigInteger.valueOf(maxDemand)));
+                maxDemand = 0;
+            }
+        }
+        return peak;
     }
 
     /** Returns the first dimension in which the VMs of {@code workloads}, the clusters of one input, have the greatest total. */

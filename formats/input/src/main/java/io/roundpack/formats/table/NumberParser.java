@@ -6,6 +6,7 @@ import io.roundpack.formats.vms.ContainerLists;
 import io.roundpack.model.InputOptions.DecimalMark;
 import java.math.BigDecimal;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +57,11 @@ public final class NumberParser {
             return DecimalMark.POINT;
         }
         Set<DecimalMark> marks = EnumSet.noneOf(DecimalMark.class);
+        Set<String> seenTexts = new HashSet<>();
         for (Cell cell : cells) {
+            if (isInteger(cell.text()) || !seenTexts.add(cell.text())) {
+                continue;
+            }
             String number = QuantityText.splitQuantity(cell.text()).number();
             if (!isInteger(number)) {
                 boolean fitsPoint = POINT_NOTATION.parseNumber(number) != null;
