@@ -12,7 +12,7 @@ import java.util.List;
 /** One dive that spreads its budget over its steps, and backtracks only near its end. Its result need not beat any incumbent. */
 public final class PacedDive {
     private static final double FIXED_SHARE = 0.12;
-    private static final double MAX_STEP_SIZE = 0.03;
+    private static final double MAX_STEP_SIZE = 0.2;
 
     /** Below {@link #FIXED_SHARE}, so that the late steps, which lose the most, get more work per item. */
     private static final double STEP_BUDGET_SHARE = FIXED_SHARE * 0.85;

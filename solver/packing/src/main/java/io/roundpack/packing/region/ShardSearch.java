@@ -27,7 +27,7 @@ final class ShardSearch {
     private static final long MIN_LP_WORK_PER_TYPE = 60_000;
 
     private static final double LP_BUDGET_SHARE = 0.35;
-    private static final double COLD_STEP_SIZE = 0.25;
+    private static final double COLD_STEP_SIZE = 0.5;
     private static final double WARM_STEP_SIZE = 0.05;
 
     /** The prices of earlier shards count as this many iterations. */
