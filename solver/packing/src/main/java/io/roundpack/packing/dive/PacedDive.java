@@ -20,18 +20,10 @@ public final class PacedDive {
     private static final int MAX_ITERATION_COUNT = 100;
     private static final int BACKTRACKING_ITEM_COUNT = 150;
 
-    /**
-     * The result of a dive.
-     *
-     * @param hosts a feasible placement, in the order in which its hosts were fixed
-     * @param fixedHostCount the hosts that were fixed before the backtracking began. The others have nearly all of the dive's loss
-     * @param estimate the objective of those hosts plus the LP of the other items
-     */
-    public record Result(List<Pattern> hosts, int fixedHostCount, double estimate) {}
-
     private PacedDive() {}
 
-    public static Result findPlacement(
+    /** Returns a feasible placement of {@code root}, in the order in which its hosts were fixed. */
+    public static List<Pattern> findPlacement(
             PackingNode root, WarmStart solution, SeededRandom random, WorkBudget budget) {
         DiveNode node = DiveNode.createRoot(root, solution);
         while (node.residual.countItems() > BACKTRACKING_ITEM_COUNT && !budget.isExhausted()) {
@@ -46,6 +38,6 @@ public final class PacedDive {
         if (node.residual.countItems() > 0) {
             BacktrackingDive.searchPlacement(node, best, random, budget);
         }
-        return new Result(best.getHosts(), node.fixedHosts.size(), node.estimateHostCount());
+        return best.getHosts();
     }
 }

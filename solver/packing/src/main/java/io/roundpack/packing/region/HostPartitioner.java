@@ -85,7 +85,7 @@ final class HostPartitioner {
                 .toList();
         List<List<PricedHost>> shards = new ArrayList<>();
         int count = Math.min(shardCount, hosts.size());
-        int wasteShardCount = Math.min(count, (int) Math.ceil(Math.max(WASTE_SHARD_SHARE, 1.2 * PricedHost.countItems(hosts.stream().filter(host -> host.waste() * PricedHost.PRICE_UNIT >= PricedHost.CARRIED_WASTE).toList()) / instance.getItemCount()) * count));
+        int wasteShardCount = (int) Math.ceil(WASTE_SHARD_SHARE * count);
         int start = 0;
         while (shards.size() < wasteShardCount) {
             List<PricedHost> rest = sorted.subList(start, sorted.size());

@@ -22,8 +22,6 @@ record PricedHost(int type, ImmutableIntArray items, ImmutableIntArray prices, i
 
     static final int UNPRICED = -1;
 
-    static final double CARRIED_WASTE = 8;
-
     /** Prices are far lower, except in an LP that lacks hosts. */
     private static final double MAX_PRICE = 64;
 

@@ -33,7 +33,6 @@ final class ShardSearch {
     /** The prices of earlier shards count as this many iterations. */
     private static final int WARM_ITERATION_COUNT = 90;
 
-    private static final double MIN_CARRIED_GAIN = 0.03;
     private static final int COLUMNS_PER_TYPE = 8;
 
     /** Without an LP, the price of a dimension grows with this power of its total demand. */
@@ -45,7 +44,6 @@ final class ShardSearch {
     private double[] prices;
     private double[] thresholds;
     private double estimate;
-    private int firstCarriedHost = Integer.MAX_VALUE;
 
     /** @param start a feasible placement of {@code root} */
     ShardSearch(PackingNode root, List<Pattern> start, SeededRandom random) {
@@ -59,7 +57,7 @@ final class ShardSearch {
     }
 
     /** @param startPrices by type, or empty */
-    void searchPlacement(double[] startPrices, boolean mayCarry, WorkBudget budget) {
+    void searchPlacement(double[] startPrices, WorkBudget budget) {
         if (node.countItems() >= MIN_LOCAL_SEARCH_PATTERN_SIZE * hosts.size()
                 || budget.getRemaining() < MIN_LP_WORK_PER_TYPE * node.getTypeCount()) {
             runLocalSearch(budget);
@@ -69,16 +67,11 @@ final class ShardSearch {
         WarmStart solution = solveLp(startPrices, budget.createSlice((long) (LP_BUDGET_SHARE * budget.getRemaining())));
         prices = solution.copyPrices();
         thresholds = solution.copyThresholds();
-        PacedDive.Result dive = PacedDive.findPlacement(node, solution, random, budget);
-        int excess = computeObjective(dive.hosts()) - computeObjective(hosts);
-        HostSupply supply = node.getHosts().getSupply();
-        boolean carries = mayCarry && excess > 0 && excess <= supply.getCost(HostSupply.UNLIMITED_TYPE) && dive.estimate() < computeObjective(hosts) - MIN_CARRIED_GAIN * supply.getMeanCost();
-        estimate = computeObjective(hosts);
-        if (excess <= 0 || carries) {
-            hosts = dive.hosts();
-            estimate = dive.estimate();
+        List<Pattern> dived = PacedDive.findPlacement(node, solution, random, budget);
+        if (computeObjective(dived) <= computeObjective(hosts)) {
+            hosts = dived;
         }
-        firstCarriedHost = carries ? dive.fixedHostCount() : hosts.size();
+        estimate = solution.computeObjective(node);
     }
 
     private int computeObjective(List<Pattern> patterns) {
@@ -151,8 +144,8 @@ final class ShardSearch {
         return prices[type];
     }
 
-    double computeWaste(int host) {
-        return Math.max(0, thresholds[hosts.get(host).getHostType()] - sumPrices(hosts.get(host), prices)) + (host >= firstCarriedHost ? PricedHost.CARRIED_WASTE : 0);
+    double computeWaste(Pattern host) {
+        return thresholds[host.getHostType()] - sumPrices(host, prices);
     }
 
     double getEstimate() {

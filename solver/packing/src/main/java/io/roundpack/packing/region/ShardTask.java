@@ -44,7 +44,7 @@ public final class ShardTask {
     private ShardOutput solveShard(SeededRandom random, WorkBudget budget) {
         budget.charge(WORK_PER_DEMAND * instance.getItemCount() * instance.getDimensionCount());
         ShardSearch search = new ShardSearch(types.getNode(), decodePatterns(), random);
-        search.searchPlacement(decodePrices(), input.getMayCarry(), budget);
+        search.searchPlacement(decodePrices(), budget);
         List<Pattern> patterns = search.getHosts();
         int[] hostByItem = types.assignItems(patterns);
         Placement placement =
@@ -110,7 +110,7 @@ public final class ShardTask {
                     ImmutableIntArray.copyOf(items.stream().map(input.getPlacement()::getItems)),
                     ImmutableIntArray.copyOf(
                             items.stream().map(item -> PricedHost.encodePrice(search.getPrice(types.getType(item))))),
-                    PricedHost.encodePrice(search.computeWaste(host))));
+                    PricedHost.encodePrice(search.computeWaste(patterns.get(host)))));
         }
         return hosts;
     }

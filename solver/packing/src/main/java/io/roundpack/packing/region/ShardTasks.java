@@ -28,8 +28,6 @@ import java.util.function.BinaryOperator;
 public final class ShardTasks implements TaskKind {
     public static final String NAME = "shards";
 
-    private static final int CARRY_PERIOD = 2;
-
     private final ProblemRecord record;
     private final Instance instance;
 
@@ -66,7 +64,7 @@ public final class ShardTasks implements TaskKind {
                 HostQuotas.divideHosts(instance.getHostSupply(), hosts, shards);
         for (int index = 0; index < shards.size(); index++) {
             ByteString input = ShardInputs.createInput(record, instance, shards.get(index), quotas.get(index))
-                    .setIndex(index).setMayCarry(unpriced.isEmpty() && context.limits().round() % CARRY_PERIOD != 0 && index > 0)
+                    .setIndex(index)
                     .setRoundWork(round.getBudget())
                     .build()
                     .toByteString();
@@ -79,7 +77,7 @@ public final class ShardTasks implements TaskKind {
     /** Returns the placement of the hints, which has prices, unless the incumbent is better. */
     private List<PricedHost> selectPlacement(SearchState state, SearchHints hints) {
         List<PricedHost> hosts = PricedHost.fromRecord(hints.getRegion().getPlacement());
-        return hosts.isEmpty() || hints.getRegion().getIncumbentObjective() > state.incumbent().objective()
+        return hosts.isEmpty() || computeObjective(hosts) > state.incumbent().objective()
                 ? PricedHost.fromPlacement(PackingRecords.parseMessage(
                         PlacementRecord.parser(), state.incumbent().content()))
                 : hosts;
@@ -99,7 +97,8 @@ public final class ShardTasks implements TaskKind {
             bestOutputs.merge(
                     output.getIndex(),
                     output,
-                    BinaryOperator.minBy(Comparator.comparingInt(ShardOutput::getObjective).thenComparingDouble(ShardOutput::getEstimate)));
+                    BinaryOperator.minBy(Comparator.comparingInt(ShardOutput::getObjective)
+                            .thenComparingDouble(ShardOutput::getEstimate)));
             work += output.getWork();
         }
         List<PricedHost> hosts = new ArrayList<>();
@@ -118,7 +117,7 @@ public final class ShardTasks implements TaskKind {
                         .toByteString());
         SearchHints next = hints.toBuilder()
                 .setStalledWork(hints.getStalledWork() + work)
-                .setRegion(RegionRecord.newBuilder().setIncumbentObjective(Math.min(solution.objective(), state.incumbent().objective()))
+                .setRegion(RegionRecord.newBuilder()
                         .setPlacement(PricedHost.toRecord(hosts))
                         .setElapsedWork(hints.getRegion().getElapsedWork()
                                 + bestOutputs.values().iterator().next().getRoundWork()))
