@@ -169,7 +169,9 @@ final class RoundExecutor {
                 environment.runId(),
                 log.getEpoch(),
                 environment.function().getCodeVersion(),
-                Lists.transform(schedule.tasks(), task -> new Task(task.input(), Duration.ofNanos(task.budget()))),
+                Lists.transform(
+                        schedule.tasks(),
+                        task -> new Task(task.input(), Duration.ofNanos(task.budget()), task.isStandalone())),
                 schedule.sharedInputs(),
                 spec.id().bytes(),
                 timeLimit,

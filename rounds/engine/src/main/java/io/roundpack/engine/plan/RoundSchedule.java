@@ -31,7 +31,8 @@ public record RoundSchedule(
      * @param input a {@link TaskInput}
      * @param inputIndexes ascending indexes into {@link RoundSchedule#inputs}, all of one tree; empty for a heuristic
      */
-    public record ScheduledTask(String kind, ByteString input, long budget, List<Integer> inputIndexes) {}
+    public record ScheduledTask(
+            String kind, ByteString input, long budget, List<Integer> inputIndexes, boolean isStandalone) {}
 
     /** Returns one record for each kind of task, by ascending kind. */
     public List<TaskKindRecord> summarizeTaskKinds(Map<String, Long> workByKind) {

@@ -123,15 +123,7 @@ public final class RoundScheduler {
                 request,
                 inputs,
                 ComputePool.collectInParallel(drafts.stream().map(draft -> encodeTask(draft, shared.id()))),
-                selectSharedInputs(shared, hints));
-    }
-
-    /** A worker fetches all shared inputs before its first task of a job. */
-    private List<Blob> selectSharedInputs(Blob shared, Blob hints) {
-        if (drafts.stream().allMatch(draft -> draft.input().getStandalone())) {
-            return List.of();
-        }
-        return hints.content().isEmpty() ? List.of(spec, shared) : List.of(spec, shared, hints);
+                hints.content().isEmpty() ? List.of(spec, shared) : List.of(spec, shared, hints));
     }
 
     private TaskInput.Builder createInput(long budget) {
@@ -161,7 +153,8 @@ public final class RoundScheduler {
                 draft.kind(),
                 input.build().toByteString(),
                 input.getBudget() + input.getFollowUp().getBudget(),
-                draft.inputIndexes());
+                draft.inputIndexes(),
+                input.getStandalone());
     }
 
     private void scheduleMainTree(int slotCount) {

@@ -11,6 +11,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.roundpack.batch.Attempt;
 import io.roundpack.batch.Job;
 import io.roundpack.batch.JobResult;
+import io.roundpack.batch.Task;
 import io.roundpack.batch.TaskFunction;
 import io.roundpack.batch.TaskOutput;
 import io.roundpack.batch.cluster.master.BatchMaster;
@@ -99,6 +100,37 @@ class NetworkedClusterTest {
                 .isBetween(textBytes, (workerCount - 1) * textBytes);
         assertThat(metrics.get("roundpack.batch.received").functionCounter().count())
                 .isBetween(1.0, textBytes / 2);
+    }
+
+    @Test
+    void aStandaloneTaskFetchesNoSharedInput() throws Exception {
+        Master master = startMaster(ANY_PORT);
+        MeterRegistry metrics = new SimpleMeterRegistry();
+        new BatchMetrics(master.backend()).bindTo(metrics);
+        startWorker(
+                new WordCount() {
+                    @Override
+                    public TaskOutput runTask(ByteString input, BlobReader sharedInputs) {
+                        return new TaskOutput(input, ByteString.EMPTY);
+                    }
+                },
+                master);
+        Job counting = WordCount.createJob(1, 10, TIMEOUT);
+        ByteString input = ByteString.copyFromUtf8("shard");
+
+        JobResult result = master.backend()
+                .runJob(new Job(
+                        counting.owner(),
+                        counting.epoch(),
+                        counting.codeVersion(),
+                        List.of(new Task(input, Duration.ofMillis(1), true)),
+                        counting.sharedInputs(),
+                        ByteString.EMPTY,
+                        TIMEOUT));
+
+        assertThat(result.results()).containsExactly(Optional.of(input));
+        assertThat(metrics.get("roundpack.batch.sent").functionCounter().count())
+                .isLessThan(counting.sharedInputs().get(0).content().size() / 10.0);
     }
 
     @Test

@@ -71,6 +71,8 @@ final class JobAttempts {
                 .setAttemptId(attempt.id)
                 .setJobId(jobId)
                 .setInput(attempt.task.input)
+                .setStandalone(attempt.task.children.isEmpty()
+                        && job.tasks().get(attempt.task.node.index()).isStandalone())
                 .setMaxInlineSummaryBytes(maxInlineSummaryBytes);
         for (TaskState child : attempt.task.children) {
             if (child.hasNonEmptySummary()) {

@@ -29,6 +29,9 @@ import java.util.stream.Stream;
 public record AttemptExecutor(TaskFunction function, Consumer<Blob> summaryCache) {
     /** Returns the blobs that {@link #executeAttempt} requires. */
     public static List<BlobSource> listInputs(OpenJob job, StartAttempt start) {
+        if (start.getStandalone()) {
+            return List.of();
+        }
         return Stream.concat(
                         job.getSharedInputsList().stream(),
                         start.getSummariesList().stream()
