@@ -7,8 +7,10 @@ import io.roundpack.migration.proto.Obstacle;
 import io.roundpack.migration.proto.PlanRecord;
 import io.roundpack.model.FailureRules;
 import io.roundpack.model.HostAssignment;
+import io.roundpack.model.HostSupply;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.packing.rules.ActiveHostSelection;
+import io.roundpack.packing.rules.ExhaustiveSearch;
 import io.roundpack.packing.rules.GreedyCompletion;
 import io.roundpack.packing.rules.RuleModel;
 import io.roundpack.packing.rules.RuleRepair;
@@ -72,6 +74,21 @@ final class RuleGate {
                         orderMoves(assignment, budget);
                     }
                 });
+    }
+
+    /** A tiny fleet can afford to try its placements on the hosts of the incumbent, and on more while that saves moves. */
+    void searchExhaustively(WorkBudget budget) {
+        int step = model.getInstance().getHostSupply().getCost(HostSupply.UNLIMITED_TYPE);
+        for (int objective = incumbentObjective; !budget.isExhausted(); objective += step) {
+            Optional<HostAssignment> best = ExhaustiveSearch.findAssignment(
+                    model, objective, random, budget.createSlice(budget.getRemaining() / 2));
+            best.ifPresent(assignment -> orderMoves(assignment, budget));
+            if (best.isEmpty()
+                    || fleet.countMovedVms(best.get().copyHosts()) == 0
+                    || objective / step >= getRules().countExistingHosts()) {
+                return;
+            }
+        }
     }
 
     /** While the plan to deliver has an obstacle or too many moves or hosts, repairs the current placement on other host counts. */
@@ -175,12 +192,13 @@ final class RuleGate {
             Optional<HostAssignment> valid = Arrays.equals(finalHosts, hostByItem)
                     ? Optional.of(assignment)
                     : RuleRepair.repairAssignment(
-                            model,
-                            new HostAssignment(finalHosts, assignment.copyRestartHosts()),
-                            assignment.listActiveHosts(getRules()),
-                            new RuleRepair.Weights(0, 1),
-                            random,
-                            new WorkBudget(0));
+                                    model,
+                                    new HostAssignment(finalHosts, assignment.copyRestartHosts()),
+                                    assignment.listActiveHosts(getRules()),
+                                    new RuleRepair.Weights(0, 1),
+                                    random,
+                                    new WorkBudget(0))
+                            .filter(repaired -> Arrays.equals(repaired.copyHosts(), finalHosts));
             valid.ifPresent(present -> addPlan(plan.toBuilder(), present));
             hasPlan |= valid.isPresent();
         }

@@ -182,6 +182,7 @@ final class RuleMigration implements MigrationPhase {
 
     /** The plan that the relaxation would deliver gets two thirds of the work. */
     private static void repairPlans(RuleGate gate, PlanSet relaxedPlans, WorkBudget budget) {
+        gate.searchExhaustively(budget.createSlice(budget.getRemaining() / 2));
         List<PlanRecord> others = new ArrayList<>(relaxedPlans.listAllPlans());
         if (!others.isEmpty()) {
             others.remove(relaxedPlans.selectPlan());

@@ -101,9 +101,14 @@ public final class RuleRepair {
             int offset = random.nextInt(layout.hosts.size());
             for (int index = 0; index < layout.hosts.size() && reservationCount < MAX_RESERVATION_COUNT; index++) {
                 ActiveHost failed = layout.hosts.get((offset + index) % layout.hosts.size());
-                if (planner.planRestart(failed, RESTART_ATTEMPT_COUNT) != RestartPlanner.NO_ITEM) {
+                int item = planner.planRestart(failed, RESTART_ATTEMPT_COUNT);
+                if (item != RestartPlanner.NO_ITEM) {
                     reservationCount++;
                     if (!planner.reserveCapacity(failed, preferredHost)) {
+                        // No reserve helps if each host that accepts the item holds a member of its groups.
+                        if (!budget.isExhausted()) {
+                            search.displaceItem(item);
+                        }
                         return false;
                     }
                 }

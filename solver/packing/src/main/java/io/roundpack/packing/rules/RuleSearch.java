@@ -18,6 +18,7 @@ final class RuleSearch {
     private static final double MIN_ATTEMPT_WORK = 1_000_000;
     private static final double ATTEMPT_GROWTH = 1.3;
     private static final double DOMAIN_SHARE = 0.3;
+    private static final int EXHAUSTIVE_PERIOD = 4;
     private static final int MAX_EXCHANGE_COUNT = 3;
 
     private final RuleModel model;
@@ -69,6 +70,10 @@ final class RuleSearch {
             Optional<HostAssignment> repaired = attempt % 2 == 0
                     ? repairRelaxed(relaxed, maxObjective, attempt, slice)
                     : emptyHosts(maxObjective, slice);
+            if (repaired.isEmpty() && attempt % EXHAUSTIVE_PERIOD == 1) {
+                repaired = ExhaustiveSearch.findAssignment(
+                        model, objective - 1, random, budget.createSlice((long) attemptWork));
+            }
             int startObjective = objective;
             repaired.ifPresent(this::offerAssignment);
             if (objective < startObjective) {

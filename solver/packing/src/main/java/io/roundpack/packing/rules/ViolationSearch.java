@@ -142,6 +142,24 @@ final class ViolationSearch {
         return true;
     }
 
+    /** Moves {@code item} or another member of its groups to a random host that accepts it, whatever that violates. */
+    void displaceItem(int item) {
+        int[] groups = model.groupsByItem[item];
+        int[] members =
+                groups.length == 0 ? new int[] {item} : model.itemsByGroup[groups[random.nextInt(groups.length)]];
+        int member = members[random.nextInt(members.length)];
+        List<ActiveHost> targets = layout.hosts.stream()
+                .filter(host -> model.acceptsItem(host.type, member))
+                .toList();
+        if (!model.isPinned(member)) {
+            int target = targets.get(random.nextInt(targets.size())).index;
+            subsetsByHost.set(layout.hostByItem[member], List.of());
+            subsetsByHost.set(target, List.of());
+            layout.moveItem(member, target);
+        }
+        work += 10L * layout.hosts.size();
+    }
+
     private void chargeWork(WorkBudget budget) {
         budget.charge(work);
         work = 0;

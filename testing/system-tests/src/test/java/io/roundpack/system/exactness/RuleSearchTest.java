@@ -68,7 +68,7 @@ class RuleSearchTest {
             foundCount += last.incumbentObjective() == optimum ? 1 : 0;
             provenCount += last.isOptimal() ? 1 : 0;
         }
-        assertThat(foundCount).isGreaterThanOrEqualTo(trialCount * 97 / 100);
+        assertThat(foundCount).isEqualTo(trialCount);
         assertThat(provenCount).isGreaterThan(trialCount * 2 / 3);
     }
 }
