@@ -1,15 +1,11 @@
 package io.roundpack.cli.node;
 
-import com.google.common.net.HostAndPort;
 import io.roundpack.api.Backend;
 import io.roundpack.cli.ClusterOptions;
 import io.roundpack.cli.Console;
 import io.roundpack.model.BadInputException;
-import io.roundpack.rpc.Credentials;
-import io.roundpack.service.client.ClusterClient;
 import io.roundpack.store.replicated.BackupFile;
 import io.roundpack.store.replicated.BackupReport;
-import io.roundpack.store.replicated.NotLeaderException;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -60,23 +56,10 @@ final class ClusterBackupCommand implements Callable<Integer> {
     }
 
     private BackupReport downloadBackup(Backend.Cluster cluster) throws IOException {
-        Credentials credentials = Credentials.readFiles(cluster.credentialsDirectory());
-        try (ClusterClient client = cluster.openClient()) {
-            for (int attemptCount = 1; ; attemptCount++) {
-                // Returns once there is a leader, and otherwise fails with the cause.
-                var unused = client.getLeaderStatus(client.createDeadline());
-                try {
-                    HostAndPort leader = client.getSnapshot()
-                            .findLeader()
-                            .orElseThrow(() -> new NotLeaderException("The cluster has lost its leader"));
-                    return BackupFile.downloadBackup(leader, credentials, file);
-                } catch (NotLeaderException e) {
-                    if (attemptCount == MAX_ATTEMPT_COUNT) {
-                        throw e;
-                    }
-                    Console.printWarning(e.getMessage() + ". Starting again.");
-                }
-            }
-        }
+        return LeaderCalls.callLeader(
+                cluster,
+                MAX_ATTEMPT_COUNT,
+                failure -> Console.printWarning(failure + ". Starting again."),
+                (leader, credentials) -> BackupFile.downloadBackup(leader, credentials, file));
     }
 }

@@ -8,10 +8,12 @@ import picocli.CommandLine.ExitCode;
 
 @Command(
         name = "cluster",
-        description = "Start or stop a cluster on this machine, or show, back up or restore any cluster.",
+        description = "Start or stop a cluster on this machine, or show, resize, back up or restore any cluster.",
         subcommands = {
             ClusterStartCommand.class,
             ClusterStatusCommand.class,
+            ClusterAddMasterCommand.class,
+            ClusterRemoveMasterCommand.class,
             ClusterBackupCommand.class,
             ClusterRestoreCommand.class
         },

@@ -1,5 +1,7 @@
 package io.roundpack.cli.node;
 
+import static com.google.common.collect.ImmutableMap.toImmutableMap;
+
 import com.google.common.net.HostAndPort;
 import io.roundpack.cli.Console;
 import io.roundpack.cli.StateHome;
@@ -79,12 +81,13 @@ final class ClusterRestoreCommand implements Callable<Integer> {
             throw new BadInputException(StateHome.getClusterDirectory() + " holds a cluster. Stop it and rename that"
                     + " directory, set ROUNDPACK_HOME to another directory, or pass --data.");
         }
-        BackupReport report =
-                restoreBackup(StateHome.getClusterDirectory().resolve(ClusterStartCommand.MASTER_PREFIX + 0));
+        BackupReport report = restoreBackup(StateHome.getClusterDirectory().resolve(StateHome.getInitialMasterName(0)));
         HostAndPort address = StateHome.DEFAULT_ADDRESS;
         StateHome.writeLocalMasters(IntStream.range(0, report.masterCount())
-                .mapToObj(index -> HostAndPort.fromParts(address.getHost(), address.getPort() + index))
-                .toList());
+                .boxed()
+                .collect(toImmutableMap(
+                        StateHome::getInitialMasterName,
+                        index -> HostAndPort.fromParts(address.getHost(), address.getPort() + index))));
         Console.printLine("To start it: " + Console.formatCommand("cluster", "start"));
     }
 

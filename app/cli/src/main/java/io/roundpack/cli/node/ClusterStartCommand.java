@@ -16,16 +16,15 @@ import io.roundpack.service.client.ClusterSnapshot;
 import io.roundpack.service.proto.WorkerGroup;
 import io.roundpack.store.replicated.Quorum;
 import java.io.IOException;
-import java.net.BindException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -45,10 +44,7 @@ final class ClusterStartCommand implements Callable<Integer> {
     /** The slots of a process share its compiled code and cached inputs. */
     private static final int MAX_SLOTS_PER_PROCESS = 8;
 
-    private static final int MAX_PORT = 65_535;
-    static final String MASTER_PREFIX = "master-";
-
-    @Option(names = "--masters", paramLabel = "1|3|5", description = "Fixed when the cluster is created. Default: 1.")
+    @Option(names = "--masters", paramLabel = "1|3|5", description = "For a new cluster. Default: 1.")
     private @Nullable Integer masterCount;
 
     @Option(
@@ -118,55 +114,56 @@ final class ClusterStartCommand implements Callable<Integer> {
             throw new BadInputException(
                     "--workers (" + workerCount + ") must be between 0 and " + SolveOptions.MAX_WORKER_COUNT + ".");
         }
-        if (firstPort != null && (firstPort < 1 || firstPort > MAX_PORT)) {
-            throw new BadInputException("--port (" + firstPort + ") must be between 1 and " + MAX_PORT + ".");
+        if (firstPort != null && (firstPort < 1 || firstPort > LocalMasters.MAX_PORT)) {
+            throw new BadInputException(
+                    "--port (" + firstPort + ") must be between 1 and " + LocalMasters.MAX_PORT + ".");
         }
         validateMasterCount(masterCount);
         int storedCount = StateHome.readLocalMasters().size();
         if (masterCount != null && masterCount != storedCount && Files.exists(StateHome.getMastersFile())) {
             throw new BadInputException("--masters (" + masterCount + ") differs from the " + storedCount
                     + " of the cluster in " + StateHome.getClusterDirectory()
-                    + ". Set ROUNDPACK_HOME to another directory. To take the runs along, use cluster backup, and cluster"
-                    + " restore with --masters.");
+                    + ". Start it without --masters and use cluster add-master or cluster remove-master, or set"
+                    + " ROUNDPACK_HOME to another directory.");
         }
     }
 
     /** Keeps the previous ports if they are free, because output directories name them. */
     private List<HostAndPort> assignAddresses() throws IOException {
-        List<HostAndPort> previous = StateHome.readLocalMasters();
-        List<HostAndPort> masters = new ArrayList<>();
-        for (int port = firstPort == null ? previous.get(0).getPort() : firstPort;
-                masters.size() < (masterCount == null ? previous.size() : masterCount);
-                port++) {
-            if (port > MAX_PORT) {
-                throw new BadInputException("Too few ports are free up to " + MAX_PORT + ". Give a lower --port.");
-            }
-            HostAndPort address = HostAndPort.fromParts(StateHome.DEFAULT_ADDRESS.getHost(), port);
-            try (ServerSocket unused = new ServerSocket(port, 1, InetAddress.getByName(address.getHost()))) {
-                masters.add(address);
-            } catch (BindException e) {
-                // The port is in use, so the next one is tried.
-            }
+        Map<String, HostAndPort> previous = StateHome.readLocalMasterNodes();
+        List<String> names = masterCount == null || masterCount == previous.size()
+                ? List.copyOf(previous.keySet())
+                : IntStream.range(0, masterCount)
+                        .mapToObj(StateHome::getInitialMasterName)
+                        .toList();
+        Map<String, HostAndPort> addressByName = new LinkedHashMap<>();
+        int port = firstPort == null ? 0 : firstPort;
+        for (String name : names) {
+            HostAndPort previousAddress = firstPort == null ? previous.get(name) : null;
+            HostAndPort address = LocalMasters.findFreeAddress(
+                    previousAddress == null ? port : previousAddress.getPort(), addressByName.values());
+            addressByName.put(name, address);
+            port = address.getPort() + 1;
         }
-        StateHome.writeLocalMasters(masters);
-        return masters;
+        StateHome.writeLocalMasters(addressByName);
+        return List.copyOf(addressByName.values());
     }
 
     private void startMissingNodes(NodeProcesses processes, Backend.Cluster cluster, Map<String, ProcessHandle> nodes)
             throws IOException {
         List<String> clusterArguments =
                 List.of("--cluster=" + cluster.formatMasters(), "--credentials=" + cluster.credentialsDirectory());
-        for (int index = 0; index < cluster.masters().size(); index++) {
-            String name = MASTER_PREFIX + index;
-            List<String> arguments = new ArrayList<>(List.of(
-                    "master",
-                    "--create-cluster",
-                    "--data=" + name,
-                    "--address=" + cluster.masters().get(index)));
-            arguments.addAll(clusterArguments);
-            arguments.addAll(getSchedulerArguments());
-            if (!nodes.containsKey(name)) {
-                nodes.put(name, processes.startNode(name, List.of(), arguments));
+        List<String> masterOptions = new ArrayList<>(getSchedulerArguments());
+        if (Quorum.isSupported(cluster.masters().size())) {
+            masterOptions.add("--create-cluster");
+        }
+        for (Map.Entry<String, HostAndPort> master :
+                StateHome.readLocalMasterNodes().entrySet()) {
+            if (!nodes.containsKey(master.getKey())) {
+                nodes.put(
+                        master.getKey(),
+                        LocalMasters.startMaster(
+                                processes, master.getKey(), master.getValue(), cluster, masterOptions));
             }
         }
         long totalHeapBytes = MachineCapacity.getTotalHeapBytes();
@@ -205,7 +202,7 @@ final class ClusterStartCommand implements Callable<Integer> {
             List<String> exitedNames = listExitedNodes(nodes);
             if (2
                             * exitedNames.stream()
-                                    .filter(name -> name.startsWith(MASTER_PREFIX))
+                                    .filter(name -> name.startsWith(StateHome.MASTER_PREFIX))
                                     .count()
                     >= snapshot.masters().size()) {
                 throw new IOException(describeExits(processes, exitedNames));

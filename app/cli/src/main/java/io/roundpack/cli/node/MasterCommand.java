@@ -53,7 +53,8 @@ public final class MasterCommand implements Callable<Integer> {
             paramLabel = "HOST:PORT",
             split = ",",
             description =
-                    "All " + Quorum.MASTER_COUNTS_TEXT + " masters, in the same order on each. Default: only this one.")
+                    "All masters, in the same order on each. A master that it does not name waits for `cluster add-master`."
+                            + " Default: only this one.")
     private @Nullable List<HostAndPort> masters;
 
     @Option(
@@ -150,9 +151,6 @@ public final class MasterCommand implements Callable<Integer> {
 
     private ReplicaOptions createReplicaOptions() {
         List<HostAndPort> addresses = masters == null ? List.of(address) : masters;
-        if (!addresses.contains(address)) {
-            throw new BadInputException("--address (" + address + ") must be one of --cluster (" + addresses + ").");
-        }
         StartMode mode = StartMode.JOIN;
         if (trustDisk) {
             mode = StartMode.TRUST_DISK;
@@ -161,10 +159,17 @@ public final class MasterCommand implements Callable<Integer> {
         }
         Path directory = Objects.requireNonNullElse(
                 dataDirectory, StateHome.getDirectory().resolve("master"));
+        ReplicaOptions options;
         try {
-            return new ReplicaOptions(directory, addresses, addresses.indexOf(address), mode);
+            options = new ReplicaOptions(directory, addresses, address, mode, ReplicaOptions.DEFAULT_RESERVED_BYTES);
         } catch (IllegalArgumentException e) {
             throw new BadInputException("--cluster: " + e.getMessage(), e);
         }
+        if (mode == StartMode.CREATE && !options.canCreateCluster() && !options.hasLog()) {
+            throw new BadInputException("For a new cluster, --cluster (" + addresses + ") must hold "
+                    + Quorum.MASTER_COUNTS_TEXT + " addresses, and --address (" + address
+                    + ") must be one of them. To join a running cluster, omit --create-cluster.");
+        }
+        return options;
     }
 }

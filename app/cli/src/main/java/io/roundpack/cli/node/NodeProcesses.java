@@ -1,6 +1,8 @@
 package io.roundpack.cli.node;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Maps;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.roundpack.cli.Main;
 import io.roundpack.output.DirectoryLock;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * The background processes of the cluster in one directory, which stays locked while this object is open. Each names
@@ -66,10 +69,17 @@ final class NodeProcesses implements Closeable {
 
     /** Stops all nodes and returns their number. */
     int stopNodes() throws InterruptedException {
-        Map<String, ProcessHandle> nodes = findNodes();
+        return stopNodes(name -> true);
+    }
+
+    @CanIgnoreReturnValue
+    int stopNodes(Predicate<String> isSelected) throws InterruptedException {
+        Map<String, ProcessHandle> nodes = Maps.filterKeys(findNodes(), isSelected::test);
         nodes.values().forEach(ProcessHandle::destroy);
         long startNanos = System.nanoTime();
-        for (Map<String, ProcessHandle> remaining = nodes; !remaining.isEmpty(); remaining = findNodes()) {
+        for (Map<String, ProcessHandle> remaining = nodes;
+                !remaining.isEmpty();
+                remaining = Maps.filterKeys(findNodes(), isSelected::test)) {
             if (System.nanoTime() - startNanos > STOP_TIMEOUT.toNanos()) {
                 remaining.values().forEach(ProcessHandle::destroyForcibly);
             }
@@ -88,7 +98,7 @@ final class NodeProcesses implements Closeable {
     }
 
     /** {@link ProcessHandle.Info#arguments} omits long command lines. */
-    private static List<String> readArguments(ProcessHandle process) {
+    static List<String> readArguments(ProcessHandle process) {
         try {
             return Splitter.on('\0').splitToList(Files.readString(Path.of("/proc/" + process.pid() + "/cmdline")));
         } catch (IOException e) {

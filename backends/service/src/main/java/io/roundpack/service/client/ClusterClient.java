@@ -41,6 +41,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -78,7 +79,7 @@ public final class ClusterClient implements AutoCloseable {
     /** Asks every master, concurrently. Adopts the addresses that a master reports if more of those respond. */
     public ClusterSnapshot getSnapshot(Duration responseTimeout) {
         Map<HostAndPort, MasterStatus> masters = requestStatuses(getMasters(), responseTimeout);
-        if (!masters.keySet().containsAll(getMasters())) {
+        if (!masters.keySet().equals(Set.copyOf(getMasters()))) {
             return getSnapshot(responseTimeout);
         }
         for (List<HostAndPort> reported : connection.monitor.listOtherMasterLists()) {

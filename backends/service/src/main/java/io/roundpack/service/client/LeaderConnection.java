@@ -154,6 +154,9 @@ final class LeaderConnection implements AutoCloseable {
         if (!LeaderMonitor.isTimeout(failure)) {
             lastAttemptFailed = true;
         }
+        if (Status.fromThrowable(failure).getCode() == Status.Code.UNAVAILABLE) {
+            monitor.expireLeaderProbe();
+        }
         Duration delay = Backoff.computeDelay(failureCount, ThreadLocalRandom.current());
         if (isFinal(failure)
                 || LeaderMonitor.isCertificateFailure(failure)

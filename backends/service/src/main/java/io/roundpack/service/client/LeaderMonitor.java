@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.base.Throwables;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.FutureCallback;
 import com.google.common.util.concurrent.Futures;
@@ -49,6 +51,10 @@ final class LeaderMonitor {
     /** Guards {@link #userCount} too. */
     private static final Map<Key, LeaderMonitor> MONITORS = new HashMap<>();
 
+    /** The changed lists of closed monitors, so that a later client of this process finds a cluster whose masters have moved. */
+    private static final Cache<Key, List<HostAndPort>> LAST_MASTERS =
+            CacheBuilder.newBuilder().maximumSize(64).build();
+
     private record Key(List<HostAndPort> masters, String token, Optional<?> tlsIdentity) {}
 
     /** @param calls is cancelled when another master takes over */
@@ -69,6 +75,10 @@ final class LeaderMonitor {
 
     private int userCount;
     private List<HostAndPort> masters;
+    /** Negative while {@link #masters} is from an earlier monitor. */
+    private long masterListVersion;
+
+    private boolean hasChangedMasters;
     private @Nullable Leader leader;
     private boolean hasFoundLeader;
     private SettableFuture<Leader> nextLeader = SettableFuture.create();
@@ -79,7 +89,10 @@ final class LeaderMonitor {
     private LeaderMonitor(Key key, Credentials credentials) {
         this.key = key;
         this.credentials = credentials;
-        masters = key.masters();
+        List<HostAndPort> lastMasters = LAST_MASTERS.getIfPresent(key);
+        hasChangedMasters = lastMasters != null;
+        masters = lastMasters == null ? key.masters() : lastMasters;
+        masterListVersion = hasChangedMasters ? -1 : 0;
     }
 
     /** Returns the monitor of the cluster, which the caller must release once with {@link #releaseMonitor}. */
@@ -134,6 +147,11 @@ final class LeaderMonitor {
         return leader == null ? Futures.nonCancellationPropagating(nextLeader) : Futures.immediateFuture(leader);
     }
 
+    /** Probes the leader at the next tick, since a call has failed that it may have refused as a follower. */
+    synchronized void expireLeaderProbe() {
+        nextProbeTime = Deadline.after(0, MILLISECONDS);
+    }
+
     synchronized boolean isLeaderResponsive() {
         return leader != null && !silenceStart.isExpired();
     }
@@ -183,7 +201,18 @@ final class LeaderMonitor {
         List<HostAndPort> reported = status.getMasterAddressesList().stream()
                 .map(HostAndPort::fromString)
                 .toList();
-        if (reported.size() > masters.size()) {
+        long version = status.getMasterListVersion();
+        // A cluster that is restored from a backup starts at version 0 again.
+        if (version > masterListVersion
+                || (version < masterListVersion && status.getRole().equals(ClusterSnapshot.LEADER_ROLE))) {
+            masterListVersion = version;
+            hasChangedMasters = true;
+            masters = reported.size() == 1 && ClusterSnapshot.hasJoined(status) ? List.of(master) : reported;
+            reportedLists.clear();
+            LAST_MASTERS.put(key, masters);
+        } else if (version < masterListVersion) {
+            return status;
+        } else if (reported.size() > masters.size()) {
             masters = reported;
         }
         // A single master has just responded, and its own address may be a loopback address of another machine.
@@ -196,6 +225,10 @@ final class LeaderMonitor {
     private Set<HostAndPort> listCandidates() {
         Set<HostAndPort> candidates = new LinkedHashSet<>(masters);
         reportedLists.values().forEach(candidates::addAll);
+        if (hasChangedMasters) {
+            // They may be aliases, without which this process cannot reach the masters.
+            candidates.addAll(key.masters());
+        }
         return candidates;
     }
 
@@ -262,6 +295,7 @@ final class LeaderMonitor {
         }
         if (leader != null && leader.address().equals(master) && !isTimeout(failure)) {
             forgetLeader(String.valueOf(failure.getMessage()));
+            probeMasters();
         }
         if (failures.keySet().containsAll(listCandidates())) {
             masters.stream()

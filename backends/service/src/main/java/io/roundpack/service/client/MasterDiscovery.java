@@ -1,8 +1,10 @@
 package io.roundpack.service.client;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.net.HostAndPort;
+import io.grpc.Deadline;
 import io.roundpack.batch.cluster.worker.Worker;
 import io.roundpack.rpc.Credentials;
 import io.roundpack.rpc.DaemonThreads;
@@ -13,10 +15,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Gives a worker the addresses that it lacks. It asks the masters until one has responded, and later only while the worker
- * lacks a session with one.
+ * lacks a session with one, or after one has announced a change.
  */
 public final class MasterDiscovery implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(MasterDiscovery.class);
+    private static final long TICK_MILLIS = 100;
     private static final long INITIAL_DELAY_SECONDS = 2;
     private static final long INTERVAL_SECONDS = 5;
 
@@ -29,16 +32,22 @@ public final class MasterDiscovery implements AutoCloseable {
     /** Until then, {@code masters} may be a part of a larger cluster. */
     private boolean hasResponse;
 
+    private long masterChangeCount;
+    private Deadline nextRequestTime = Deadline.after(INITIAL_DELAY_SECONDS, SECONDS);
+
     public MasterDiscovery(Worker worker, List<HostAndPort> masters, Credentials credentials) {
         this.worker = worker;
         this.masters = masters;
         this.credentials = credentials;
-        var unused =
-                timer.scheduleWithFixedDelay(this::updateMasters, INITIAL_DELAY_SECONDS, INTERVAL_SECONDS, SECONDS);
+        var unused = timer.scheduleWithFixedDelay(this::updateMasters, TICK_MILLIS, TICK_MILLIS, MILLISECONDS);
     }
 
     private void updateMasters() {
-        if (hasResponse && worker.isConnectedToAllMasters()) {
+        long changeCount = worker.getMasterChangeCount();
+        if (changeCount != masterChangeCount) {
+            masterChangeCount = changeCount;
+            hasResponse = false;
+        } else if (!nextRequestTime.isExpired() || (hasResponse && worker.isConnectedToAllMasters())) {
             return;
         }
         try (ClusterClient client = new ClusterClient(masters, credentials, ClusterClient.DEFAULT_TIMEOUT)) {
@@ -55,6 +64,7 @@ public final class MasterDiscovery implements AutoCloseable {
             // An exception would cancel the periodic task.
             LOGGER.warn("Cannot ask the masters for their addresses", e);
         }
+        nextRequestTime = Deadline.after(INTERVAL_SECONDS, SECONDS);
     }
 
     @Override

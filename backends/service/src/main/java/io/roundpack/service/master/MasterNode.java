@@ -1,6 +1,7 @@
 package io.roundpack.service.master;
 
 import com.google.common.base.Ticker;
+import com.google.common.hash.Hashing;
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import io.grpc.BindableService;
@@ -16,6 +17,7 @@ import io.roundpack.rpc.InboundBudget;
 import io.roundpack.rpc.Rpc;
 import io.roundpack.service.proto.RunServiceGrpc;
 import io.roundpack.store.CrashPoints;
+import io.roundpack.store.replicated.MasterList;
 import io.roundpack.store.replicated.Replica;
 import io.roundpack.store.replicated.ReplicaOptions;
 import io.roundpack.store.replicated.RunCatalog;
@@ -32,6 +34,8 @@ import java.util.concurrent.TimeUnit;
 public final class MasterNode implements Closeable {
     /** Most of them wait for commits, which the store writes in groups. */
     private static final int DRIVER_THREAD_COUNT = 128;
+
+    private static final long ANNOUNCEMENT_INTERVAL_MILLIS = 200;
 
     private final Closer resources;
 
@@ -77,7 +81,7 @@ public final class MasterNode implements Closeable {
                     resources.register(new HeapAccounts()),
                     Ticker.systemTicker(),
                     (delay, action) -> {
-                        var unused = driverThreads.schedule(action, delay.toNanos(), TimeUnit.NANOSECONDS);
+                        var unusedFuture = driverThreads.schedule(action, delay.toNanos(), TimeUnit.NANOSECONDS);
                     },
                     new Random());
             RunSupervisor supervisor = new RunSupervisor(context, catalog, watches, options.runs());
@@ -86,6 +90,7 @@ public final class MasterNode implements Closeable {
             List<BindableService> services = new ArrayList<>(batchMaster.getServices());
             services.add(replica.getService());
             services.add(replica.getBackupService());
+            services.add(replica.getMemberAdminService());
             services.add(new RunService(
                     supervisor,
                     new RunQueries(catalog, function, supervisor, watches),
@@ -109,6 +114,14 @@ public final class MasterNode implements Closeable {
             resources.register(server::shutdownNow);
             resources.register(supervisor);
             replica.start(supervisor);
+            resources.register(replica::transferLeadership);
+            ScheduledExecutorService announcer = DaemonThreads.createPool("master-announcer", 1);
+            resources.register(announcer::shutdownNow);
+            var unused = announcer.scheduleWithFixedDelay(
+                    () -> announceMasters(replica, batchMaster),
+                    0,
+                    ANNOUNCEMENT_INTERVAL_MILLIS,
+                    TimeUnit.MILLISECONDS);
             return new MasterNode(resources);
         } catch (IOException | RuntimeException e) {
             resources.close();
@@ -116,7 +129,16 @@ public final class MasterNode implements Closeable {
         }
     }
 
-    /** Stops the master. Its open runs continue on the next leader, or after its restart. */
+    private static void announceMasters(Replica replica, BatchMaster batchMaster) {
+        MasterList masters = replica.getMasterList();
+        if (masters.version() > 0) {
+            batchMaster.announceMasters(Hashing.sha256()
+                    .hashUnencodedChars(masters.addresses().toString())
+                    .asLong());
+        }
+    }
+
+    /** Stops the master, after handing over its leadership. Its open runs continue on the next leader, or after its restart. */
     @Override
     public void close() throws IOException {
         resources.close();

@@ -9,6 +9,7 @@ import io.roundpack.batch.cluster.scheduler.ClusterStatus.WorkerStatus;
 import io.roundpack.service.proto.LeaderStatus;
 import io.roundpack.service.proto.MasterStatus;
 import io.roundpack.service.proto.WorkerGroup;
+import io.roundpack.store.replicated.MasterList;
 import io.roundpack.store.replicated.Replica;
 import io.roundpack.store.replicated.ReplicaStatus;
 import java.time.Duration;
@@ -49,6 +50,7 @@ record StatusReporter(
 
     MasterStatus getMasterStatus() {
         ReplicaStatus replicaStatus = replica.getStatus();
+        MasterList masters = replica.getMasterList();
         return MasterStatus.newBuilder()
                 .setCodeVersion(codeVersion)
                 .setRole(Ascii.toLowerCase(replicaStatus.role().name()))
@@ -58,7 +60,8 @@ record StatusReporter(
                 .setFetchedPackCount(replicaStatus.fetchedPackCount())
                 .setDiskFreeBytes(replicaStatus.freeBytes())
                 .setDiskFull(replicaStatus.diskFull())
-                .addAllMasterAddresses(Lists.transform(options.replica().masterAddresses(), HostAndPort::toString))
+                .addAllMasterAddresses(Lists.transform(masters.addresses(), HostAndPort::toString))
+                .setMasterListVersion(masters.version())
                 .setActiveRunCount(supervisor.countActiveRuns())
                 .setQueuedRunCount(supervisor.countQueuedRuns())
                 .addAllWorkerGroups(workerGroups.get())

@@ -16,12 +16,12 @@ import java.util.Optional;
 final class BackupService extends BackupGrpc.BackupImplBase {
     private final CatalogLog log;
     private final PackFetcher fetcher;
-    private final int masterCount;
+    private final Members members;
 
-    BackupService(CatalogLog log, PackFetcher fetcher, int masterCount) {
+    BackupService(CatalogLog log, PackFetcher fetcher, Members members) {
         this.log = log;
         this.fetcher = fetcher;
-        this.masterCount = masterCount;
+        this.members = members;
     }
 
     @Override
@@ -53,7 +53,8 @@ final class BackupService extends BackupGrpc.BackupImplBase {
                 BackupRecord.newBuilder()
                         .setSummary(BackupRecord.Summary.newBuilder()
                                 .setCatalog(remainder)
-                                .setMasterCount(masterCount)));
+                                .setMasterCount(
+                                        members.get().list().getOldVoters().size())));
     }
 
     /** Returns whether it has sent every pack of {@code run}. */

@@ -7,11 +7,12 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.roundpack.store.replicated.proto.Command;
 import io.roundpack.store.replicated.proto.RunHeader;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -27,21 +28,20 @@ final class CatalogLog {
     private static final int RUN_COUNTER_BITS = 32;
 
     private final RaftSupervisor supervisor;
-    private final Quorum quorum;
+    private final Members members;
     private final Batcher<Command, CatalogState.Outcome> commands;
     private final Batcher<Leadership, Boolean> confirmations;
 
     /** The peers in the order in which they are asked to confirm a term. Used by the thread of {@code confirmations}. */
-    private final List<Peer> orderedPeers;
+    private final Set<Peer> orderedPeers = new LinkedHashSet<>();
 
     // Guarded by this.
     private final SortedSet<Long> pendingRunNumbers = new TreeSet<>();
     private long nextRunNumber;
 
-    CatalogLog(RaftSupervisor supervisor, Quorum quorum, List<Peer> peers, Executor executor) {
+    CatalogLog(RaftSupervisor supervisor, Members members, Executor executor) {
         this.supervisor = supervisor;
-        this.quorum = quorum;
-        orderedPeers = new ArrayList<>(peers);
+        this.members = members;
         commands = new Batcher<>("log-writer", MAX_BATCH_BYTES, Long.MAX_VALUE, executor, this::appendBatch);
         confirmations = new Batcher<>("read-confirmer", MAX_BATCH_BYTES, Long.MAX_VALUE, executor, this::confirmTerms);
     }
@@ -65,7 +65,7 @@ final class CatalogLog {
     CatalogState readCurrentState() throws IOException {
         Leadership leader = getLeadership();
         for (int failureCount = 0;
-                quorum.getRequiredPeerCount() > 0 && !leader.awaitResult(confirmations.submitRequest(leader, 0));
+                !members.get().isAlone() && !leader.awaitResult(confirmations.submitRequest(leader, 0));
                 failureCount++) {
             Waiting.sleepBeforeRetry(failureCount);
             leader.checkCurrent();
@@ -113,20 +113,29 @@ final class CatalogLog {
     private List<Boolean> confirmTerms(List<Leadership> reads) throws IOException {
         long term = reads.stream().mapToLong(Leadership::term).min().orElseThrow();
         RaftNode node = reads.get(reads.size() - 1).node();
-        int requiredCount = quorum.getRequiredPeerCount();
+        MemberView view = members.get();
+        orderedPeers.retainAll(view.peers());
+        orderedPeers.addAll(view.peers());
         Map<Peer, CompletableFuture<Boolean>> replyByPeer = new HashMap<>();
-        orderedPeers.subList(0, requiredCount).forEach(peer -> replyByPeer.put(peer, confirmTerm(node, peer, term)));
-        boolean confirmed = Waiting.awaitResult(Waiting.combineResults(List.copyOf(replyByPeer.values()), requiredCount)
-                .completeOnTimeout(false, HEDGE_MILLIS, MILLISECONDS));
+        for (Peer peer : orderedPeers) {
+            if (!view.formsMajorityWith(replyByPeer.keySet())) {
+                replyByPeer.put(peer, confirmTerm(node, peer, term));
+            }
+        }
+        boolean confirmed = Waiting.awaitResult(
+                view.combineResults(replyByPeer).completeOnTimeout(false, HEDGE_MILLIS, MILLISECONDS));
         if (!confirmed) {
             List<Peer> slowPeers = List.copyOf(Maps.filterValues(replyByPeer, reply -> !reply.getNow(false))
                     .keySet());
-            orderedPeers.removeAll(slowPeers);
+            slowPeers.forEach(orderedPeers::remove);
             orderedPeers.addAll(slowPeers);
             orderedPeers.forEach(peer -> replyByPeer.computeIfAbsent(peer, unused -> confirmTerm(node, peer, term)));
-            confirmed = Waiting.awaitResult(Waiting.combineResults(List.copyOf(replyByPeer.values()), requiredCount));
+            confirmed = Waiting.awaitResult(view.combineResults(replyByPeer));
         }
-        return Collections.nCopies(reads.size(), confirmed && node.isStillLeading());
+        // A majority of an earlier list need not share a master with the one that elects the next leader.
+        boolean hasSameMembers =
+                members.get().list().getVersion() == view.list().getVersion();
+        return Collections.nCopies(reads.size(), confirmed && hasSameMembers && node.isStillLeading());
     }
 
     private CompletableFuture<Boolean> confirmTerm(RaftNode node, Peer peer, long term) {

@@ -14,6 +14,7 @@ import io.roundpack.store.replicated.proto.CatalogSnapshot;
 import io.roundpack.store.replicated.proto.ClockRecord;
 import io.roundpack.store.replicated.proto.Command;
 import io.roundpack.store.replicated.proto.CommittedRound;
+import io.roundpack.store.replicated.proto.MemberListRecord;
 import io.roundpack.store.replicated.proto.RunHeader;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -51,6 +52,7 @@ final class CatalogState {
     private String clusterId = "";
     private ClockHistory clockHistory = new ClockHistory(0, ClockRecord.getDefaultInstance(), OptionalLong.empty());
     private long runNumberFloor;
+    private volatile MemberListRecord memberList = MemberListRecord.getDefaultInstance();
 
     // Indexes of runsByNumber.
     private final Map<String, Run> runsById = new HashMap<>();
@@ -165,6 +167,14 @@ final class CatalogState {
         return List.copyOf(runsByNumber.values());
     }
 
+    Set<PackKey> listRetainedPacks() {
+        Set<PackKey> packs = new HashSet<>();
+        for (Run run : listRuns()) {
+            run.listRetainedPacks().forEach(id -> packs.add(new PackKey(run.getNumber(), id)));
+        }
+        return packs;
+    }
+
     /** Returns the first runs with a number above {@code previousRunNumber}, without reservations. */
     synchronized List<RunHeader> listHeaders(long previousRunNumber, int maxCount) {
         // An iterator, because a stream would first count the entries of the view.
@@ -249,6 +259,11 @@ final class CatalogState {
         return clusterId;
     }
 
+    /** Returns the default instance until the members have changed. */
+    MemberListRecord getMemberList() {
+        return memberList;
+    }
+
     /** Captures the present state. The supplier encodes it, on any thread. */
     synchronized Supplier<CatalogSnapshot> captureSnapshot() {
         CatalogSnapshot.Builder snapshot = CatalogSnapshot.newBuilder()
@@ -258,6 +273,9 @@ final class CatalogState {
                 .setRunNumberFloor(runNumberFloor)
                 .addAllDeletedRunIds(deletedRunIds);
         clockHistory.lastMillis().ifPresent(snapshot::setLastClockMillis);
+        if (memberList.getVersion() > 0) {
+            snapshot.setMemberList(memberList);
+        }
         List<Run> runs = listRuns();
         return () -> {
             for (Run run : runs) {
@@ -270,6 +288,7 @@ final class CatalogState {
 
     synchronized void restoreSnapshot(CatalogSnapshot snapshot) {
         clusterId = snapshot.getClusterId();
+        memberList = snapshot.getMemberList();
         clockHistory = new ClockHistory(snapshot.getClockSkewMillis(), snapshot.getClockRecord(), OptionalLong.empty());
         runNumberFloor = snapshot.getRunNumberFloor();
         deletedRunIds.clear();
@@ -288,6 +307,11 @@ final class CatalogState {
         switch (command.getOperationCase()) {
             case CLOCK_SKEW_MILLIS -> recordClock(command);
             case DELETE_RUN -> findRun(command.getRunNumber()).ifPresent(this::deleteRun);
+            case SET_MEMBER_LIST -> {
+                if (command.getSetMemberList().getVersion() == memberList.getVersion() + 1) {
+                    memberList = command.getSetMemberList();
+                }
+            }
             case CREATE_RUN -> {
                 return createRun(command.getCreateRun());
             }

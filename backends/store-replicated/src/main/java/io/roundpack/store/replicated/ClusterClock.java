@@ -3,7 +3,9 @@ package io.roundpack.store.replicated;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Ordering;
 import io.roundpack.store.replicated.CatalogState.ClockHistory;
 import io.roundpack.store.replicated.proto.ClockRecord;
@@ -37,10 +39,11 @@ final class ClusterClock {
     /** Bounds the running time that is mistaken for a part of an outage. */
     private static final long MAX_RECORD_AGE_MILLIS = Duration.ofMinutes(10).toMillis();
 
-    private final int masterIndex;
     private final InstantSource wallClock;
     private final String bootId;
     private final Supplier<Optional<Uptime>> uptimeClock;
+    private int masterIndex;
+    private Set<Integer> voterIndexes;
     // Each offset is a clock's reading minus this process's monotonic clock.
     private final Map<Integer, Long> wallOffsetByPeer = new HashMap<>();
     private @Nullable Long clusterOffset;
@@ -52,7 +55,7 @@ final class ClusterClock {
     private long unconfirmedOutageMillis;
 
     /** Only for a single master. One of several must not move the clock of the others. */
-    private final Optional<SuspensionDetector> suspensionDetector;
+    private Optional<SuspensionDetector> suspensionDetector = Optional.empty();
 
     private long suspensionCount;
     /** The part of {@code unconfirmedOutageMillis} for which this machine was suspended. */
@@ -64,14 +67,27 @@ final class ClusterClock {
         bootId = uptimeClock.get().map(Uptime::bootId).orElse("");
         recordMachine(masterIndex, bootId);
         this.wallClock = wallClock;
-        suspensionDetector = options.getMasterCount() == 1
-                ? Optional.of(new SuspensionDetector(wallClock, uptimeClock, ClusterClock::readMonotonicMillis))
-                : Optional.empty();
+        voterIndexes = ContiguousSet.closedOpen(0, options.masterAddresses().size());
+        setAlone(options.isSingleMaster());
+    }
+
+    /** Only the clocks of voters count. */
+    synchronized void setMembers(MemberView view) {
+        masterIndex = view.ownIndex();
+        voterIndexes = view.getAllVoters();
+        wallOffsetByPeer.keySet().retainAll(voterIndexes);
+        wallOffsetByPeer.remove(masterIndex);
+        machineByMaster.keySet().retainAll(wallOffsetByPeer.keySet());
+        recordMachine(masterIndex, bootId);
+        setAlone(view.isAlone());
     }
 
     synchronized void observeProbe(Peer.Probe probe) {
         long roundTripMillis = NANOSECONDS.toMillis(probe.receivedNanos() - probe.sentNanos());
         ProbeReply reply = probe.reply();
+        if (!voterIndexes.contains(reply.getMasterIndex())) {
+            return;
+        }
         if (reply.getLog().getTermVerified()) {
             highestPeerTerm = Math.max(highestPeerTerm, reply.getLog().getTerm());
         }
@@ -130,7 +146,8 @@ final class ClusterClock {
                 .setClockMillis(readMonotonicMillis() + offset)
                 .setUnconfirmedOutageMillis(unconfirmedOutageMillis)
                 .setSuspensionMillis(suspensionMillis)
-                .putAllSkewMillisByMaster(history.record().getSkewMillisByMasterMap());
+                .putAllSkewMillisByMaster(
+                        Maps.filterKeys(history.record().getSkewMillisByMasterMap(), voterIndexes::contains));
         Map<Integer, Long> wallOffsets = readWallOffsets();
         wallOffsets.forEach((index, wallOffset) -> record.putSkewMillisByMaster(index, offset - wallOffset));
         uptimeClock
@@ -165,6 +182,15 @@ final class ClusterClock {
                         .anyMatch(skew -> !recorded.containsSkewMillisByMaster(skew.getKey())
                                 || Math.abs(skew.getValue() - recorded.getSkewMillisByMasterOrThrow(skew.getKey()))
                                         > SKEW_TOLERANCE_MILLIS);
+    }
+
+    private void setAlone(boolean isAlone) {
+        if (!isAlone) {
+            suspensionDetector = Optional.empty();
+        } else if (suspensionDetector.isEmpty()) {
+            suspensionDetector =
+                    Optional.of(new SuspensionDetector(wallClock, uptimeClock, ClusterClock::readMonotonicMillis));
+        }
     }
 
     private long resolveClusterOffset(ClockHistory history) {

@@ -1,5 +1,6 @@
 package io.roundpack.store.replicated;
 
+import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
@@ -71,7 +72,7 @@ public final class ClusterRestore {
      * as it was before.
      *
      * @param backup a {@link BackupFile}, or the data directory of a stopped master
-     * @param masterCount the size of the new cluster; by default that of the original
+     * @param masterCount the size of the new cluster; by default that of the original, or one less if that is even
      * @param allowsGaps whether to restore the intact part of an incomplete backup
      * @return the runs that were restored, and the size of the new cluster
      * @throws DirectoryNotEmptyException if {@code dataDirectory} holds files
@@ -162,7 +163,9 @@ public final class ClusterRestore {
         readBackup(backup, content, this::addPack);
         writeSegment();
         checkGaps(backup, content, allowsGaps);
-        int masterCount = requestedMasterCount.orElse(content.getSummary().getMasterCount());
+        int originalCount = content.getSummary().getMasterCount();
+        int masterCount =
+                requestedMasterCount.orElse(Quorum.isSupported(originalCount) ? originalCount : originalCount - 1);
         String clusterId = UUID.randomUUID().toString();
         writeLog(createSnapshot(clusterId, masterCount));
         writeMessage(
@@ -228,13 +231,15 @@ public final class ClusterRestore {
                             .setRunNumber(assignRunNumber(run.getHeader().getRunNumber()))));
         }
         List<RaftPeerProto> members = Lists.transform(
-                List.copyOf(RaftSettings.createGroup(masterCount).getPeers()), RaftPeer::getRaftPeerProto);
+                RaftSettings.createMembers(ContiguousSet.closedOpen(0, masterCount), /* provisional= */ false),
+                RaftPeer::getRaftPeerProto);
         LogEntryProto configuration = LogEntryProto.newBuilder()
                 .setTerm(SNAPSHOT_ENTRY.getTerm())
                 .setIndex(SNAPSHOT_ENTRY.getIndex())
                 .setConfigurationEntry(RaftConfigurationProto.newBuilder().addAllPeers(members))
                 .build();
         return snapshot.setClusterId(clusterId)
+                .clearMemberList()
                 .setRunNumberFloor(newNumberByRunNumber.size() + 1L)
                 .setConfigurationEntry(ByteString.copyFrom(configuration.toByteArray()))
                 .build();

@@ -32,6 +32,8 @@ final class DataDirectory implements Closeable {
     static final String SEGMENT_DIRECTORY = "packs";
     static final String FORMAT_1_DIRECTORY = "runs";
     static final int FORMAT_VERSION = 2;
+    /** The same files, of a cluster whose members have changed. Release 0.7.0 would count its quorums wrongly. */
+    static final int CHANGED_MEMBERS_FORMAT_VERSION = 3;
 
     private static final int MIN_FREE_BYTES_FOR_LOG = 16 << 20;
     /** Enough for a new segment of the log, and so for an election and a change of the members. */
@@ -47,6 +49,7 @@ final class DataDirectory implements Closeable {
     private final long reservedBytes;
     private final ToLongFunction<File> freeSpaceReader;
     private final FileChannel lockChannel;
+    private volatile MasterFormat format;
 
     DataDirectory(ReplicaOptions options, ToLongFunction<File> freeSpaceReader) throws IOException {
         this.freeSpaceReader = freeSpaceReader;
@@ -58,7 +61,7 @@ final class DataDirectory implements Closeable {
             if (!FileLocks.tryLock(lockChannel, root, /* shared= */ false)) {
                 throw new IOException("Another master is using the data directory " + root);
             }
-            checkFormat(options);
+            format = checkFormat(options);
         } catch (IOException | RuntimeException e) {
             lockChannel.close();
             throw e;
@@ -67,6 +70,20 @@ final class DataDirectory implements Closeable {
 
     Path getRoot() {
         return root;
+    }
+
+    int getMasterCount() {
+        return format.getMasterCount();
+    }
+
+    boolean hasChangedMembers() {
+        return format.getVersion() == CHANGED_MEMBERS_FORMAT_VERSION;
+    }
+
+    void recordChangedMembers(int masterCount) throws IOException {
+        if (!hasChangedMembers() || masterCount != getMasterCount()) {
+            format = writeFormat(CHANGED_MEMBERS_FORMAT_VERSION, masterCount);
+        }
     }
 
     Path getLockFile() {
@@ -167,6 +184,11 @@ final class DataDirectory implements Closeable {
         new EntryFile(root.resolve(APPLIED_FILE)).writeEntry(entry, AtomicFiles::syncPath);
     }
 
+    /** One of several masters may replace its log, which need not hold this entry. */
+    void deleteAppliedEntry() throws IOException {
+        Files.deleteIfExists(root.resolve(APPLIED_FILE));
+    }
+
     Optional<TermIndex> readAppliedEntry() throws IOException {
         try {
             return new EntryFile(root.resolve(APPLIED_FILE)).readEntry();
@@ -233,9 +255,9 @@ final class DataDirectory implements Closeable {
                 : Optional.empty();
     }
 
-    private void checkFormat(ReplicaOptions options) throws IOException {
+    private MasterFormat checkFormat(ReplicaOptions options) throws IOException {
         // A single master has no peer from which it could fill an empty log.
-        if (options.getMasterCount() == 1 && Files.notExists(getRaftDirectory())) {
+        if (options.isSingleMaster() && Files.notExists(getRaftDirectory())) {
             if (holdsPacks()) {
                 throw new IOException(root + " holds runs, but their log " + getRaftDirectory() + " is missing");
             }
@@ -244,25 +266,27 @@ final class DataDirectory implements Closeable {
             }
         }
         Path file = root.resolve(FORMAT_FILE);
-        MasterFormat expected = MasterFormat.newBuilder()
-                .setVersion(FORMAT_VERSION)
-                .setMasterCount(options.getMasterCount())
+        int masterCount = options.masterAddresses().size();
+        MasterFormat actual = Files.notExists(file)
+                ? writeFormat(FORMAT_VERSION, masterCount)
+                : ChecksummedFiles.readMessage(file, MasterFormat.parser());
+        if (actual.getVersion() < 1 || actual.getVersion() > CHANGED_MEMBERS_FORMAT_VERSION) {
+            throw new IOException("%s has format version %d, expected at most %d"
+                    .formatted(file, actual.getVersion(), CHANGED_MEMBERS_FORMAT_VERSION));
+        }
+        if (isEmpty() && (actual.getVersion() != FORMAT_VERSION || actual.getMasterCount() != masterCount)) {
+            return writeFormat(FORMAT_VERSION, masterCount);
+        }
+        // Format 2 only adds to format 1, whose releases must now refuse the directory.
+        return actual.getVersion() == 1 ? writeFormat(FORMAT_VERSION, actual.getMasterCount()) : actual;
+    }
+
+    private MasterFormat writeFormat(int version, int masterCount) throws IOException {
+        MasterFormat newFormat = MasterFormat.newBuilder()
+                .setVersion(version)
+                .setMasterCount(masterCount)
                 .build();
-        if (Files.notExists(file)) {
-            AtomicFiles.writeFile(file, ChecksummedFiles.encodeMessage(expected));
-        }
-        MasterFormat actual = ChecksummedFiles.readMessage(file, MasterFormat.parser());
-        if (actual.equals(expected.toBuilder().setVersion(1).build())) {
-            // Format 2 only adds to format 1, whose releases must now refuse the directory.
-            AtomicFiles.writeFile(file, ChecksummedFiles.encodeMessage(expected));
-        } else if (!actual.equals(expected)) {
-            throw new IOException("%s has format version %d for %d masters, expected version %d for %d masters"
-                    .formatted(
-                            file,
-                            actual.getVersion(),
-                            actual.getMasterCount(),
-                            FORMAT_VERSION,
-                            expected.getMasterCount()));
-        }
+        AtomicFiles.writeFile(root.resolve(FORMAT_FILE), ChecksummedFiles.encodeMessage(newFormat));
+        return newFormat;
     }
 }

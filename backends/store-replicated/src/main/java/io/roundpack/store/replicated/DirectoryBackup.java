@@ -98,9 +98,9 @@ final class DirectoryBackup {
     private int readMasterCount() throws InvalidBackupException {
         Path file = root.resolve(DataDirectory.FORMAT_FILE);
         MasterFormat format = readMessage(file, MasterFormat.parser());
-        if (format.getVersion() > DataDirectory.FORMAT_VERSION) {
+        if (format.getVersion() > DataDirectory.CHANGED_MEMBERS_FORMAT_VERSION) {
             throw new InvalidBackupException("%s has format version %d, expected at most %d."
-                    .formatted(file, format.getVersion(), DataDirectory.FORMAT_VERSION));
+                    .formatted(file, format.getVersion(), DataDirectory.CHANGED_MEMBERS_FORMAT_VERSION));
         }
         return format.getMasterCount();
     }

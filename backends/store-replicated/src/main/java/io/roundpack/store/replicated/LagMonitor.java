@@ -3,26 +3,25 @@ package io.roundpack.store.replicated;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.roundpack.store.replicated.proto.LogState;
-import java.util.List;
 
 /** Detects that this master has not applied an entry that the leader had some time ago. */
 final class LagMonitor {
     private static final long MAX_LAG_NANOS = SECONDS.toNanos(2);
 
-    private final List<Peer> peers;
+    private final Members members;
     /** An index of the leader's log, first seen at {@code targetNanos}. */
     private long targetIndex = -1;
 
     private long targetNanos;
     private volatile String problem = "";
 
-    LagMonitor(List<Peer> peers) {
-        this.peers = peers;
+    LagMonitor(Members members) {
+        this.members = members;
     }
 
     /** Only one thread calls this method. */
     void observeProgress(long appliedIndex) {
-        long leaderIndex = peers.stream()
+        long leaderIndex = members.getPeers().stream()
                 .flatMap(peer -> peer.getLastProbe().stream())
                 .map(probe -> probe.reply().getLog())
                 .filter(LogState::getLeader)

@@ -2,7 +2,6 @@ package io.roundpack.store.replicated;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,12 +19,12 @@ final class LeaderWatchdog {
     /** About as long as another election takes. */
     private static final long RESTORE_TIMEOUT_NANOS = SECONDS.toNanos(2);
 
-    private final List<Peer> peers;
+    private final Members members;
     private long lastIrreplaceableNanos = System.nanoTime();
     private long lastCompleteNanos = System.nanoTime();
 
-    LeaderWatchdog(List<Peer> peers) {
-        this.peers = peers;
+    LeaderWatchdog(Members members) {
+        this.members = members;
     }
 
     void checkLeader(RaftNode node) {
@@ -35,13 +34,13 @@ final class LeaderWatchdog {
             return;
         }
         long term = node.getCurrentTerm();
-        for (Peer peer : peers) {
+        for (Peer peer : members.getPeers()) {
             if (peer.getVerifiedTerm() > term) {
                 LOGGER.info("Ending term {}, since {} has reached term {}", term, peer, peer.getVerifiedTerm());
                 node.getTransport().stepDown(peer.getVerifiedTerm());
             }
         }
-        if (peers.stream().noneMatch(node::lacksAppender)) {
+        if (members.getPeers().stream().noneMatch(node::lacksAppender)) {
             lastCompleteNanos = System.nanoTime();
         } else if (System.nanoTime() - lastCompleteNanos > APPENDER_TIMEOUT_NANOS) {
             LOGGER.warn("Ending term {}, since Ratis has stopped replicating to a master", term);

@@ -1,8 +1,11 @@
 package io.roundpack.store.replicated;
 
+import com.google.common.base.Stopwatch;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
 
 /** A term in which this master believes that it leads. That is enough for a write, which Raft then confirms. */
 record Leadership(RaftNode node, long term) {
@@ -10,10 +13,27 @@ record Leadership(RaftNode node, long term) {
         return node.getState();
     }
 
+    boolean isCurrent() {
+        return node.findLeaderTerm().equals(OptionalLong.of(term));
+    }
+
     void checkCurrent() throws NotLeaderException {
-        if (!node.findLeaderTerm().equals(OptionalLong.of(term))) {
+        if (!isCurrent()) {
             throw new NotLeaderException("This master has lost the leadership of term " + term);
         }
+    }
+
+    /** Returns false if {@code condition} does not hold after {@code timeout}. Fails if this term ends first. */
+    boolean waitUntil(BooleanSupplier condition, Duration timeout) throws IOException {
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        for (int checkCount = 0; !condition.getAsBoolean(); checkCount++) {
+            checkCurrent();
+            if (stopwatch.elapsed().compareTo(timeout) > 0) {
+                return false;
+            }
+            Waiting.sleepBeforeRetry(checkCount);
+        }
+        return true;
     }
 
     /** Waits for as long as this term lasts. */

@@ -27,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -52,7 +53,7 @@ final class LogStorage {
 
     private final DataDirectory directory;
     private final FileSyncer syncer;
-    private final boolean isSingleMaster;
+    private final Supplier<MemberView> members;
     private final Path groupDirectory;
     private final Path logDirectory;
     private final Path snapshotDirectory;
@@ -71,18 +72,21 @@ final class LogStorage {
     /** The time alone is too coarse, and the names alone miss a file that was replaced. */
     private record Listing(FileTime modifiedTime, Set<Path> files) {}
 
-    LogStorage(DataDirectory directory, FileSyncer syncer, int masterCount) throws IOException {
+    LogStorage(DataDirectory directory, FileSyncer syncer, Supplier<MemberView> members) throws IOException {
         this.syncer = syncer;
         this.directory = directory;
-        isSingleMaster = masterCount == 1;
+        this.members = members;
         groupDirectory = getGroupDirectory(directory.getRoot());
         logDirectory = groupDirectory.resolve(LOG_DIRECTORY);
         snapshotDirectory = groupDirectory.resolve(SNAPSHOT_DIRECTORY);
         receiveDirectory = groupDirectory.resolve("tmp");
         committedEntryFile = new EntryFile(groupDirectory.resolve(COMMITTED_FILE));
-        membersFile = new MembersFile(logDirectory.resolve("raft-meta.conf"), masterCount);
+        membersFile = new MembersFile(logDirectory.resolve("raft-meta.conf"), members);
         voteFile = new VoteFile(getVotePath(directory.getRoot()), groupDirectory.resolve("term"));
         checkpoint = new LogCheckpoint(groupDirectory);
+        if (!members.get().mayBeAlone()) {
+            directory.deleteAppliedEntry();
+        }
         appliedEntry = directory.readAppliedEntry().orElse(RecoveryGuard.EMPTY_LOG);
     }
 
@@ -126,7 +130,7 @@ final class LogStorage {
 
     /** Must precede each vote and each entry of {@code term}. A single master needs only the terms in its log. */
     void recordTerm(long term) throws IOException {
-        if (!isSingleMaster) {
+        if (!isAlone()) {
             voteFile.recordTerm(term, syncer);
         }
     }
@@ -179,13 +183,15 @@ final class LogStorage {
 
     /** Reads the last applied entry from its file, since a write of it may have failed only in its fsync. */
     private TermIndex readRecordedEntry() throws IOException {
-        return isSingleMaster ? directory.readAppliedEntry().orElse(RecoveryGuard.EMPTY_LOG) : readCommittedEntry();
+        return members.get().mayBeAlone()
+                ? directory.readAppliedEntry().orElse(RecoveryGuard.EMPTY_LOG)
+                : readCommittedEntry();
     }
 
     /** Ratis takes the members from the last configuration in the log or in their file, and otherwise takes all masters. */
     private void rebuildMetadataFiles(long lastEntryTerm) throws IOException {
         // A single master has acted only in the terms of its log.
-        Optional<Long> lostTerm = isSingleMaster && Files.exists(logDirectory) && voteFile.readTerm() < lastEntryTerm
+        Optional<Long> lostTerm = isAlone() && Files.exists(logDirectory) && voteFile.readTerm() < lastEntryTerm
                 ? Optional.of(lastEntryTerm)
                 : voteFile.findTermToRestore();
         if (lostTerm.isPresent()) {
@@ -204,7 +210,7 @@ final class LogStorage {
                 deleteUnreadableHashFiles();
             }
         }
-        if (isSingleMaster || snapshot.isEmpty()) {
+        if (isAlone() || snapshot.isEmpty()) {
             Files.deleteIfExists(membersFile.file());
             return;
         }
@@ -214,8 +220,9 @@ final class LogStorage {
         }
         if (configuration.isPresent()) {
             AtomicFiles.updateFile(membersFile.file(), configuration.get().toByteArray());
+        } else {
+            checkMembersFile();
         }
-        checkMembersFile();
     }
 
     /** With one that is damaged, or that a full disk has left empty, Ratis would neither load nor prune any snapshot. */
@@ -232,7 +239,7 @@ final class LogStorage {
 
     /** Only a snapshot of an earlier release, which lacks the members, makes a restart depend on their file. */
     void checkMembersFile() throws IOException {
-        if (!isSingleMaster) {
+        if (!isAlone()) {
             membersFile.checkContent();
         }
     }
@@ -359,7 +366,7 @@ final class LogStorage {
 
     /** Must precede any effect of {@code entry}. Only this tells a single master a torn write from a lost commit. */
     void recordAppliedEntry(TermIndex entry) throws IOException {
-        if (isSingleMaster && entry.getIndex() > appliedEntry.getIndex()) {
+        if (members.get().mayBeAlone() && entry.getIndex() > appliedEntry.getIndex()) {
             directory.writeAppliedEntry(entry);
             appliedEntry = entry;
         }
@@ -377,7 +384,7 @@ final class LogStorage {
 
     /** A single master has no peer to compare its commits with. */
     void writeCommittedEntry(TermIndex entry, boolean sync) throws IOException {
-        if (!isSingleMaster) {
+        if (!isAlone()) {
             committedEntryFile.writeEntry(entry, sync ? syncer : file -> {});
         }
     }
@@ -416,6 +423,10 @@ final class LogStorage {
         if (Files.exists(receiveDirectory)) {
             MoreFiles.deleteDirectoryContents(receiveDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
         }
+    }
+
+    private boolean isAlone() {
+        return members.get().isAlone();
     }
 
     private TermIndex readLastEntry() throws IOException {

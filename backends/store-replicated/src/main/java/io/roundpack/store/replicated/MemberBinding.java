@@ -13,6 +13,7 @@ import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.slf4j.Logger;
@@ -31,31 +32,63 @@ final class MemberBinding {
     /** No master starts and votes sooner after its directory was copied. */
     private static final long MIN_START_MILLIS = 1000;
 
+    private final DataDirectory directory;
     private final Path file;
     private final String fileIdentity;
+    private final boolean mayBeCopy;
     private volatile StoredMember member;
+    private volatile long storedListVersion;
     /** Guarded by this. */
     private boolean isStored;
 
-    /** Fails if {@code directory} belongs to another member than {@code memberId}. */
-    MemberBinding(DataDirectory directory, RaftPeerId memberId) throws IOException {
+    MemberBinding(DataDirectory directory) throws IOException {
+        this.directory = directory;
         file = directory.getRoot().resolve(MEMBER_FILE);
         Map<String, Object> attributes = Files.readAttributes(directory.getLockFile(), "unix:ino,ctime");
         fileIdentity = attributes.get("ino") + " " + attributes.get("ctime");
         Optional<StoredMember> storedMember = directory.isEmpty() ? Optional.empty() : readMember();
-        String storedId = storedMember.map(StoredMember::getMemberId).orElse("");
-        if (!storedId.isEmpty() && !storedId.equals(memberId.toString())) {
-            throw new IOException(
-                    ("The data directory %s belongs to the member %s, but --address and --cluster make this"
-                                    + " master %s. Start each master with its own directory, and keep the order of --cluster. To"
-                                    + " start a cluster from a backup, run `roundpack cluster restore`")
-                            .formatted(directory, storedId, memberId));
+        member = storedMember.isPresent()
+                ? storedMember.get()
+                : describeUnboundDirectory(directory).build();
+        isStored = storedMember.isPresent();
+        storedListVersion = member.getMemberList().getVersion();
+        mayBeCopy = isStored ? isUnconfirmed() && !member.getMemberId().isEmpty() : !directory.isEmpty();
+    }
+
+    /** Returns empty before the first start of the directory, and after its removal from the cluster. */
+    OptionalInt findMemberIndex() {
+        String memberId = member.getMemberId();
+        return memberId.isEmpty()
+                ? OptionalInt.empty()
+                : OptionalInt.of(RaftSettings.parseIndex(RaftPeerId.valueOf(memberId)));
+    }
+
+    Optional<MemberList> findMemberList() {
+        return Optional.of(member)
+                .filter(StoredMember::hasMemberList)
+                .map(stored -> new MemberList(stored.getMemberList()));
+    }
+
+    synchronized void storeMemberList(MemberList list, int ownIndex) {
+        StoredMember.Builder boundMember = member.toBuilder().setMemberList(list.record());
+        if (ownIndex != MemberView.NO_INDEX) {
+            boundMember.setMemberId(RaftSettings.getPeerId(ownIndex).toString());
+        } else if (list.findMember(findMemberIndex().orElse(MemberView.NO_INDEX))
+                .isEmpty()) {
+            boundMember.clearMemberId();
         }
-        member = (storedMember.isPresent() ? storedMember.get().toBuilder() : describeUnboundDirectory(directory))
-                .setMemberId(memberId.toString())
-                .build();
-        isStored = storedMember.equals(Optional.of(member));
+        isStored &= boundMember.build().equals(member);
+        member = boundMember.build();
         storeMember();
+    }
+
+    long getStoredListVersion() {
+        return storedListVersion;
+    }
+
+    /** Returns whether the directory was a copy at this start, or had no record of that. A restored one is no copy. */
+    boolean mayBeCopy() {
+        return mayBeCopy;
     }
 
     long getForkTerm() {
@@ -76,6 +109,7 @@ final class MemberBinding {
         StoredMember current = member;
         reply.setUnconfirmed(!current.getFileIdentity().equals(fileIdentity))
                 .setForkTerm(current.getForkTerm())
+                .setStoredListVersion(storedListVersion)
                 .setSourceId(current.getSourceId());
     }
 
@@ -113,6 +147,11 @@ final class MemberBinding {
         if (!isStored) {
             try {
                 AtomicFiles.writeFile(file, ChecksummedFiles.encodeMessage(member));
+                MemberList list = new MemberList(member.getMemberList());
+                if (list.getVersion() > 0) {
+                    directory.recordChangedMembers(list.getOldVoters().size());
+                }
+                storedListVersion = list.getVersion();
                 isStored = true;
             } catch (IOException e) {
                 LOGGER.debug("Cannot write {}: {}", file, e.toString());

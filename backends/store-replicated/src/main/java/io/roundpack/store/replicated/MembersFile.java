@@ -1,14 +1,15 @@
 package io.roundpack.store.replicated;
 
-import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
-import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 
@@ -16,7 +17,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferExce
  * The file in which Ratis keeps the last applied configuration, without a checksum. Ratis ignores an error in reading or
  * writing it.
  */
-record MembersFile(Path file, int masterCount) {
+record MembersFile(Path file, Supplier<MemberView> view) {
     /** Fails unless the file names a configuration that the cluster can have. */
     void checkContent() throws IOException {
         LogEntryProto entry;
@@ -42,11 +43,14 @@ record MembersFile(Path file, int masterCount) {
     }
 
     private boolean isValidConfiguration(List<RaftPeerProto> members) {
-        long knownCount = RaftSettings.createGroup(masterCount).getPeers().stream()
-                .map(RaftPeer::getId)
-                .map(RaftPeerId::toByteString)
-                .filter(Lists.transform(members, RaftPeerProto::getId)::contains)
-                .count();
-        return knownCount == members.size() && knownCount >= new Quorum(masterCount).getMinMemberCount();
+        Set<Integer> indexes = members.stream()
+                .map(member -> RaftSettings.parseIndex(RaftPeerId.valueOf(member.getId())))
+                .collect(Collectors.toSet());
+        MemberList list = view.get().list();
+        return indexes.size() == members.size()
+                && indexes.stream()
+                        .allMatch(index -> index >= 0 && index < list.record().getNextIndex())
+                && indexes.size()
+                        >= (list.getVersion() == 0 ? view.get().getQuorum().getMinMemberCount() : 1);
     }
 }

@@ -52,11 +52,15 @@ final class OriginVerifier {
     }
 
     private final ReplicaOptions options;
-    private final Quorum quorum;
     private final ClusterIdentity identity;
     private final RaftSupervisor supervisor;
     private final PackStore store;
-    private final List<Peer> peers;
+    private final Members members;
+    // The members as of the start of the present pass.
+    private Quorum quorum;
+    private List<Peer> peers;
+
+    private long generation;
     /** Whether the origin stays verified until this process ends. */
     private boolean settled;
 
@@ -70,13 +74,14 @@ final class OriginVerifier {
             ClusterIdentity identity,
             RaftSupervisor supervisor,
             PackStore store,
-            List<Peer> peers) {
+            Members members) {
         this.options = options;
-        quorum = options.getQuorum();
+        quorum = members.get().getQuorum();
         this.identity = identity;
         this.supervisor = supervisor;
         this.store = store;
-        this.peers = peers;
+        this.members = members;
+        peers = members.getPeers();
     }
 
     /** Returns the conflict for which this master waits; empty if there is none. */
@@ -90,6 +95,13 @@ final class OriginVerifier {
         if (node == null) {
             return;
         }
+        if (node.getGeneration() != generation) {
+            generation = node.getGeneration();
+            settled = false;
+        }
+        MemberView view = members.get();
+        quorum = view.getQuorum();
+        peers = view.peers();
         if (identity.getClusterId().isEmpty() && !node.getState().getClusterId().isEmpty()) {
             identity.storeClusterId(node.getState().getClusterId());
         }
@@ -199,7 +211,7 @@ final class OriginVerifier {
                 return;
             }
             onlyOtherMemberIsEmpty |= peerEvidence == Evidence.EMPTY_PEER
-                    && Membership.holdsOnly(ownLog, options.masterIndex(), peer.getMasterIndex());
+                    && MasterExclusion.holdsOnly(ownLog, members.get().ownIndex(), peer.getMasterIndex());
         }
         int conflictCount = Collections.frequency(evidence, Evidence.OTHER_CLUSTER);
         if (quorum.isMajority(conflictCount)) {
@@ -223,7 +235,7 @@ final class OriginVerifier {
             setOrigin(DirectoryOrigin.ORIGIN_UNVERIFIED, "The other masters are in different clusters");
         } else if (isEmpty(ownLog)
                 || onlyOtherMemberIsEmpty
-                || quorum.isMajority(Collections.frequency(evidence, Evidence.EMPTY_PEER))) {
+                || quorum.isMajorityOrAllPeers(Collections.frequency(evidence, Evidence.EMPTY_PEER))) {
             // The guard lets no empty log form a quorum without the others.
             setOrigin(DirectoryOrigin.ORIGIN_VERIFIED, "");
         } else if (evidence.contains(Evidence.BEFORE_FORK)) {
@@ -367,7 +379,7 @@ final class OriginVerifier {
     }
 
     private Set<String> listVerifiedPeerIds() {
-        return peers.stream()
+        return members.getPeers().stream()
                 .flatMap(peer -> peer.getLastProbe().stream())
                 .map(Peer.Probe::reply)
                 .filter(reply -> reply.getOrigin() == DirectoryOrigin.ORIGIN_VERIFIED)

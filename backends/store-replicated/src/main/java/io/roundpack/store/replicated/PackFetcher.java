@@ -28,7 +28,7 @@ final class PackFetcher {
 
     private final PackStore store;
     private final PackReplicator replicator;
-    private final List<Peer> peers;
+    private final Members members;
     private final Consumer<IOException> writeFailureHandler;
     private final AtomicLong fetchedPackCount = new AtomicLong();
 
@@ -46,11 +46,11 @@ final class PackFetcher {
     }
 
     PackFetcher(
-            PackStore store, PackReplicator replicator, List<Peer> peers, Consumer<IOException> writeFailureHandler) {
+            PackStore store, PackReplicator replicator, Members members, Consumer<IOException> writeFailureHandler) {
         this.writeFailureHandler = writeFailureHandler;
         this.store = store;
         this.replicator = replicator;
-        this.peers = peers;
+        this.members = members;
     }
 
     long getFetchedPackCount() {
@@ -127,7 +127,7 @@ final class PackFetcher {
     private Result restorePacks(List<FetchPackRequest> requests, Consumer<RunPack> packObserver) throws IOException {
         // Responsive peers come first: a call to a silent one takes the whole timeout.
         List<Peer> orderedPeers = new ArrayList<>();
-        peers.forEach(peer -> orderedPeers.add(peer.isResponsive() ? 0 : orderedPeers.size(), peer));
+        members.getPeers().forEach(peer -> orderedPeers.add(peer.isResponsive() ? 0 : orderedPeers.size(), peer));
         List<FetchPackRequest> remaining = requests;
         List<Future<Boolean>> writes = new ArrayList<>();
         Map<Peer, IOException> errorByPeer = new LinkedHashMap<>();

@@ -11,6 +11,7 @@ import io.roundpack.store.replicated.proto.FetchPackRequest;
 import io.roundpack.store.replicated.proto.LogState;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +41,7 @@ final class PackMaintenance {
     /** What a small pack is charged for its seek. */
     private static final int MIN_SCRUB_BYTES = 128 << 10;
 
-    private final Quorum quorum;
+    private final Members members;
     private final PackStore store;
     private final PackFetcher fetcher;
     private final RateLimiter scrubLimiter = RateLimiter.create(SCRUB_BYTES_PER_SECOND);
@@ -63,8 +64,8 @@ final class PackMaintenance {
     /** The runs as the last pass saw them. The delay lets uploads arrive, which a fetch would duplicate. */
     private List<CatalogState.Run> runsToComplete = List.of();
 
-    PackMaintenance(Quorum quorum, PackStore store, PackFetcher fetcher) {
-        this.quorum = quorum;
+    PackMaintenance(Members members, PackStore store, PackFetcher fetcher) {
+        this.members = members;
         this.store = store;
         this.fetcher = fetcher;
     }
@@ -137,19 +138,17 @@ final class PackMaintenance {
         scrubbed = true;
     }
 
-    /** Fetches those of {@code packs} that this master lacks. Any thread may call this method. */
-    void fetchPacks(Set<PackKey> packs) throws IOException {
+    /** Fetches those of {@code packs} that this master lacks, and returns the ones that no master has sent. Thread-safe. */
+    List<FetchPackRequest> fetchPacks(Collection<PackKey> packs) throws IOException {
         List<FetchPackRequest> requests = packs.stream()
                 .filter(pack -> !store.holdsPack(pack.runNumber(), pack.id()))
                 .map(pack -> pack.toRequest(MAX_CONCURRENT_PACK_BYTES))
                 .toList();
-        int missingCount = 0;
+        List<FetchPackRequest> remaining = new ArrayList<>();
         for (List<FetchPackRequest> batch : Lists.partition(requests, CONCURRENT_FETCH_COUNT)) {
-            missingCount += fetcher.restorePacks(batch).remaining().size();
+            remaining.addAll(fetcher.restorePacks(batch).remaining());
         }
-        if (missingCount > 0) {
-            throw new IOException("Packs that no other master has sent: " + missingCount);
-        }
+        return remaining;
     }
 
     /** Returns whether every pack has been read since the start. */
@@ -216,9 +215,10 @@ final class PackMaintenance {
                 // spare.
                 LogState log = node.describeLog();
                 long failedMemberCount = result.errorByPeer().keySet().stream()
-                        .filter(peer -> !Membership.excludesMaster(log, peer.getMasterIndex()))
+                        .filter(peer -> !MasterExclusion.excludesMaster(log, peer.getMasterIndex()))
                         .count();
-                if (!quorum.isMajority(quorum.getPeerCount() - failedMemberCount)) {
+                Quorum quorum = members.get().getQuorum();
+                if (failedMemberCount > 0 && quorum.getPeerCount() - failedMemberCount < quorum.getWitnessCount()) {
                     throw new IOException("A pack is missing or damaged on this master; " + result.describeErrors());
                 }
                 repairError = result.describeErrors();

@@ -1,31 +1,33 @@
 package io.roundpack.store.replicated;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import io.roundpack.store.Blob;
 import io.roundpack.store.Pack;
 import io.roundpack.store.PackId;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.stream.IntStream;
 
 /**
  * Writes the leader's new packs to a majority of the masters. Each disk has its own queue, and stores all waiting packs
  * in one write, so a slow one takes larger batches and delays no other.
  */
 final class PackReplicator {
-    private static final int MAX_BATCH_BYTES = 8 << 20;
-    /** Bounds the memory that a slow or paused peer holds. It fetches the packs that it missed by itself. */
-    private static final int MAX_UPLOAD_QUEUE_BYTES = 64 << 20;
+    static final int MAX_BATCH_BYTES = 8 << 20;
 
     private static final long LOCAL_WRITE_TIMEOUT_SECONDS = 5;
     /** The delay before a failed upload is repeated while others are pending. */
@@ -34,27 +36,45 @@ final class PackReplicator {
     private static final long RETRY_TIMEOUT_SECONDS = 60;
 
     private final DataDirectory directory;
-    private final Quorum quorum;
-    private final List<Peer> peers;
+    private final PackStore store;
+    private final Members members;
     private final Batcher<RunPack, Boolean> localWrites;
-    private final List<Batcher<RunPack, Boolean>> uploads = new ArrayList<>();
-    private volatile long lastLocalWriteNanos = System.nanoTime();
-    private volatile String lastUploadError = "their queues are full";
+    /** The version of the members at the start of each write that has not ended. */
+    private final Multiset<Long> pendingWriteVersions = ConcurrentHashMultiset.create();
 
-    PackReplicator(DataDirectory directory, PackStore store, Quorum quorum, List<Peer> peers, Executor executor) {
-        this.quorum = quorum;
+    private volatile long lastLocalWriteNanos = System.nanoTime();
+
+    PackReplicator(DataDirectory directory, PackStore store, Members members, Executor executor) {
         this.directory = directory;
-        this.peers = peers;
+        this.store = store;
+        this.members = members;
         localWrites = new Batcher<>("pack-writer", MAX_BATCH_BYTES, Long.MAX_VALUE, executor, packs -> {
             store.writePacks(packs);
             lastLocalWriteNanos = System.nanoTime();
             return Collections.nCopies(packs.size(), true);
         });
-        for (Peer peer : peers) {
-            String name = "pack-uploader-" + peer.getMasterIndex();
-            uploads.add(new Batcher<>(
-                    name, MAX_BATCH_BYTES, MAX_UPLOAD_QUEUE_BYTES, executor, packs -> uploadBatch(peer, packs)));
-        }
+    }
+
+    /** Ends with the command that names the packs. */
+    interface PendingWrite extends AutoCloseable {
+        @Override
+        void close();
+    }
+
+    /** Must precede the replication of the packs that a command will name, so that a change of the members can wait for it. */
+    PendingWrite beginWrite() {
+        long version = getListVersion();
+        pendingWriteVersions.add(version);
+        return () -> pendingWriteVersions.remove(version);
+    }
+
+    /** Returns whether a command may still name packs that are only on a majority of an earlier list. */
+    boolean hasWriteBefore(long listVersion) {
+        return pendingWriteVersions.elementSet().stream().anyMatch(version -> version < listVersion);
+    }
+
+    long getListVersion() {
+        return members.get().list().getVersion();
     }
 
     /**
@@ -65,7 +85,9 @@ final class PackReplicator {
         List<String> problems = new ArrayList<>();
         directory.findSpaceProblem().ifPresent(problems::add);
         int writableCount = 1 - problems.size();
-        for (Peer peer : peers) {
+        MemberView view = members.get();
+        Quorum quorum = view.getQuorum();
+        for (Peer peer : view.peers()) {
             Optional<String> problem =
                     peer.getLastProbe().map(probe -> probe.reply().getDiskProblem());
             if (problem.equals(Optional.of(""))) {
@@ -97,7 +119,7 @@ final class PackReplicator {
         for (Pack pack : packs) {
             RunPack runPack = new RunPack(runNumber, pack);
             CompletableFuture<Boolean> localWrite = writeLocally(runPack);
-            if (peers.isEmpty()) {
+            if (members.get().isAlone()) {
                 leader.awaitResult(localWrite);
             } else {
                 uploadPack(leader, runPack);
@@ -105,6 +127,11 @@ final class PackReplicator {
             }
         }
         return Lists.transform(packs, Pack::id);
+    }
+
+    /** Returns once a pack of this master is on a majority of the present members. */
+    void replicateStoredPack(Leadership leader, long runNumber, PackId id) throws IOException {
+        uploadPack(leader, new RunPack(runNumber, store.readPack(runNumber, id)));
     }
 
     CompletableFuture<Boolean> writeLocally(RunPack pack) {
@@ -117,45 +144,35 @@ final class PackReplicator {
      */
     private void uploadPack(Leadership leader, RunPack pack) throws IOException {
         long startNanos = System.nanoTime();
-        List<CompletableFuture<Boolean>> results = new ArrayList<>();
-        uploads.forEach(queue -> results.add(queue.submitRequest(pack, pack.getByteCount())));
-        BitSet failedPeers = new BitSet();
+        Map<Peer, CompletableFuture<Boolean>> resultByPeer = new HashMap<>();
+        Map<Peer, String> errorByPeer = new HashMap<>();
         for (int failureCount = 0; ; failureCount++) {
-            if (leader.awaitResult(Waiting.combineResults(results, quorum.getRequiredPeerCount())
-                    .completeOnTimeout(false, RETRY_INTERVAL_SECONDS, SECONDS))) {
+            MemberView view = members.get();
+            view.peers().forEach(peer -> resultByPeer.computeIfAbsent(peer, unused -> peer.uploadPack(pack)));
+            if (leader.awaitResult(
+                    view.combineResults(resultByPeer).completeOnTimeout(false, RETRY_INTERVAL_SECONDS, SECONDS))) {
                 return;
             }
             Waiting.sleepBeforeRetry(failureCount);
             leader.checkCurrent();
-            List<Integer> failedIndexes = IntStream.range(0, results.size())
-                    .filter(index -> results.get(index).isCompletedExceptionally())
-                    .boxed()
-                    .toList();
-            failedIndexes.forEach(failedPeers::set);
-            if (!quorum.isMajority(quorum.masterCount() - failedPeers.cardinality())) {
-                checkRetry(pack, startNanos);
+            for (Peer peer : view.peers()) {
+                if (requireNonNull(resultByPeer.get(peer)).isCompletedExceptionally()) {
+                    errorByPeer.put(
+                            peer,
+                            requireNonNull(resultByPeer.remove(peer))
+                                    .handle((result, error) -> peer + ": " + error.getMessage())
+                                    .join());
+                }
             }
-            failedIndexes.forEach(
-                    index -> results.set(index, uploads.get(index).submitRequest(pack, pack.getByteCount())));
+            if (!view.formsMajorityWith(Iterables.filter(view.peers(), peer -> !errorByPeer.containsKey(peer)))) {
+                checkSpace();
+                if (System.nanoTime() - startNanos > SECONDS.toNanos(RETRY_TIMEOUT_SECONDS)) {
+                    throw new IOException("No majority of the masters could store pack %s in %d s: %s"
+                            .formatted(
+                                    pack.pack().id(), RETRY_TIMEOUT_SECONDS, String.join("; ", errorByPeer.values())));
+                }
+            }
         }
-    }
-
-    private void checkRetry(RunPack pack, long startNanos) throws IOException {
-        checkSpace();
-        if (System.nanoTime() - startNanos > SECONDS.toNanos(RETRY_TIMEOUT_SECONDS)) {
-            throw new IOException("No majority of the masters could store pack %s in %d s: %s"
-                    .formatted(pack.pack().id(), RETRY_TIMEOUT_SECONDS, lastUploadError));
-        }
-    }
-
-    private List<Boolean> uploadBatch(Peer peer, List<RunPack> packs) throws IOException {
-        try {
-            Waiting.awaitResult(peer.putPacks(packs));
-        } catch (IOException e) {
-            lastUploadError = peer + ": " + e.getMessage();
-            throw e;
-        }
-        return Collections.nCopies(packs.size(), true);
     }
 
     /** Ends the leadership if this disk fails or hangs on a pack that another master has stored. A long queue is no fault. */

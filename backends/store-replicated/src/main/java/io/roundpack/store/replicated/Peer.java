@@ -11,6 +11,7 @@ import com.google.common.util.concurrent.FluentFuture;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
 import com.google.common.util.concurrent.MoreExecutors;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.CallOptions;
 import io.grpc.ConnectivityState;
@@ -19,8 +20,7 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ClientCalls;
-import io.roundpack.rpc.Credentials;
-import io.roundpack.rpc.Rpc;
+import io.roundpack.store.replicated.proto.CopyPacksRequest;
 import io.roundpack.store.replicated.proto.FetchPackRequest;
 import io.roundpack.store.replicated.proto.LogHistory;
 import io.roundpack.store.replicated.proto.LogState;
@@ -28,7 +28,6 @@ import io.roundpack.store.replicated.proto.PackBatch;
 import io.roundpack.store.replicated.proto.PackContent;
 import io.roundpack.store.replicated.proto.ProbeReply;
 import io.roundpack.store.replicated.proto.ProbeRequest;
-import io.roundpack.store.replicated.proto.PutPackReply;
 import io.roundpack.store.replicated.proto.RaftMessage;
 import io.roundpack.store.replicated.proto.ReadHistoryRequest;
 import io.roundpack.store.replicated.proto.ReplicationGrpc;
@@ -36,19 +35,27 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The connection to another master. */
 final class Peer implements AutoCloseable {
+    static final Duration PROBE_INTERVAL = Duration.ofMillis(200);
+
     private static final long PROBE_TIMEOUT_SECONDS = 2;
     private static final long RAFT_TIMEOUT_SECONDS = 5;
     private static final long PACK_TIMEOUT_SECONDS = 30;
@@ -63,6 +70,9 @@ final class Peer implements AutoCloseable {
     /** Longer than the exclusion of a stopped master takes. */
     private static final long UNREACHABLE_NANOS = SECONDS.toNanos(4);
 
+    /** Bounds the memory that a slow or paused peer holds. It fetches the packs that it missed by itself. */
+    private static final int MAX_UPLOAD_QUEUE_BYTES = 64 << 20;
+
     private static final int CONNECT_TIMEOUT_MILLIS = 500;
     private static final int TIMEOUTS_BEFORE_RECONNECT = 2;
 
@@ -74,7 +84,7 @@ final class Peer implements AutoCloseable {
     record Probe(ProbeReply reply, ProbeReply unfilteredReply, long sentNanos, long receivedNanos) {}
 
     private final int masterIndex;
-    private final int masterCount;
+    private final Members members;
     private final HostAndPort address;
     /** Packs have their own connection, so that heartbeats never queue behind them. */
     private final ManagedChannel packChannel;
@@ -86,6 +96,11 @@ final class Peer implements AutoCloseable {
     private final Supplier<TermHistory> ownHistory;
     /** A failed probe cancels these, so that nobody waits for a silent peer until the long pack timeout. */
     private final Set<Future<?>> pendingTransfers = ConcurrentHashMap.newKeySet();
+
+    private final ExecutorService threads = Executors.newCachedThreadPool(
+            new ThreadFactoryBuilder().setNameFormat("peer-%d").setDaemon(true).build());
+    private final Batcher<RunPack, Boolean> uploads;
+    private final AtomicBoolean isProbing = new AtomicBoolean();
 
     private volatile @Nullable Probe lastProbe;
     private volatile String probeError = "";
@@ -99,23 +114,34 @@ final class Peer implements AutoCloseable {
     private long lastLogNanos = System.nanoTime();
     private int timeoutCount;
 
-    Peer(
-            ReplicaOptions options,
-            int masterIndex,
-            Credentials credentials,
+    /**
+     * What all connections of one master share.
+     *
+     * @param channelFactory opens a new channel to the address of a member
+     */
+    record Context(
+            Function<HostAndPort, ManagedChannel> channelFactory,
             Predicate<HostAndPort> isListening,
             ClusterClock clock,
             ClusterIdentity identity,
-            Supplier<TermHistory> ownHistory) {
-        this.ownHistory = ownHistory;
-        this.clock = clock;
-        this.identity = identity;
-        this.isListening = isListening;
+            Supplier<TermHistory> ownHistory) {}
+
+    Peer(Context context, Members members, int masterIndex, HostAndPort address) {
+        ownHistory = context.ownHistory();
+        clock = context.clock();
+        identity = context.identity();
+        isListening = context.isListening();
+        this.members = members;
         this.masterIndex = masterIndex;
-        this.masterCount = options.getMasterCount();
-        this.address = options.masterAddresses().get(masterIndex);
-        this.controlChannel = Rpc.openChannel(address, credentials);
-        this.packChannel = Rpc.openChannel(address, credentials);
+        this.address = address;
+        controlChannel = context.channelFactory().apply(address);
+        packChannel = context.channelFactory().apply(address);
+        uploads = new Batcher<>(
+                "pack-uploader-" + masterIndex,
+                PackReplicator.MAX_BATCH_BYTES,
+                MAX_UPLOAD_QUEUE_BYTES,
+                threads,
+                this::uploadBatch);
     }
 
     /** Returns whether a process has a socket at {@code address}. Its kernel answers even if the process is paused. */
@@ -135,6 +161,20 @@ final class Peer implements AutoCloseable {
 
     int getMasterIndex() {
         return masterIndex;
+    }
+
+    HostAndPort getAddress() {
+        return address;
+    }
+
+    /** Has no effect after the first call. */
+    void startProbes() {
+        if (!isProbing.getAndSet(true)) {
+            BackgroundLoop.startLoop(threads, "probe " + this, () -> {
+                refreshProbe();
+                return PROBE_INTERVAL;
+            });
+        }
     }
 
     /** Returns the result of the last {@link #refreshProbe}; empty if it failed. */
@@ -188,18 +228,12 @@ final class Peer implements AutoCloseable {
     }
 
     /** Probes the peer and keeps both connections open. Only one thread calls this method. */
-    void refreshProbe() {
+    private void refreshProbe() {
         long sentNanos = System.nanoTime();
         try {
-            ProbeReply reply = compareTerms(ReplicationGrpc.newBlockingStub(controlChannel)
+            ProbeReply reply = checkReply(ReplicationGrpc.newBlockingStub(controlChannel)
                     .withDeadlineAfter(PROBE_TIMEOUT_SECONDS, SECONDS)
                     .probe(createProbeRequest()));
-            if (reply.getMasterIndex() != masterIndex || reply.getMasterCount() != masterCount) {
-                throw Status.FAILED_PRECONDITION
-                        .withDescription("it has index %d of %d masters, expected %d of %d"
-                                .formatted(reply.getMasterIndex(), reply.getMasterCount(), masterIndex, masterCount))
-                        .asRuntimeException();
-            }
             Probe probe = new Probe(identity.filterReply(reply), reply, sentNanos, System.nanoTime());
             lastReplyNanos = probe.receivedNanos();
             // Publishing the probe can end this master's recovery, by which time it must have the peer's clocks.
@@ -244,8 +278,8 @@ final class Peer implements AutoCloseable {
         call.addListener(
                 () -> {
                     try {
-                        reply.complete(identity.filterReply(compareTerms(requireNonNull(Futures.getDone(call)))));
-                    } catch (ExecutionException e) {
+                        reply.complete(identity.filterReply(checkReply(requireNonNull(Futures.getDone(call)))));
+                    } catch (ExecutionException | StatusRuntimeException e) {
                         reply.completeExceptionally(e);
                     }
                 },
@@ -278,8 +312,23 @@ final class Peer implements AutoCloseable {
         }
     }
 
+    /** Completes once {@code pack} is durable on the peer. */
+    CompletableFuture<Boolean> uploadPack(RunPack pack) {
+        return uploads.submitRequest(pack, pack.getByteCount());
+    }
+
+    /** Makes the peer fetch those of {@code packs} that it lacks, and returns the ones that it still lacks. */
+    List<FetchPackRequest> copyPacks(List<PackKey> packs) throws IOException {
+        CopyPacksRequest request = CopyPacksRequest.newBuilder()
+                .addAllPacks(Lists.transform(packs, pack -> pack.toRequest(/* maxBytes= */ 0)))
+                .setClusterId(identity.getClusterId())
+                .build();
+        return Waiting.awaitResult(trackTransfer(createPackStub().copyPacks(request)))
+                .getMissingPacksList();
+    }
+
     /** Fails unless the peer is known to share this master's history, since its copies count towards a majority. */
-    Future<PutPackReply> putPacks(List<RunPack> packs) throws IOException {
+    private List<Boolean> uploadBatch(List<RunPack> packs) throws IOException {
         if (!compared || diverged) {
             throw new IOException("its log is not known to have the history of this master's");
         }
@@ -287,8 +336,9 @@ final class Peer implements AutoCloseable {
                 .addAllPacks(Lists.transform(packs, RunPack::toMessage))
                 .setClusterId(identity.getClusterId())
                 .build();
-        return trackTransfer(
-                createPackStub().withExecutor(MoreExecutors.directExecutor()).putPacks(batch));
+        Waiting.awaitResult(trackTransfer(
+                createPackStub().withExecutor(MoreExecutors.directExecutor()).putPacks(batch)));
+        return Collections.nCopies(packs.size(), true);
     }
 
     /** Completes with empty if the peer answers that it has no intact copy. */
@@ -313,6 +363,7 @@ final class Peer implements AutoCloseable {
 
     @Override
     public void close() {
+        threads.shutdownNow();
         controlChannel.shutdownNow();
         packChannel.shutdownNow();
     }
@@ -323,9 +374,27 @@ final class Peer implements AutoCloseable {
     }
 
     private ProbeRequest createProbeRequest() {
-        return ProbeRequest.newBuilder()
-                .addAllRecentTerms(ownHistory.get().listRecentRecords())
-                .build();
+        ProbeRequest.Builder request =
+                ProbeRequest.newBuilder().addAllRecentTerms(ownHistory.get().listRecentRecords());
+        members.findChangedList().ifPresent(request::setMemberList);
+        return request.build();
+    }
+
+    /** Adopts the peer's list first, so that no decision combines its state with an older one. Fails for another member. */
+    private ProbeReply checkReply(ProbeReply receivedReply) {
+        ProbeReply reply = compareTerms(receivedReply);
+        members.observePeerList(reply.getMemberList(), reply.getContradictsCaller());
+        MemberList list = members.get().list();
+        int masterCount = list.getMembers().size();
+        if (reply.getMasterIndex() != masterIndex
+                || (list.getVersion() == 0 && reply.getMasterCount() != masterCount)) {
+            compared = false;
+            throw Status.FAILED_PRECONDITION
+                    .withDescription("it has index %d of %d masters, expected %d of %d"
+                            .formatted(reply.getMasterIndex(), reply.getMasterCount(), masterIndex, masterCount))
+                    .asRuntimeException();
+        }
+        return reply;
     }
 
     /** Each master compares the other's recent terms with all of its own, so either may be the only one to see a conflict. */

@@ -2,6 +2,7 @@ package io.roundpack.store.replicated;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Sets;
 import java.util.Collections;
 import java.util.Set;
 
@@ -10,16 +11,21 @@ import java.util.Set;
  */
 public record Quorum(int masterCount) {
     private static final Set<Integer> MASTER_COUNTS = Set.of(1, 3, 5);
-    static final int MAX_MASTER_COUNT = Collections.max(MASTER_COUNTS);
-    /** The supported sizes, for messages. */
+    public static final int MAX_MASTER_COUNT = Collections.max(MASTER_COUNTS);
+    /** The sizes with which a cluster is created, for messages. A change of the members passes through the others. */
     public static final String MASTER_COUNTS_TEXT = "1, 3 or 5";
 
     public Quorum {
-        checkArgument(isSupported(masterCount), "masterCount (%s) must be %s", masterCount, MASTER_COUNTS_TEXT);
+        checkArgument(masterCount >= 1, "masterCount (%s) must be positive", masterCount);
     }
 
     public static boolean isSupported(int masterCount) {
         return MASTER_COUNTS.contains(masterCount);
+    }
+
+    static boolean includesMajority(Set<Integer> indexes, Set<Integer> voters) {
+        return new Quorum(voters.size())
+                .isMajority(Sets.intersection(voters, indexes).size());
     }
 
     /** Returns the number of masters that an election, a commit, a pack and a read each need. */
@@ -41,12 +47,22 @@ public record Quorum(int masterCount) {
         return getMajority() - 1;
     }
 
+    /** Returns the size of the smallest set that shares a master with every majority. */
+    int getWitnessCount() {
+        return masterCount - getMajority() + 1;
+    }
+
+    /** Like {@link #isMajority}, but one of two masters has only one peer. */
+    boolean isMajorityOrAllPeers(long peerCount) {
+        return isMajority(peerCount) || (peerCount > 0 && peerCount == getPeerCount());
+    }
+
     /**
-     * Returns whether the other masters are still a majority if one of them is absent. A master can then restart without
-     * that one ({@link PartialRecovery}). Otherwise the absent one must be excluded first ({@link Membership}).
+     * Returns whether the other masters still include the witnesses if one of them is absent. A master can then restart without
+     * that one ({@link PartialRecovery}). One of three must be excluded first ({@link MasterExclusion}).
      */
     boolean allowsPartialRecovery() {
-        return isMajority(getPeerCount() - 1);
+        return getPeerCount() - 1 >= getWitnessCount();
     }
 
     /** Returns whether a starting master and another may both have lost their disks ({@link ProbeRounds}). */
@@ -54,7 +70,7 @@ public record Quorum(int masterCount) {
         return masterCount - getMajority() > 1;
     }
 
-    /** Returns the size of the smallest Raft configuration that the cluster can have. */
+    /** Returns the size of the smallest Raft configuration that a cluster of this size can have. */
     int getMinMemberCount() {
         return allowsPartialRecovery() ? masterCount : getMajority();
     }

@@ -2,7 +2,8 @@ package io.roundpack.store.replicated;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.Comparators;
-import com.google.common.net.HostAndPort;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -19,12 +20,14 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +37,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.stream.IntStream;
+import java.util.function.Supplier;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -44,6 +47,8 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
@@ -51,8 +56,8 @@ import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
-import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -65,7 +70,8 @@ import org.jspecify.annotations.Nullable;
 /** One lifetime of this master's Ratis server. After a storage failure the replica closes it and starts another. */
 final class RaftNode implements Closeable {
     private final int masterIndex;
-    private final Quorum quorum;
+    private final long generation;
+    private final Supplier<MemberView> members;
     private final RecoveryGuard guard;
     private final PartialRecovery partialRecovery;
     private final ProbeRounds probeRounds = new ProbeRounds();
@@ -84,12 +90,17 @@ final class RaftNode implements Closeable {
     private final AtomicLong callCount = new AtomicLong();
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
     private final Object snapshotTransferLock = new Object();
+    private final Object electionPauseLock = new Object();
     /**
      * Passes the requests of leaders to Ratis one at a time, in the order of their arrival.
      */
     private final Lock leaderRequestLock = new ReentrantLock(/* fair= */ true);
 
-    private volatile boolean readmitting;
+    /** The configuration that this leader is proposing. */
+    private volatile Set<Integer> proposedVoters = Set.of();
+    /** Written under {@code electionPauseLock}. */
+    private volatile boolean hasPausedElections;
+
     private volatile OptionalLong startNanos = OptionalLong.empty();
 
     private final class LocalCandidate implements RaftTransport.Candidate {
@@ -112,6 +123,11 @@ final class RaftNode implements Closeable {
         public void extendElectionTimeout() {
             internals.extendElectionTimeout();
         }
+
+        @Override
+        public List<Set<Integer>> listVoterSets() {
+            return getVoters().listSides();
+        }
     }
 
     /**
@@ -124,14 +140,18 @@ final class RaftNode implements Closeable {
             DataDirectory directory,
             boolean isUnconfirmed,
             FileSyncer syncer,
-            List<Peer> peers,
+            Supplier<MemberView> members,
             int snapshotInterval)
             throws IOException {
-        masterIndex = options.masterIndex();
-        quorum = options.getQuorum();
-        guard = new RecoveryGuard(quorum, /* trustDisk= */ peers.isEmpty());
+        this.members = members;
+        MemberView view = members.get();
+        masterIndex = view.ownIndex();
+        generation = view.generation();
+        guard = new RecoveryGuard(
+                () -> members.get().getQuorum(),
+                /* trustDisk= */ view.isMember() && view.peers().isEmpty());
         mayCreateCluster = options.startMode() == StartMode.CREATE && !directory.holdsPacks();
-        storage = new LogStorage(directory, syncer, quorum.masterCount());
+        storage = new LogStorage(directory, syncer, members);
         TermIndex lastStoredEntry;
         long storedTerm;
         long storedMembersIndex;
@@ -145,29 +165,32 @@ final class RaftNode implements Closeable {
         termRecorder = new TermRecorder(storage);
         stateMachine = new CatalogStateMachine(storage, termRecorder, snapshotInterval, this::recordFailure);
         Parameters parameters = new Parameters();
-        HostAndPort address = options.masterAddresses().get(options.masterIndex());
-        transport = new RaftTransport(address, quorum, peers, guard, storage, new LocalCandidate());
+        transport = new RaftTransport(options.address(), members, guard, storage, new LocalCandidate());
         parameters.put(RaftTransport.PARAMETER_KEY, transport, RaftTransport.class);
         Path raftDirectory = directory.getRaftDirectory();
         AtomicFiles.createDirectories(raftDirectory);
         server = RaftServer.newBuilder()
-                .setServerId(RaftSettings.getPeerId(options.masterIndex()))
-                .setGroup(RaftSettings.createGroup(options.getMasterCount()))
+                .setServerId(RaftSettings.getPeerId(masterIndex))
+                .setGroup(RaftSettings.createInitialGroup(view))
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .setStateMachine(stateMachine)
-                .setProperties(RaftSettings.createProperties(raftDirectory, options.getMasterCount(), snapshotInterval))
+                .setProperties(RaftSettings.createProperties(raftDirectory, view.isAlone(), snapshotInterval))
                 .setParameters(parameters)
                 .build();
         TermIndex appliedEntry = storage.getAppliedEntry();
         try {
-            server.start();
             division = server.getDivision(RaftSettings.GROUP_ID);
+            if (view.list().getVersion() > 0 && !view.isAlone()) {
+                RatisInternals.pauseElections(division);
+                hasPausedElections = true;
+            }
+            server.start();
             internals = new RatisInternals(division);
             RaftLog log = division.getRaftLog();
             checkFilesAreLoaded(division, lastStoredEntry, storedTerm, storedMembersIndex);
             checkLogIsComplete(log, appliedEntry);
             storage.recordTerm(division.getInfo().getCurrentTerm());
-            if (!peers.isEmpty()) {
+            if (!view.peers().isEmpty()) {
                 termRecorder.recordLoadedLog(readEntries(log, log.getNextIndex() - 1), log.getSnapshotIndex());
             }
             storage.commitLoad();
@@ -179,7 +202,7 @@ final class RaftNode implements Closeable {
         entryReceiver = new EntryReceiver(division, this::checkNoFailure, this::recordFailure);
         scrubber = new LogScrubber(storage, stateMachine, division.getRaftLog(), snapshotTransferLock);
         hasReplacedDisk = isUnconfirmed || getLastEntry().getIndex() < 0;
-        partialRecovery = new PartialRecovery(quorum, System.nanoTime());
+        partialRecovery = new PartialRecovery(System.nanoTime());
     }
 
     /** Must follow the publication of this node, after which every probe carries its {@link #getTermHistory}. */
@@ -190,6 +213,11 @@ final class RaftNode implements Closeable {
     /** A probe from before this node's start says nothing about its disk. */
     Optional<Peer.Probe> findProbeSinceStart(Peer peer) {
         return peer.getLastProbe().filter(probe -> probe.sentNanos() - startNanos.orElse(probe.sentNanos()) > 0);
+    }
+
+    /** Returns the {@link MemberView#generation} for which this node has started. */
+    long getGeneration() {
+        return generation;
     }
 
     TermHistory getTermHistory() {
@@ -242,6 +270,14 @@ final class RaftNode implements Closeable {
         internals.evictLogCache();
     }
 
+    boolean hasPausedElections() {
+        return hasPausedElections;
+    }
+
+    RaftVoters getVoters() {
+        return RaftVoters.readVoters(division);
+    }
+
     boolean isCandidate() {
         return division.getInfo().isCandidate();
     }
@@ -261,7 +297,11 @@ final class RaftNode implements Closeable {
         DivisionInfo info = division.getInfo();
         long term = info.getCurrentTerm();
         boolean leading = guard.isCaughtUp() && info.isLeaderReady() && info.getCurrentTerm() == term;
-        return leading && findFailure().isEmpty() ? OptionalLong.of(term) : OptionalLong.empty();
+        return leading
+                        && generation == members.get().generation()
+                        && findFailure().isEmpty()
+                ? OptionalLong.of(term)
+                : OptionalLong.empty();
     }
 
     void checkLeadership() throws NotLeaderException {
@@ -281,12 +321,9 @@ final class RaftNode implements Closeable {
         // Read first: a master that has caught up vouches for the term and the last entry that it reports.
         LogState.Builder log = LogState.newBuilder().setCaughtUp(guard.isCaughtUp());
         // Read before the last entry, which then covers every commit that preceded this configuration.
-        RaftConfiguration members = division.getRaftConf();
-        IntStream.range(0, quorum.masterCount())
-                .filter(index -> members.getPeer(RaftSettings.getPeerId(index)) == null)
-                .forEach(log::setExcludedIndex);
-        log.setChangingMembers(!members.getPreviousPeers().isEmpty()
-                || members.getCurrentPeers().stream().anyMatch(RaftSettings::isProvisional));
+        RaftVoters voters = getVoters();
+        MasterExclusion.findExcludedIndex(members.get(), voters).ifPresent(log::setExcludedIndex);
+        log.setChangingMembers(!voters.previous().isEmpty() || voters.isProvisional());
         // Read before the last entry, which then covers every acknowledgement below the fence.
         long fenceTerm = guard.getFenceTerm();
         OptionalLong leaderTerm = findLeaderTerm();
@@ -313,25 +350,41 @@ final class RaftNode implements Closeable {
      *
      * @param knownBounds take effect once one peer has compared its history with that of this node
      */
-    void observePeers(List<Peer> peers, Optional<RecoveryGuard.Bounds> knownBounds) {
+    void observePeers(Optional<RecoveryGuard.Bounds> knownBounds) {
+        MemberView view = members.get();
+        List<Peer> peers = view.peers();
         guard.observeResponsivePeers(peers.stream()
                 .flatMap(peer -> peer.findLiveReply().stream())
                 .map(ProbeReply::getLog)
                 .toList());
         List<Peer.Probe> probes = listProbesSinceStart(peers);
         List<ProbeReply> replies = listRepliesWithLog(probes);
+        if (members.get().list().getVersion() != view.list().getVersion()) {
+            // One of these probes may have brought the newer list.
+            return;
+        }
         LogState ownLog = describeLog();
+        Quorum quorum = view.getQuorum();
         for (ProbeReply reply : replies) {
             if (reply.getOrigin() == DirectoryOrigin.ORIGIN_VERIFIED) {
                 knownBounds.ifPresent(guard::lowerBounds);
             }
             LogState newestLog = RecoveryGuard.isNewer(ownLog, reply.getLog()) ? ownLog : reply.getLog();
-            if (Membership.holdsOnly(newestLog, masterIndex, reply.getMasterIndex())) {
+            if (MasterExclusion.appliesTo(view)
+                    && MasterExclusion.holdsOnly(newestLog, masterIndex, reply.getMasterIndex())) {
                 guard.observeOnlyOtherMember(reply.getLog(), ownLog);
             }
         }
-        List<LogState> logs = new ArrayList<>(List.of(ownLog));
-        replies.forEach(reply -> logs.add(reply.getLog()));
+        Map<Integer, LogState> logByIndex = new HashMap<>(Map.of(masterIndex, ownLog));
+        replies.forEach(reply -> logByIndex.put(reply.getMasterIndex(), reply.getLog()));
+        List<LogState> logs = List.copyOf(logByIndex.values());
+        Set<Integer> emptyIndexes = Maps.filterValues(logByIndex, log -> log.getLastEntryIndex() < 0)
+                .keySet();
+        if (view.voterSets().size() > 1
+                && view.voterSets().stream().anyMatch(voters -> Quorum.includesMajority(emptyIndexes, voters))) {
+            // The guard counts the empty logs among all voters only.
+            return;
+        }
         if (logs.size() == quorum.masterCount() && quorum.toleratesSeveralLostDisks()) {
             long firstSentNanos =
                     probes.stream().mapToLong(Peer.Probe::sentNanos).min().orElseThrow();
@@ -345,14 +398,14 @@ final class RaftNode implements Closeable {
                     .allMatch(peer -> findProbeSinceStart(peer).isPresent()
                             || !peer.getProbeError().isEmpty());
             partialRecovery
-                    .findBounds(logs, hasProbedAllPeers, System.nanoTime())
+                    .findBounds(view.voterSets(), logByIndex, hasProbedAllPeers, System.nanoTime())
                     .ifPresent(guard::lowerBounds);
         }
     }
 
     /** Adopts the highest fence term that this master or a peer needs. It is stored first, so that it outlasts a restart. */
-    void raiseFenceTerm(List<Peer> peers) throws IOException {
-        long term = listRepliesSinceStart(peers).stream()
+    void raiseFenceTerm() throws IOException {
+        long term = listRepliesSinceStart().stream()
                 .mapToLong(reply -> reply.getLog().getFenceTerm())
                 .reduce(partialRecovery.getRequestedFenceTerm(), Math::max);
         if (term > guard.getFenceTerm()) {
@@ -365,11 +418,12 @@ final class RaftNode implements Closeable {
      * Ratis starts no election timer on a master whose log ends within its readmission, until a leader has called it. If
      * that log is the newest, no other can win. So this master sends itself an empty heartbeat.
      */
-    void enableElections(List<Peer> peers) throws IOException {
+    void enableElections() throws IOException {
+        updateElectionPause();
         if (division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING
                 && isCurrentMember(server.getId())
                 && guard.findTermBound().isPresent()
-                && listRepliesSinceStart(peers).stream()
+                && listRepliesSinceStart().stream()
                         .noneMatch(reply -> reply.getLog().getLeader())) {
             server.appendEntries(AppendEntriesRequestProto.newBuilder()
                     .setServerRequest(RaftRpcRequestProto.newBuilder()
@@ -379,6 +433,22 @@ final class RaftNode implements Closeable {
                     .setLeaderTerm(getCurrentTerm())
                     .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
                     .build());
+        }
+    }
+
+    /**
+     * Ratis elects a master whose log ends in a configuration of only itself without any message that the guard could refuse.
+     * After a change of the members, an old log or one that is being restored can end there.
+     */
+    private void updateElectionPause() {
+        synchronized (electionPauseLock) {
+            boolean mustPause = members.get().list().getVersion() > 0 && !guard.coversBounds(getLastEntry());
+            if (mustPause && !hasPausedElections) {
+                RatisInternals.pauseElections(division);
+            } else if (!mustPause && hasPausedElections) {
+                internals.resumeElections();
+            }
+            hasPausedElections = mustPause;
         }
     }
 
@@ -417,15 +487,12 @@ final class RaftNode implements Closeable {
                         entry.getStateMachineLogEntry().getLogData().toByteArray())));
             }
         }
-        for (CatalogState.Run run : getState().listRuns()) {
-            run.listRetainedPacks().forEach(id -> packs.add(new PackKey(run.getNumber(), id)));
-        }
+        packs.addAll(getState().listRetainedPacks());
         return packs;
     }
 
     AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
-        guard.checkLeader(request.getLeaderTerm());
-        recordTerm(request.getLeaderTerm());
+        admitLeader(request.getServerRequest(), request.getLeaderTerm());
         AppendEntriesReplyProto reply;
         leaderRequestLock.lock();
         try {
@@ -443,6 +510,7 @@ final class RaftNode implements Closeable {
     }
 
     RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+        checkReceiver(request.getServerRequest());
         guard.checkVote(request);
         if (request.getPreVote()) {
             storage.getVoteFile().checkNoPendingWrite();
@@ -464,6 +532,62 @@ final class RaftNode implements Closeable {
         return reply.toBuilder().clearLastEntry().build();
     }
 
+    /** Stores the term for which the sender of {@code preVote} is about to stand, as a granted pre-vote does. */
+    void reserveTerm(RequestVoteRequestProto preVote) throws IOException {
+        checkReceiver(preVote.getServerRequest());
+        guard.checkOpen();
+        recordTerm(preVote.getCandidateTerm() + 1);
+    }
+
+    /** Stands for election at once, at the request of the leader. */
+    StartLeaderElectionReplyProto startElection(StartLeaderElectionRequestProto request) throws IOException {
+        long leaderTerm = request.getLeaderLastEntry().getTerm();
+        admitLeader(request.getServerRequest(), leaderTerm);
+        checkLeaderTerm(leaderTerm);
+        if (!guard.isCaughtUp() || hasPausedElections) {
+            throw new IOException("This master has not caught up");
+        }
+        transport.reserveNextTerm(RequestVoteRequestProto.newBuilder()
+                .setServerRequest(request.getServerRequest().toBuilder()
+                        .setRequestorId(server.getId().toByteString()))
+                .setCandidateTerm(leaderTerm)
+                .build());
+        return server.startLeaderElection(request);
+    }
+
+    /** Returns once {@code successor} leads. Ratis refuses every write meanwhile. */
+    void transferLeadership(Peer successor, Duration timeout) throws IOException {
+        TransferLeadershipRequest request = new TransferLeadershipRequest(
+                clientId,
+                server.getId(),
+                RaftSettings.GROUP_ID,
+                callCount.incrementAndGet(),
+                RaftSettings.getPeerId(successor.getMasterIndex()),
+                timeout.toMillis());
+        awaitReply(server.transferLeadershipAsync(request), () -> {
+            if (successor.getLastProbe().isEmpty()) {
+                throw new IOException(successor.getProbeError());
+            }
+        });
+    }
+
+    private void admitLeader(RaftRpcRequestProto request, long leaderTerm) throws IOException {
+        checkReceiver(request);
+        guard.checkLeader(leaderTerm);
+        recordTerm(leaderTerm);
+        if (!guard.isCaughtUp()) {
+            updateElectionPause();
+        }
+    }
+
+    /** A sender with an old list may take this master for a removed member that had its address. */
+    private void checkReceiver(RaftRpcRequestProto request) throws IOException {
+        if (!request.getReplyId().equals(server.getId().toByteString())) {
+            throw new IOException("This master is " + server.getId() + ", not "
+                    + request.getReplyId().toStringUtf8());
+        }
+    }
+
     /**
      * Ratis refuses every vote for a candidate outside its configuration, although one with a newer log may have been
      * readmitted. So Ratis is asked to vote for this master, in a term in which this master is no candidate.
@@ -482,8 +606,7 @@ final class RaftNode implements Closeable {
     }
 
     InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
-        guard.checkLeader(request.getLeaderTerm());
-        recordTerm(request.getLeaderTerm());
+        admitLeader(request.getServerRequest(), request.getLeaderTerm());
         leaderRequestLock.lock();
         try {
             synchronized (snapshotTransferLock) {
@@ -574,26 +697,26 @@ final class RaftNode implements Closeable {
 
     /** Returns whether this leader sends {@code peer} no entries, although it is a member or is being readmitted. */
     boolean lacksAppender(Peer peer) {
-        return (readmitting || division.getRaftConf().getPeer(RaftSettings.getPeerId(peer.getMasterIndex())) != null)
+        return Sets.union(proposedVoters, getVoters().getAllVoters()).contains(peer.getMasterIndex())
                 && !transport.hasRunningAppender(peer);
     }
 
     /**
-     * Returns once the configuration without {@code excludedIndex}, or of all masters, is committed. Fails if this master
+     * Returns once the configuration of {@code voters} is committed. Fails if this master
      * stops leading, or if a new member has not replied for three election timeouts.
      */
-    void setMembers(OptionalInt excludedIndex, boolean provisional) throws IOException {
+    void setVoters(Set<Integer> voters, boolean provisional) throws IOException {
         SetConfigurationRequest request = new SetConfigurationRequest(
                 clientId,
                 server.getId(),
                 RaftSettings.GROUP_ID,
                 callCount.incrementAndGet(),
-                RaftSettings.createMembers(quorum.masterCount(), excludedIndex, provisional));
-        readmitting = excludedIndex.isEmpty();
+                RaftSettings.createMembers(voters, provisional));
+        proposedVoters = voters;
         try {
             awaitReply(server.setConfigurationAsync(request), this::checkLeadership);
         } finally {
-            readmitting = false;
+            proposedVoters = Set.of();
         }
     }
 
@@ -670,8 +793,8 @@ final class RaftNode implements Closeable {
         return Comparators.max(lastEntry, getLastApplied());
     }
 
-    private List<ProbeReply> listRepliesSinceStart(List<Peer> peers) {
-        return listRepliesWithLog(listProbesSinceStart(peers));
+    private List<ProbeReply> listRepliesSinceStart() {
+        return listRepliesWithLog(listProbesSinceStart(members.get().peers()));
     }
 
     private List<Peer.Probe> listProbesSinceStart(List<Peer> peers) {

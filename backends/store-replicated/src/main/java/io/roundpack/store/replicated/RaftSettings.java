@@ -1,13 +1,15 @@
 package io.roundpack.store.replicated;
 
+import static com.google.common.collect.ImmutableSet.toImmutableSet;
 import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.primitives.Ints;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
-import java.util.OptionalInt;
+import java.util.Set;
 import java.util.UUID;
-import java.util.stream.IntStream;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.protocol.RaftGroup;
@@ -30,29 +32,49 @@ final class RaftSettings {
     /** As long as a call to another master may take. */
     private static final int SLOW_ELECTION_TIMEOUT_MILLIS = 5000;
 
+    /** The length of a pause that ends a leadership, and the time for which a leader without a majority does not stand again. */
+    static final TimeDuration STEP_DOWN_WAIT_TIME = ofMillis(2 * MAX_ELECTION_TIMEOUT_MILLIS);
+
+    private static final String PEER_ID_PREFIX = "master-";
     private static final int TYPICAL_ENTRY_BYTES = 256;
-    /** Marks the members of a provisional exclusion. Their priorities are equal, so Ratis acts on none of them. */
+    /** Marks a provisional configuration of two masters. Their priorities are equal, so Ratis acts on none of them. */
     private static final int PROVISIONAL_PRIORITY = 1;
 
     private RaftSettings() {}
 
     /** Masters are identified by index, so that their addresses may change between starts. */
     static RaftPeerId getPeerId(int masterIndex) {
-        return RaftPeerId.valueOf("master-" + masterIndex);
+        return RaftPeerId.valueOf(PEER_ID_PREFIX + masterIndex);
     }
 
-    static RaftGroup createGroup(int masterCount) {
-        return RaftGroup.valueOf(GROUP_ID, createMembers(masterCount, OptionalInt.empty(), /* provisional= */ false));
+    /** Returns {@link MemberView#NO_INDEX} unless {@code id} is a result of {@link #getPeerId}. */
+    static int parseIndex(RaftPeerId id) {
+        Integer index = id.toString().startsWith(PEER_ID_PREFIX)
+                ? Ints.tryParse(id.toString().substring(PEER_ID_PREFIX.length()))
+                : null;
+        return index == null ? MemberView.NO_INDEX : index;
     }
 
-    static List<RaftPeer> createMembers(int masterCount, OptionalInt excludedIndex, boolean provisional) {
-        return IntStream.range(0, masterCount)
-                .filter(index -> !excludedIndex.equals(OptionalInt.of(index)))
-                .mapToObj(index -> RaftPeer.newBuilder()
+    static Set<Integer> parseIndexes(Collection<RaftPeer> members) {
+        return members.stream().map(member -> parseIndex(member.getId())).collect(toImmutableSet());
+    }
+
+    static List<RaftPeer> createMembers(Set<Integer> masterIndexes, boolean provisional) {
+        return masterIndexes.stream()
+                .sorted()
+                .map(index -> RaftPeer.newBuilder()
                         .setId(getPeerId(index))
                         .setPriority(provisional ? PROVISIONAL_PRIORITY : 0)
                         .build())
                 .toList();
+    }
+
+    /** Returns the configuration of an empty log. Without one, a new member waits for the leader. */
+    static RaftGroup createInitialGroup(MemberView view) {
+        Set<Integer> voters = view.list().getOldVoters();
+        return RaftGroup.valueOf(
+                GROUP_ID,
+                createMembers(voters.contains(view.ownIndex()) ? voters : Set.of(), /* provisional= */ false));
     }
 
     static boolean isProvisional(RaftPeer member) {
@@ -60,12 +82,11 @@ final class RaftSettings {
     }
 
     /** @param snapshotInterval the number of log entries after which a snapshot replaces them */
-    static RaftProperties createProperties(Path directory, int masterCount, int snapshotInterval) {
+    static RaftProperties createProperties(Path directory, boolean alone, int snapshotInterval) {
         RaftProperties properties = new RaftProperties();
         RaftConfigKeys.Rpc.setType(properties, new RaftTransport.Type());
         RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
 
-        boolean alone = masterCount == 1;
         TimeDuration never = TimeDuration.valueOf(365, DAYS);
         RaftServerConfigKeys.Rpc.setTimeoutMin(properties, ofMillis(MIN_ELECTION_TIMEOUT_MILLIS));
         RaftServerConfigKeys.Rpc.setTimeoutMax(properties, ofMillis(MAX_ELECTION_TIMEOUT_MILLIS));
@@ -76,8 +97,7 @@ final class RaftSettings {
         RaftServerConfigKeys.Rpc.setSleepTime(properties, ofMillis(100));
         // After a JVM pause Ratis steps down, and after a longer one it shuts down. Terms already fence a paused
         // leader.
-        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(
-                properties, alone ? never : ofMillis(2 * MAX_ELECTION_TIMEOUT_MILLIS));
+        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, alone ? never : STEP_DOWN_WAIT_TIME);
         RaftServerConfigKeys.setCloseThreshold(properties, never);
 
         SizeInBytes segmentSize = SizeInBytes.valueOf((long) snapshotInterval * TYPICAL_ENTRY_BYTES);

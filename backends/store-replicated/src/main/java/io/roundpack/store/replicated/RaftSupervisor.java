@@ -2,6 +2,7 @@ package io.roundpack.store.replicated;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import io.roundpack.store.replicated.proto.DirectoryOrigin;
 import io.roundpack.store.replicated.proto.LogState;
@@ -9,6 +10,7 @@ import io.roundpack.store.replicated.proto.ProbeReply;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -24,6 +26,9 @@ final class RaftSupervisor implements Closeable {
     /** Long enough for the other masters to elect a leader with a healthy disk. */
     private static final long RESTART_DELAY_NANOS = SECONDS.toNanos(3);
 
+    /** Several probes of each other master, and the set-up of their connections. */
+    private static final Duration COPY_START_DELAY = Duration.ofSeconds(2);
+
     private static final String LOADING = "Loading the log";
     private static final String RELOADING = "Reloading the log to wait for a readmission to the quorum";
 
@@ -31,12 +36,16 @@ final class RaftSupervisor implements Closeable {
     private final DataDirectory directory;
     private final FileSyncer syncer;
     private final ClusterIdentity identity;
-    private final List<Peer> peers;
+    private final Members members;
     private final int snapshotInterval;
     private volatile @Nullable RaftNode node;
     private volatile String failure = LOADING;
     private long nextStartNanos = System.nanoTime();
     private OptionalLong firstLoadFailureNanos = OptionalLong.empty();
+    private volatile boolean awaitsMembers;
+    /** That of the view for which {@code node} and {@code knownBounds} are valid. */
+    private long generation;
+
     private boolean closed;
     private boolean hasOpenedLog;
     /** The bounds that need no probe: those of an earlier node, or the first log if the operator trusts it. */
@@ -47,13 +56,14 @@ final class RaftSupervisor implements Closeable {
             DataDirectory directory,
             FileSyncer syncer,
             ClusterIdentity identity,
-            List<Peer> peers,
+            Members members,
             int snapshotInterval) {
         this.syncer = syncer;
         this.identity = identity;
         this.options = options;
         this.directory = directory;
-        this.peers = peers;
+        this.members = members;
+        generation = members.get().generation();
         this.snapshotInterval = snapshotInterval;
     }
 
@@ -68,19 +78,22 @@ final class RaftSupervisor implements Closeable {
 
     /** Returns whether {@link #findNode} is empty for another reason than a failure. */
     boolean isLoading() {
-        return Set.of(LOADING, RELOADING).contains(failure);
+        return awaitsMembers || Set.of(LOADING, RELOADING).contains(failure);
     }
 
     Leadership getLeadership() throws NotLeaderException {
         RaftNode current = findNode().orElseThrow(() -> new NotLeaderException(failure));
         long term = current.findLeaderTerm().orElseThrow(() -> new NotLeaderException("This master is not the leader"));
+        // A new leader has applied every list for which the configuration has changed, but may not have adopted it yet.
+        members.observeAppliedList(current.getState().getMemberList());
         return new Leadership(current, term);
     }
 
     /** A leader that cannot store packs gives way if the others can. Otherwise it still serves reads and deletions. */
     void handlePackWriteFailure(IOException error) {
-        boolean peersCanCommit = options.getQuorum()
-                .isMajority(peers.stream()
+        boolean peersCanCommit = members.get()
+                .getQuorum()
+                .isMajority(members.getPeers().stream()
                         .flatMap(peer -> peer.findRecentReply().stream())
                         .filter(reply -> reply.getLog().getCaughtUp()
                                 && reply.getDiskProblem().isEmpty())
@@ -92,7 +105,11 @@ final class RaftSupervisor implements Closeable {
 
     /** Starts the first node. Only a single master fails here: one of several can be repaired by the others. */
     synchronized void startFirstNode() throws IOException {
-        if (peers.isEmpty()) {
+        if (members.get().isAlone() && identity.getBinding().mayBeCopy()) {
+            // If the cluster has grown since the copy was made, only a probe of a later member shows that.
+            Uninterruptibles.sleepUninterruptibly(COPY_START_DELAY);
+        }
+        if (members.get().isAlone() && findStartProblem().isEmpty()) {
             startNode();
         } else {
             superviseNode();
@@ -101,12 +118,23 @@ final class RaftSupervisor implements Closeable {
 
     synchronized void superviseNode() {
         try {
+            applyGeneration();
             RaftNode current = node;
             if (current == null) {
-                if (!closed && System.nanoTime() - nextStartNanos >= 0) {
+                Optional<String> problem = findStartProblem();
+                awaitsMembers = problem.isPresent();
+                if (problem.isPresent() && !closed) {
+                    if (!problem.get().equals(failure)) {
+                        LOGGER.warn("{}", problem.get());
+                    }
+                    failure = problem.get();
+                } else if (!closed && System.nanoTime() - nextStartNanos >= 0) {
                     startNode();
                 }
                 return;
+            }
+            if (identity.isVerified()) {
+                members.observeAppliedList(current.getState().getMemberList());
             }
             Optional<String> nodeFailure = current.findFailure();
             Optional<LogScrubber.Damage> damage = current.getScrubber().findDamage();
@@ -119,7 +147,9 @@ final class RaftSupervisor implements Closeable {
                 closeNode(current);
             } else if (damage.isPresent()
                     && current.getScrubber().hasLostVote()
-                    && options.getQuorum().isMajority(listRepliesWithLog().size())) {
+                    && members.get()
+                            .getQuorum()
+                            .isMajorityOrAllPeers(listRepliesWithLog().size())) {
                 // A reload restores the file, and the other masters form a quorum meanwhile.
                 current.recordFailure(new IOException(damage.get().description()));
             } else if (damage.isPresent() && shouldReplaceRunningLog(damage.get())) {
@@ -128,9 +158,9 @@ final class RaftSupervisor implements Closeable {
                 replaceLog(damage.get().description());
             } else {
                 if (!current.getGuard().isCaughtUp() && identity.isVerified()) {
-                    current.observePeers(peers, knownBounds);
+                    current.observePeers(knownBounds);
                 }
-                current.enableElections(peers);
+                current.enableElections();
             }
         } catch (IOException e) {
             recordFailure(String.valueOf(e.getMessage()));
@@ -162,11 +192,33 @@ final class RaftSupervisor implements Closeable {
         }
     }
 
+    private Optional<String> findStartProblem() {
+        return members.findStartProblem(options.startMode() == StartMode.TRUST_DISK || knownBounds.isPresent());
+    }
+
+    /** What this master has done as another member, or with an outdated list, bounds nothing. */
+    private void applyGeneration() throws IOException {
+        long newGeneration = members.get().generation();
+        if (newGeneration != generation && !closed) {
+            RaftNode current = node;
+            failure = LOADING;
+            try {
+                if (current != null) {
+                    closeNode(current);
+                }
+            } finally {
+                knownBounds = Optional.empty();
+                identity.setOrigin(DirectoryOrigin.ORIGIN_UNVERIFIED);
+                generation = newGeneration;
+            }
+        }
+    }
+
     private void startNode() throws IOException {
         // Without a leader, the others may need this log to restart, or to change the members.
         directory.checkWritable(
                 syncer,
-                /* mayUseReserve= */ !peers.isEmpty()
+                /* mayUseReserve= */ !members.get().isAlone()
                         && listRepliesWithLog().stream()
                                 .noneMatch(reply -> reply.getLog().getLeader()));
         try {
@@ -192,7 +244,7 @@ final class RaftSupervisor implements Closeable {
 
     private void openNode() throws IOException {
         RaftNode newNode = new RaftNode(
-                options, directory, identity.getBinding().isUnconfirmed(), syncer, peers, snapshotInterval);
+                options, directory, identity.getBinding().isUnconfirmed(), syncer, members, snapshotInterval);
         node = newNode;
         newNode.recordStart();
         if (!hasOpenedLog) {
@@ -223,8 +275,8 @@ final class RaftSupervisor implements Closeable {
                         .map(ProbeReply::getLog)
                         .anyMatch(log -> log.getCaughtUp() && log.getLastEntryIndex() >= damage.committedIndex())
                 && replies.stream()
-                        .noneMatch(
-                                reply -> reply.getLog().getDamaged() && reply.getMasterIndex() < options.masterIndex());
+                        .noneMatch(reply -> reply.getLog().getDamaged()
+                                && reply.getMasterIndex() < members.get().ownIndex());
     }
 
     private void replaceLog(String problem) throws IOException {
@@ -235,10 +287,10 @@ final class RaftSupervisor implements Closeable {
 
     /** Returns whether a majority of the masters, or the only other member, has a log. */
     private boolean canRestoreLog(List<ProbeReply> replies) {
-        return options.getQuorum().isMajority(replies.size())
+        return members.get().getQuorum().isMajorityOrAllPeers(replies.size())
                 || replies.stream()
-                        .anyMatch(reply ->
-                                Membership.holdsOnly(reply.getLog(), options.masterIndex(), reply.getMasterIndex()));
+                        .anyMatch(reply -> MasterExclusion.holdsOnly(
+                                reply.getLog(), members.get().ownIndex(), reply.getMasterIndex()));
     }
 
     /** Keeps the log of a peer that has this cluster's id, and that may need this master's log to verify its own. */
@@ -254,7 +306,7 @@ final class RaftSupervisor implements Closeable {
     }
 
     private List<ProbeReply> listRepliesWithLog(Function<Peer.Probe, ProbeReply> replySelector) {
-        return peers.stream()
+        return members.getPeers().stream()
                 .flatMap(peer -> peer.findRecentProbe().map(replySelector).stream())
                 .filter(reply -> reply.hasLog() && reply.getLog().getLastEntryIndex() >= 0)
                 .toList();

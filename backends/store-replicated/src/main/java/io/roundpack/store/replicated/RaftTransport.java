@@ -1,22 +1,26 @@
 package io.roundpack.store.replicated;
 
 import com.google.common.base.Stopwatch;
-import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.common.net.HostAndPort;
 import io.grpc.MethodDescriptor;
 import io.roundpack.store.replicated.proto.RaftMessage;
 import io.roundpack.store.replicated.proto.ReplicationGrpc;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -52,8 +56,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     private static final Duration SLOW_VOTE_DURATION = Duration.ofMillis(600);
 
     private final Candidate candidate;
-    private final Quorum quorum;
-    private final Map<RaftPeerId, Peer> peers;
+    private final Supplier<MemberView> members;
     private final RecoveryGuard guard;
     private final LogStorage storage;
     private final HostAndPort address;
@@ -74,6 +77,9 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         void checkNoPendingAppend() throws IOException;
 
         void extendElectionTimeout();
+
+        /** Returns the indexes on each side of the last configuration in the log. */
+        List<Set<Integer>> listVoterSets();
     }
 
     /** Ratis instantiates this class by name, and passes it the transport as a parameter. */
@@ -91,16 +97,14 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
 
     RaftTransport(
             HostAndPort address,
-            Quorum quorum,
-            List<Peer> peers,
+            Supplier<MemberView> members,
             RecoveryGuard guard,
             LogStorage storage,
             Candidate candidate) {
-        this.quorum = quorum;
+        this.members = members;
         this.candidate = candidate;
         this.storage = storage;
         this.address = address;
-        this.peers = Maps.uniqueIndex(peers, peer -> RaftSettings.getPeerId(peer.getMasterIndex()));
         this.guard = guard;
     }
 
@@ -108,8 +112,10 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         voteRequestCount.incrementAndGet();
         guard.checkCandidacy(request);
-        long highestTerm =
-                peers.values().stream().mapToLong(Peer::getVerifiedTerm).max().orElse(0);
+        long highestTerm = members.get().peers().stream()
+                .mapToLong(Peer::getVerifiedTerm)
+                .max()
+                .orElse(0);
         if (highestTerm > request.getCandidateTerm()) {
             // The rejection that Raft prescribes. A guard would fail the call, from which Ratis learns no term.
             return RequestVoteReplyProto.newBuilder()
@@ -121,7 +127,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         if (request.getPreVote()) {
             storage.getVoteFile().checkNoPendingWrite();
         } else {
-            checkPreVotes(request.getCandidateTerm());
+            checkPreVotes(request);
             candidate.checkNoPendingAppend();
             storage.recordTerm(request.getCandidateTerm());
         }
@@ -144,11 +150,65 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
      * {@link PartialRecovery} relies on a majority storing each term before any master votes in it. Ratis holds a pre-vote
      * before each election, but its term can rise between the two.
      */
-    private void checkPreVotes(long term) throws IOException {
-        if (quorum.allowsPartialRecovery()
-                && Collections.frequency(preVoteTermByPeer.values(), term) < quorum.getRequiredPeerCount()) {
+    private void checkPreVotes(RequestVoteRequestProto request) throws IOException {
+        long term = request.getCandidateTerm();
+        if (needsPreVotes() && !isReservedByMajority(request.getServerRequest(), term)) {
             throw new IOException("No majority has granted a pre-vote for term " + term);
         }
+    }
+
+    /**
+     * Takes the place of the pre-vote, which Ratis skips when it hands over the leadership.
+     *
+     * @param preVote names this master and its present term
+     */
+    void reserveNextTerm(RequestVoteRequestProto preVote) throws IOException {
+        if (!needsPreVotes()) {
+            return;
+        }
+        long term = preVote.getCandidateTerm() + 1;
+        List<CompletableFuture<Boolean>> results = new ArrayList<>();
+        CompletableFuture<Boolean> majority = new CompletableFuture<>();
+        for (Peer peer : members.get().peers()) {
+            RaftPeerId peerId = RaftSettings.getPeerId(peer.getMasterIndex());
+            RequestVoteRequestProto.Builder request = preVote.toBuilder();
+            request.getServerRequestBuilder().setReplyId(peerId.toByteString());
+            results.add(CompletableFuture.supplyAsync(
+                    () -> {
+                        try {
+                            var unused = peer.callRaft(
+                                    ReplicationGrpc.getReserveTermMethod(),
+                                    request.build().toByteArray(),
+                                    () -> {});
+                        } catch (IOException e) {
+                            throw new UncheckedIOException(e);
+                        }
+                        preVoteTermByPeer.put(peerId, term);
+                        return isReservedByMajority(preVote.getServerRequest(), term) && majority.complete(true);
+                    },
+                    task -> new Thread(task, "term-reserver").start()));
+        }
+        var unused = CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
+                .whenComplete((result, error) -> majority.complete(false));
+        storage.recordTerm(term);
+        if (!Waiting.awaitResult(majority)) {
+            throw new IOException("No majority has stored term " + term);
+        }
+    }
+
+    private boolean needsPreVotes() {
+        return candidate.listVoterSets().stream().anyMatch(voters -> new Quorum(voters.size()).allowsPartialRecovery());
+    }
+
+    private boolean isReservedByMajority(RaftRpcRequestProto ownRequest, long term) {
+        Set<Integer> indexes =
+                Sets.newHashSet(RaftSettings.parseIndex(RaftPeerId.valueOf(ownRequest.getRequestorId())));
+        preVoteTermByPeer.forEach((peerId, storedTerm) -> {
+            if (storedTerm == term) {
+                indexes.add(RaftSettings.parseIndex(peerId));
+            }
+        });
+        return candidate.listVoterSets().stream().allMatch(voters -> Quorum.includesMajority(indexes, voters));
     }
 
     /** Ratis discards a vote that arrives after the election timeout, so a slow reply of a responsive peer extends it. */
@@ -210,12 +270,16 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     @Override
     public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
             throws IOException {
-        throw new IOException("Leadership is never transferred, since all members have equal priority");
+        guard.checkOpen();
+        return StartLeaderElectionReplyProto.parseFrom(getPeer(request.getServerRequest())
+                .callRaft(ReplicationGrpc.getStartLeaderElectionMethod(), request.toByteArray(), () -> {}));
     }
 
     @Override
     public LogAppender newLogAppender(RaftServer.Division server, LeaderState state, FollowerInfo follower) {
         LogAppender appender = LogAppender.newLogAppenderDefault(server, state, follower);
+        // Those of an earlier term would fail a step-down, and may be for masters that are no members now.
+        appenders.values().removeIf(other -> !other.getLeaderState().equals(state));
         appenders.put(follower.getId(), appender);
         return appender;
     }
@@ -302,16 +366,29 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
                         appender.isRunning() && appender.getFollower().getMatchIndex() >= index);
     }
 
+    long getMatchIndex(Peer peer) {
+        LogAppender appender = appenders.get(RaftSettings.getPeerId(peer.getMasterIndex()));
+        return appender == null
+                ? RaftLog.INVALID_LOG_INDEX
+                : appender.getFollower().getMatchIndex();
+    }
+
     boolean hasRunningAppender(Peer peer) {
         LogAppender appender = appenders.get(RaftSettings.getPeerId(peer.getMasterIndex()));
         return appender != null && appender.isRunning();
     }
 
-    private LogAppender getAppender(Peer peer) {
-        return Objects.requireNonNull(appenders.get(RaftSettings.getPeerId(peer.getMasterIndex())));
+    private LogAppender getAppender(Peer peer) throws IOException {
+        return Optional.ofNullable(appenders.get(RaftSettings.getPeerId(peer.getMasterIndex())))
+                .orElseThrow(() ->
+                        new IOException("The term in which this master has replicated to " + peer + " has ended"));
     }
 
-    private Peer getPeer(RaftRpcRequestProto request) {
-        return Objects.requireNonNull(peers.get(RaftPeerId.valueOf(request.getReplyId())));
+    /** A log that lags can have a configuration with a removed member. */
+    private Peer getPeer(RaftRpcRequestProto request) throws IOException {
+        RaftPeerId peerId = RaftPeerId.valueOf(request.getReplyId());
+        return members.get()
+                .findPeer(RaftSettings.parseIndex(peerId))
+                .orElseThrow(() -> new IOException(peerId + " is no member"));
     }
 }

@@ -38,8 +38,39 @@ final class RatisInternals {
         } catch (NoSuchMethodException e) {
             throw new LinkageError("The log of Ratis lacks the method checkAndEvictCache", e);
         }
+        try {
+            // One setting gives this time and the tolerated pause, which is unlimited for a single master that may
+            // grow.
+            findField(division, "leaderStepDownWaitTime").set(division, RaftSettings.STEP_DOWN_WAIT_TIME);
+        } catch (IllegalAccessException e) {
+            throw new LinkageError("Cannot write the field leaderStepDownWaitTime of " + division.getClass(), e);
+        }
         // Ratis closes its log by joining this thread under a lock that the thread can wait for.
         ((AwaitToRun) readField(division.getRaftLog(), "cacheEviction")).close();
+    }
+
+    /** Must precede the start of Ratis, or a request that can change its configuration. A follower still becomes a candidate. */
+    static void pauseElections(RaftServer.Division division) {
+        ((AtomicBoolean) readField(readField(division, "role"), "pauseLeaderElection")).set(true);
+    }
+
+    /** Also starts the election of a master that has become a candidate during the pause. */
+    void resumeElections() {
+        synchronized (division) {
+            Object role = readField(division, "role");
+            ((AtomicBoolean) readField(role, "pauseLeaderElection")).set(false);
+            if (division.getInfo().isCandidate()
+                    && ((AtomicReference<?>) readField(role, "leaderElection")).get() == null) {
+                try {
+                    Method method = role.getClass()
+                            .getDeclaredMethod("startLeaderElection", division.getClass(), boolean.class);
+                    method.setAccessible(true);
+                    method.invoke(role, division, /* force= */ false);
+                } catch (ReflectiveOperationException e) {
+                    throw new LinkageError("Cannot call startLeaderElection of " + role.getClass(), e);
+                }
+            }
+        }
     }
 
     /** Bounds the cache of log entries, in place of the thread that the constructor has ended. */

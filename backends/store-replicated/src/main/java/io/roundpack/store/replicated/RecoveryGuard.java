@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * <p>If the newer of this master's and one peer's log ends in a configuration of only these two, both have been in
  * every quorum since that change, so their states alone give the bounds. docs/durability.md has the argument.
  *
- * <p>In a cluster of five, {@link PartialRecovery} finds the bounds without one of the peers.
+ * <p>In a cluster of four or five, {@link PartialRecovery} finds the bounds without one of the peers.
  *
  * <p>A process that reloads its log has not forgotten what it did before, so each guard passes its bounds on to the next.
  */
@@ -43,7 +44,7 @@ final class RecoveryGuard {
     /** At least the term of each vote of this master, and each entry whose commit has counted its log. */
     record Bounds(long term, TermIndex lastEntry) {}
 
-    private final Quorum quorum;
+    private final Supplier<Quorum> quorum;
     private @Nullable Bounds bounds;
     /** Acts like the term of the bounds, but is never lowered, since other masters rely on it. */
     private long fenceTerm;
@@ -71,7 +72,7 @@ final class RecoveryGuard {
     private String problem = "Waiting for the other masters";
 
     /** @param trustDisk whether to assume that the disk has forgotten nothing */
-    RecoveryGuard(Quorum quorum, boolean trustDisk) {
+    RecoveryGuard(Supplier<Quorum> quorum, boolean trustDisk) {
         this.quorum = quorum;
         if (trustDisk) {
             bounds = new Bounds(0, EMPTY_LOG);
@@ -101,7 +102,7 @@ final class RecoveryGuard {
         int emptyCount = Collections.frequency(lastEntries, EMPTY_LOG);
         if (emptyCount == logs.size() && logs.stream().noneMatch(LogState::getMayCreateCluster)) {
             problem = "All masters have empty data directories, and none was started to create the cluster";
-        } else if (quorum.isMajority(emptyCount) && newestEntry.getIndex() >= newestEntry.getTerm()) {
+        } else if (quorum.get().isMajority(emptyCount) && newestEntry.getIndex() >= newestEntry.getTerm()) {
             // A shorter log can be the start of a new cluster, in which each leader has appended one entry.
             problem =
                     "Most masters have empty data directories, so commits may be lost. Check their mounts. To continue"
@@ -122,7 +123,7 @@ final class RecoveryGuard {
                 .filter(LogState::getCaughtUp)
                 .map(RecoveryGuard::getLastEntry)
                 .toList();
-        peersFormQuorum = quorum.isMajority(livePeerEntries.size())
+        peersFormQuorum = quorum.get().isMajority(livePeerEntries.size())
                 && logs.stream().noneMatch(log -> log.hasExcludedIndex() || log.getChangingMembers());
     }
 
@@ -216,6 +217,11 @@ final class RecoveryGuard {
     /** Returns whether a log that is applied up to {@code lastApplied} holds all that this master may have forgotten. */
     synchronized boolean isLogComplete(TermIndex lastApplied) {
         return bounds != null && lastApplied.getIndex() >= 0 && lastApplied.compareTo(bounds.lastEntry()) >= 0;
+    }
+
+    /** Returns whether a log that ends at {@code lastEntry} may win an election. */
+    synchronized boolean coversBounds(TermIndex lastEntry) {
+        return bounds != null && (caughtUp || lastEntry.compareTo(bounds.lastEntry()) >= 0);
     }
 
     synchronized void markCaughtUp() {

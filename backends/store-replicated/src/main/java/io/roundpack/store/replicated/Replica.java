@@ -6,11 +6,14 @@ import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.BindableService;
+import io.grpc.ManagedChannel;
 import io.roundpack.rpc.Credentials;
+import io.roundpack.rpc.Rpc;
 import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.replicated.ReplicaStatus.Role;
 import io.roundpack.store.replicated.proto.Command;
 import io.roundpack.store.replicated.proto.LogState;
+import io.roundpack.store.replicated.proto.MemberListRecord.Member;
 import java.io.Closeable;
 import java.io.File;
 import java.io.IOException;
@@ -20,15 +23,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,7 +43,6 @@ import org.slf4j.LoggerFactory;
 public final class Replica implements Closeable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
-    private static final Duration PROBE_INTERVAL = Duration.ofMillis(200);
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
     private static final Duration SYNCHRONIZATION_INTERVAL = Duration.ofMillis(500);
     private static final Duration SCRUB_INTERVAL = Duration.ofHours(6);
@@ -48,7 +51,8 @@ public final class Replica implements Closeable {
 
     private final ReplicaOptions options;
     private final DataDirectory directory;
-    private final List<Peer> peers;
+    private final Members members;
+    private final Function<HostAndPort, ManagedChannel> channelFactory;
     private final ClusterClock clock;
     private final ClusterIdentity identity;
     private final RaftSupervisor supervisor;
@@ -56,7 +60,7 @@ public final class Replica implements Closeable {
     private final LagMonitor lagMonitor;
     private final WriteWatchdog writeWatchdog;
     private final CatalogLog catalogLog;
-    private final Membership membership;
+    private final MemberChanger memberChanger;
     private final PackStore store;
     private final PackReplicator replicator;
     private final PackFetcher fetcher;
@@ -70,16 +74,9 @@ public final class Replica implements Closeable {
     /** Used by the same thread. A new announcement makes the listener read the deadlines again. */
     private long announcedSuspensionCount;
 
-    /** One iteration of a background loop. */
-    @FunctionalInterface
-    private interface Step {
-        /** Returns the delay before the next iteration. */
-        Duration runOnce() throws IOException;
-    }
-
     Replica(
             ReplicaOptions options,
-            Credentials credentials,
+            Function<HostAndPort, ManagedChannel> channelFactory,
             InstantSource wallClock,
             Supplier<Optional<Uptime>> uptimeClock,
             Predicate<HostAndPort> isListening,
@@ -89,36 +86,37 @@ public final class Replica implements Closeable {
             throws IOException {
         this.options = options;
         directory = new DataDirectory(options, freeSpaceReader);
+        this.channelFactory = channelFactory;
         try {
-            identity = new ClusterIdentity(
-                    directory, new MemberBinding(directory, RaftSettings.getPeerId(options.masterIndex())));
+            clock = new ClusterClock(options, wallClock, uptimeClock);
+            identity = new ClusterIdentity(directory, new MemberBinding(directory));
+            MemberList list = InitialMembers.selectList(options, directory, identity.getBinding());
             store = new PackStore(directory);
+            members = new Members(
+                    options,
+                    list,
+                    new Peer.Context(channelFactory, isListening, clock, identity, this::getTermHistory));
         } catch (IOException | RuntimeException e) {
             directory.close();
             throw e;
         }
-        clock = new ClusterClock(options, wallClock, uptimeClock);
-        peers = IntStream.range(0, options.getMasterCount())
-                .filter(index -> index != options.masterIndex())
-                .mapToObj(index ->
-                        new Peer(options, index, credentials, isListening, clock, identity, this::getTermHistory))
-                .toList();
-        supervisor = new RaftSupervisor(options, directory, syncer, identity, peers, snapshotInterval);
-        originVerifier = new OriginVerifier(options, identity, supervisor, store, peers);
-        lagMonitor = new LagMonitor(peers);
-        writeWatchdog = new WriteWatchdog(peers);
-        catalogLog = new CatalogLog(supervisor, options.getQuorum(), peers, threads);
-        membership = new Membership(peers);
-        replicator = new PackReplicator(directory, store, options.getQuorum(), peers, threads);
-        fetcher = new PackFetcher(store, replicator, peers, supervisor::handlePackWriteFailure);
-        maintenance = new PackMaintenance(options.getQuorum(), store, fetcher);
+        supervisor = new RaftSupervisor(options, directory, syncer, identity, members, snapshotInterval);
+        originVerifier = new OriginVerifier(options, identity, supervisor, store, members);
+        lagMonitor = new LagMonitor(members);
+        writeWatchdog = new WriteWatchdog(members);
+        catalogLog = new CatalogLog(supervisor, members, threads);
+        replicator = new PackReplicator(directory, store, members, threads);
+        fetcher = new PackFetcher(store, replicator, members, supervisor::handlePackWriteFailure);
+        maintenance = new PackMaintenance(members, store, fetcher);
+        memberChanger = new MemberChanger(
+                members, identity, catalogLog, store, replicator, maintenance, this::recordClockAndId, threads);
     }
 
     /** Locks the data directory and checks its format. */
     public static Replica open(ReplicaOptions options, Credentials credentials) throws IOException {
         return new Replica(
                 options,
-                credentials,
+                address -> Rpc.openChannel(address, credentials),
                 InstantSource.system(),
                 Uptime::readUptime,
                 Peer::acceptsConnection,
@@ -128,18 +126,28 @@ public final class Replica implements Closeable {
     }
 
     public BindableService getService() {
-        return new ReplicationService(options, supervisor, directory, store, clock, identity, peers);
+        return new ReplicationService(options, supervisor, directory, store, clock, identity, members, maintenance);
     }
 
     public BindableService getBackupService() {
-        return new BackupService(catalogLog, fetcher, options.getMasterCount());
+        return new BackupService(catalogLog, fetcher, members);
+    }
+
+    /** Returns the service that adds and removes masters. */
+    public BindableService getMemberAdminService() {
+        return new MemberAdminService(members, catalogLog, memberChanger, channelFactory);
+    }
+
+    /** Returns the members, learners included. A master that knows none returns its {@code --cluster}. */
+    public MasterList getMasterList() {
+        MemberList list = members.get().list();
+        return new MasterList(
+                list.getVersion(), list.getMembers().isEmpty() ? options.masterAddresses() : list.listAddresses());
     }
 
     /** Loads the log and joins the cluster in the background. {@link #close} does not notify {@code listener}. */
     public void start(LeadershipListener listener) throws IOException {
-        for (Peer peer : peers) {
-            startLoop("probe " + peer, () -> probePeer(peer));
-        }
+        members.startProbes();
         supervisor.startFirstNode();
         LOGGER.info("Started the replica: {}", getStatus());
         startLoop("supervise the log", () -> {
@@ -156,12 +164,12 @@ public final class Replica implements Closeable {
                     .findNode()
                     .ifPresent(node ->
                             lagMonitor.observeProgress(node.getLastApplied().getIndex()));
-            return PROBE_INTERVAL;
+            return Peer.PROBE_INTERVAL;
         });
-        LeaderWatchdog watchdog = new LeaderWatchdog(peers);
+        LeaderWatchdog watchdog = new LeaderWatchdog(members);
         startLoop("check the leader", () -> {
             supervisor.findNode().ifPresent(watchdog::checkLeader);
-            return PROBE_INTERVAL;
+            return Peer.PROBE_INTERVAL;
         });
         startLoop("check the pending writes", () -> {
             supervisor.findNode().ifPresent(writeWatchdog::checkWrites);
@@ -172,7 +180,7 @@ public final class Replica implements Closeable {
                     .pollTimeout()
                     .ifPresent(error -> supervisor
                             .findNode()
-                            .filter(node -> !peers.isEmpty() && node.isElected())
+                            .filter(node -> !members.get().isAlone() && node.isElected())
                             .ifPresent(node -> node.recordFailure(error)));
             return ReadWatchdog.CHECK_INTERVAL;
         });
@@ -185,24 +193,31 @@ public final class Replica implements Closeable {
             return MAINTENANCE_INTERVAL;
         });
         startLoop("announce leadership", () -> announceLeadership(listener));
-        if (options.getQuorum().allowsPartialRecovery()) {
-            startLoop("raise the fence term", this::raiseFenceTerm);
-        } else {
-            startLoop("change the members", this::updateMembers);
-        }
+        startLoop("raise the fence term", this::raiseFenceTerm);
+        startLoop("change the members", this::updateMembers);
         startLoop("synchronize packs", this::synchronizePacks);
         startLoop("compact packs", () -> {
             store.compactFiles();
             return MAINTENANCE_INTERVAL;
         });
-        if (!peers.isEmpty()) {
-            startLoop("reserve disk space", () -> {
+        startLoop("store the members and reserve disk space", () -> {
+            members.storeList();
+            if (!members.getPeers().isEmpty()) {
                 directory.createReserveFile();
-                return MAINTENANCE_INTERVAL;
-            });
-        }
+            }
+            return MAINTENANCE_INTERVAL;
+        });
         startLoop("scrub packs", this::scrubPacks);
-        startLoop("record the clock and the cluster id", this::recordClockAndId);
+        startLoop("record the clock and the cluster id", () -> {
+            if (supervisor
+                    .findNode()
+                    .filter(node -> node.findLeaderTerm().isPresent())
+                    .isEmpty()) {
+                return POLL_INTERVAL;
+            }
+            recordClockAndId();
+            return MAINTENANCE_INTERVAL;
+        });
     }
 
     public RunCatalog getCatalog() {
@@ -212,7 +227,8 @@ public final class Replica implements Closeable {
     public ReplicaStatus getStatus() {
         Optional<String> spaceProblem = directory.findSpaceProblem();
         // Read before the log, which shows the exclusion once it is prepared.
-        boolean preparingExclusion = membership.isPreparingExclusion();
+        boolean preparingExclusion = memberChanger.isPreparingExclusion();
+        MemberView view = members.get();
         RaftNode node = supervisor.findNode().orElse(null);
         LogState log = LogState.getDefaultInstance();
         try {
@@ -224,14 +240,17 @@ public final class Replica implements Closeable {
         Role role = log.getLeader() ? Role.LEADER : Role.FOLLOWER;
         List<String> problems = new ArrayList<>();
         spaceProblem.ifPresent(problems::add);
-        if (node == null) {
+        if (members.isRemoved()) {
+            role = Role.REMOVED;
+            problems.add(members.findStartProblem(/* trustsDisk= */ false).orElse(""));
+        } else if (node == null) {
             role = supervisor.isLoading() && spaceProblem.isEmpty() ? Role.RECOVERING : Role.FAILED;
             problems.add(supervisor.getFailure());
         } else if (!log.getCaughtUp()) {
             role = Role.RECOVERING;
             String conflict = originVerifier.getProblem();
             problems.add(conflict.isEmpty() ? node.getGuard().getProblem() : conflict);
-            peers.forEach(peer -> problems.add(peer.getProbeError()));
+            view.peers().forEach(peer -> problems.add(peer.getProbeError()));
             problems.addAll(maintenance.listMissingPackProblems());
         } else {
             // Read first, since the scrub reports its finds before it ends.
@@ -242,8 +261,8 @@ public final class Replica implements Closeable {
             problems.add(store.getWriteMonitor().getProblem());
             problems.add(store.getReadWatchdog().getProblem());
             problems.add(originVerifier.getProblem());
-            for (Peer peer : peers) {
-                if (peer.isUnreachable() && !Membership.excludesMaster(log, peer.getMasterIndex())) {
+            for (Peer peer : view.peers()) {
+                if (peer.isUnreachable() && !MasterExclusion.excludesMaster(log, peer.getMasterIndex())) {
                     problems.add("No contact with " + peer);
                 }
             }
@@ -255,11 +274,14 @@ public final class Replica implements Closeable {
             // The members in its log may be those of another cluster.
             log = log.toBuilder().clearChangingMembers().clearExcludedIndex().build();
         }
-        if (preparingExclusion || log.getChangingMembers()) {
+        if (preparingExclusion || log.getChangingMembers() || !view.list().isSettled()) {
             problems.add("The members of the quorum are changing");
         } else if (log.hasExcludedIndex()) {
-            problems.add("The quorum excludes " + options.masterAddresses().get(log.getExcludedIndex())
-                    + " until it returns");
+            problems.add("The quorum excludes "
+                    + view.list()
+                            .findMember(log.getExcludedIndex())
+                            .map(Member::getAddress)
+                            .orElse("a master") + " until it returns");
         }
         problems.removeIf(String::isEmpty);
         return new ReplicaStatus(
@@ -273,16 +295,31 @@ public final class Replica implements Closeable {
     }
 
     /**
+     * Lets another master lead, if this one does and another has caught up. The host calls this method before it stops its
+     * server. It takes at most about 3 s.
+     */
+    public void transferLeadership() throws IOException {
+        try {
+            var unused = LeaderHandover.transferLeadership(supervisor.getLeadership(), members, Set.of());
+        } catch (NotLeaderException e) {
+            LOGGER.debug("There is no leadership to hand over: {}", e.getMessage());
+        }
+    }
+
+    /**
      * Makes the data directory a complete backup: a follower can receive a commit before its packs. The host calls this
      * method after its server has stopped, and before {@link #close}. It takes at most 5 s.
      */
     public void fetchPacksOfLog() {
         RaftNode node = supervisor.findNode().orElse(null);
-        if (node == null || peers.isEmpty() || !node.getGuard().isCaughtUp()) {
+        if (node == null || members.get().isAlone() || !node.getGuard().isCaughtUp()) {
             return;
         }
         Future<Boolean> fetch = threads.submit(() -> {
-            maintenance.fetchPacks(node.listPacksOfLog());
+            int missingCount = maintenance.fetchPacks(node.listPacksOfLog()).size();
+            if (missingCount > 0) {
+                throw new IOException("Packs that no other master has sent: " + missingCount);
+            }
             return true;
         });
         try {
@@ -298,7 +335,7 @@ public final class Replica implements Closeable {
     @Override
     public void close() throws IOException {
         threads.shutdownNow();
-        peers.forEach(Peer::close);
+        members.close();
         try (directory) {
             supervisor.close();
             if (!Uninterruptibles.awaitTerminationUninterruptibly(threads, CLOSE_TIMEOUT_SECONDS, SECONDS)) {
@@ -309,11 +346,6 @@ public final class Replica implements Closeable {
 
     private TermHistory getTermHistory() {
         return supervisor.findNode().map(RaftNode::getTermHistory).orElseGet(TermHistory::new);
-    }
-
-    private Duration probePeer(Peer peer) {
-        peer.refreshProbe();
-        return PROBE_INTERVAL;
     }
 
     private Duration announceLeadership(LeadershipListener listener) {
@@ -342,7 +374,7 @@ public final class Replica implements Closeable {
     private Duration raiseFenceTerm() throws IOException {
         RaftNode node = supervisor.findNode().orElse(null);
         if (node != null && identity.isVerified()) {
-            node.raiseFenceTerm(peers);
+            node.raiseFenceTerm();
         }
         return POLL_INTERVAL;
     }
@@ -350,7 +382,7 @@ public final class Replica implements Closeable {
     private Duration updateMembers() throws IOException {
         RaftNode node = supervisor.findNode().orElse(null);
         if (node != null && node.findLeaderTerm().isPresent()) {
-            membership.updateMembers(node);
+            memberChanger.updateMembers(supervisor.getLeadership());
         }
         return POLL_INTERVAL;
     }
@@ -362,7 +394,7 @@ public final class Replica implements Closeable {
             return POLL_INTERVAL;
         }
         // A single master has no bound from a peer. Its log is complete once it has replayed all of it.
-        if (peers.isEmpty() && !node.isLeaderReady()) {
+        if (members.get().isAlone() && !node.isLeaderReady()) {
             return POLL_INTERVAL;
         }
         try {
@@ -378,7 +410,7 @@ public final class Replica implements Closeable {
             }
             LOGGER.warn("Leading without all packs, since only a deletion can free space: {}", e.toString());
         }
-        if (peers.isEmpty() && !node.getGuard().isCaughtUp()) {
+        if (members.get().isAlone() && !node.getGuard().isCaughtUp()) {
             // No call may read the age of a run before the log says how much of the outage is confirmed.
             Command record = clock.createRecordCommand(node.getState().getClockHistory());
             var unused = node.appendEntry(addClusterId(node, record), () -> {
@@ -401,10 +433,10 @@ public final class Replica implements Closeable {
     private boolean areAllMembersFull(RaftNode node) {
         LogState log = node.describeLog();
         return directory.findSpaceProblem().isPresent()
-                && peers.stream()
-                        .filter(peer -> options.getQuorum().allowsPartialRecovery()
+                && members.getPeers().stream()
+                        .filter(peer -> members.get().getQuorum().allowsPartialRecovery()
                                 ? !peer.isAbsent() && !peer.isUnreachable()
-                                : !Membership.excludesMaster(log, peer.getMasterIndex()))
+                                : !MasterExclusion.excludesMaster(log, peer.getMasterIndex()))
                         .allMatch(peer -> peer.findRecentReply()
                                 .filter(reply -> !reply.getDiskProblem().isEmpty())
                                 .isPresent());
@@ -419,11 +451,8 @@ public final class Replica implements Closeable {
         return SCRUB_INTERVAL;
     }
 
-    private Duration recordClockAndId() throws IOException {
-        RaftNode node = supervisor.findNode().orElse(null);
-        if (node == null || node.findLeaderTerm().isEmpty()) {
-            return POLL_INTERVAL;
-        }
+    private void recordClockAndId() throws IOException {
+        RaftNode node = supervisor.getLeadership().node();
         CatalogState.ClockHistory history = node.getState().getClockHistory();
         Command command = addClusterId(node, clock.createRecordCommand(history));
         if (!command.getClusterId().isEmpty()
@@ -432,7 +461,6 @@ public final class Replica implements Closeable {
             catalogLog.submitCommand(command);
             clock.markRecorded(command);
         }
-        return MAINTENANCE_INTERVAL;
     }
 
     private Command addClusterId(RaftNode leader, Command command) {
@@ -443,23 +471,7 @@ public final class Replica implements Closeable {
                 : command;
     }
 
-    private void startLoop(String action, Step step) {
-        threads.execute(() -> {
-            while (!threads.isShutdown()) {
-                Duration delay = MAINTENANCE_INTERVAL;
-                try {
-                    delay = step.runOnce();
-                } catch (IOException e) {
-                    LOGGER.warn("Cannot {}: {}", action, e.toString());
-                } catch (RuntimeException | OutOfMemoryError e) {
-                    LOGGER.error("Cannot {}", action, e);
-                }
-                try {
-                    Thread.sleep(threads.isShutdown() ? 0 : delay.toMillis());
-                } catch (InterruptedException e) {
-                    return;
-                }
-            }
-        });
+    private void startLoop(String action, BackgroundLoop.Step step) {
+        BackgroundLoop.startLoop(threads, action, step);
     }
 }

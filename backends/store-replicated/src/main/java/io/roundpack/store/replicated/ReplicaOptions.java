@@ -3,6 +3,7 @@ package io.roundpack.store.replicated;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.net.HostAndPort;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -10,14 +11,15 @@ import java.util.Set;
 /**
  * The configuration of one master's replica.
  *
- * @param masterAddresses the gRPC address of every master, in the same order on each of them
- * @param masterIndex this master's index in {@code masterAddresses}
+ * @param masterAddresses the gRPC address of every master, in the same order on each of them. Once the members have changed,
+ *     the list in the data directory takes precedence ({@link InitialMembers})
+ * @param address this master's address. If {@code masterAddresses} lacks it, a new master waits to be added
  * @param reservedBytes the free space that packs never take, so that the log can still record the deletion of a run
  */
 public record ReplicaOptions(
         Path dataDirectory,
         List<HostAndPort> masterAddresses,
-        int masterIndex,
+        HostAndPort address,
         StartMode startMode,
         long reservedBytes) {
     public static final long DEFAULT_RESERVED_BYTES = 128L << 20;
@@ -38,28 +40,43 @@ public record ReplicaOptions(
 
     public ReplicaOptions {
         masterAddresses = List.copyOf(masterAddresses);
-        int masterCount = masterAddresses.size();
         checkArgument(
-                Quorum.isSupported(masterCount) && Set.copyOf(masterAddresses).size() == masterCount,
-                "masterAddresses (%s) must hold %s distinct addresses",
+                !masterAddresses.isEmpty()
+                        && masterAddresses.size() <= Quorum.MAX_MASTER_COUNT
+                        && Set.copyOf(masterAddresses).size() == masterAddresses.size(),
+                "masterAddresses (%s) must hold 1 to %s distinct addresses",
                 masterAddresses,
-                Quorum.MASTER_COUNTS_TEXT);
-        checkArgument(
-                masterIndex >= 0 && masterIndex < masterCount,
-                "masterIndex (%s) is not an index of masterAddresses (%s)",
-                masterIndex,
-                masterAddresses);
+                Quorum.MAX_MASTER_COUNT);
+    }
+
+    public ReplicaOptions(
+            Path dataDirectory,
+            List<HostAndPort> masterAddresses,
+            int masterIndex,
+            StartMode startMode,
+            long reservedBytes) {
+        this(dataDirectory, masterAddresses, masterAddresses.get(masterIndex), startMode, reservedBytes);
     }
 
     public ReplicaOptions(Path dataDirectory, List<HostAndPort> masterAddresses, int masterIndex, StartMode startMode) {
         this(dataDirectory, masterAddresses, masterIndex, startMode, DEFAULT_RESERVED_BYTES);
     }
 
-    Quorum getQuorum() {
-        return new Quorum(getMasterCount());
+    /** Returns whether {@code masterAddresses} can be the first list of a cluster that has this master. */
+    public boolean canCreateCluster() {
+        return masterAddresses.contains(address) && Quorum.isSupported(masterAddresses.size());
     }
 
-    int getMasterCount() {
-        return masterAddresses.size();
+    public boolean hasLog() {
+        return Files.exists(dataDirectory.resolve(DataDirectory.RAFT_DIRECTORY));
+    }
+
+    /** Returns the position of {@code address} in {@code masterAddresses}, or {@link MemberView#NO_INDEX}. */
+    int masterIndex() {
+        return masterAddresses.indexOf(address);
+    }
+
+    boolean isSingleMaster() {
+        return masterAddresses.equals(List.of(address));
     }
 }

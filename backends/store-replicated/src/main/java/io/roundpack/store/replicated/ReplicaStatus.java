@@ -22,6 +22,8 @@ public record ReplicaStatus(
         /** It has not yet shown that it holds the committed log and its blobs. */
         RECOVERING,
         FOLLOWER,
-        LEADER
+        LEADER,
+        /** It is no member any more, and can be stopped. */
+        REMOVED
     }
 }

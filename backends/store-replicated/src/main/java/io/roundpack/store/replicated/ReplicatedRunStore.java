@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
@@ -31,8 +32,8 @@ final class ReplicatedRunStore implements RunStore {
     private final PackFetcher fetcher;
     private final ClusterClock clock;
     private final CrashPoints crashPoints;
-    /** Uncommitted packs that are known to be on a majority. A local file alone does not show that. */
-    private final Set<PackId> replicatedPacks = ConcurrentHashMap.newKeySet();
+    /** Uncommitted packs that are on a majority of that version of the members. A local file alone does not show that. */
+    private final Map<PackId, Long> listVersionByPack = new ConcurrentHashMap<>();
 
     ReplicatedRunStore(
             long runNumber,
@@ -65,7 +66,9 @@ final class ReplicatedRunStore implements RunStore {
 
     @Override
     public void putBlobs(long epoch, Collection<Blob> blobs) throws IOException {
-        replicatedPacks.addAll(replicateBlobs(getLeadershipForWrite(epoch), epoch, blobs));
+        Leadership leader = getLeadershipForWrite(epoch);
+        long listVersion = replicator.getListVersion();
+        replicateBlobs(leader, epoch, blobs).forEach(id -> listVersionByPack.put(id, listVersion));
     }
 
     @Override
@@ -77,6 +80,12 @@ final class ReplicatedRunStore implements RunStore {
     @Override
     public void commitRound(long epoch, Commit commit, Collection<Blob> blobs) throws IOException {
         Leadership leader = getLeadershipForWrite(epoch);
+        try (PackReplicator.PendingWrite unused = replicator.beginWrite()) {
+            writeRound(leader, epoch, commit, blobs);
+        }
+    }
+
+    private void writeRound(Leadership leader, long epoch, Commit commit, Collection<Blob> blobs) throws IOException {
         Set<BlobId> newIds = blobs.stream().map(Blob::id).collect(Collectors.toSet());
         List<BlobId> storedIds =
                 commit.blobIds().stream().filter(id -> !newIds.contains(id)).toList();
@@ -87,6 +96,12 @@ final class ReplicatedRunStore implements RunStore {
                     commit,
                     storedIds,
                     leader.getState().getRun(runNumber).listRetainedPacks()));
+        }
+        long listVersion = replicator.getListVersion();
+        for (PackId id : packIds) {
+            if (listVersionByPack.getOrDefault(id, listVersion) != listVersion) {
+                replicator.replicateStoredPack(leader, runNumber, id);
+            }
         }
         CommitRecord record = commit.toRecord();
         Blob recordBlob = Blob.of(record.toByteString());
@@ -108,7 +123,7 @@ final class ReplicatedRunStore implements RunStore {
                 .setCommitRound(command)
                 .build());
         crashPoints.reachPoint(Point.COMMIT_PUBLISHED);
-        packIds.forEach(replicatedPacks::remove);
+        packIds.forEach(listVersionByPack::remove);
         crashPoints.reachPoint(Point.COMMIT_DURABLE);
     }
 
@@ -139,8 +154,8 @@ final class ReplicatedRunStore implements RunStore {
 
     private Set<PackId> selectPacks(long epoch, Commit commit, List<BlobId> blobIds, Set<PackId> retainedPacks)
             throws IOException {
-        ReadWatchdog.Operation<Set<PackId>> selection = () ->
-                store.getBlobs(runNumber).selectPacks(epoch, commit, blobIds, retainedPacks, replicatedPacks::contains);
+        ReadWatchdog.Operation<Set<PackId>> selection = () -> store.getBlobs(runNumber)
+                .selectPacks(epoch, commit, blobIds, retainedPacks, listVersionByPack::containsKey);
         try {
             return store.getReadWatchdog().watchReads(selection);
         } catch (WriteRejectedException rejection) {

@@ -1,11 +1,14 @@
 package io.roundpack.store.replicated;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.grpc.StatusException;
 import io.grpc.stub.StreamObserver;
 import io.roundpack.store.BlobId;
 import io.roundpack.store.PackId;
+import io.roundpack.store.replicated.proto.CopyPacksReply;
+import io.roundpack.store.replicated.proto.CopyPacksRequest;
 import io.roundpack.store.replicated.proto.FetchPackRequest;
 import io.roundpack.store.replicated.proto.LogHistory;
 import io.roundpack.store.replicated.proto.PackBatch;
@@ -19,10 +22,12 @@ import io.roundpack.store.replicated.proto.ReplicationGrpc;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,7 +41,8 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
     private final PackStore store;
     private final ClusterClock clock;
     private final ClusterIdentity identity;
-    private final List<Peer> peers;
+    private final Members members;
+    private final PackMaintenance maintenance;
 
     @FunctionalInterface
     private interface RaftHandler {
@@ -50,33 +56,44 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
             PackStore store,
             ClusterClock clock,
             ClusterIdentity identity,
-            List<Peer> peers) {
+            Members members,
+            PackMaintenance maintenance) {
         this.identity = identity;
         this.options = options;
         this.supervisor = supervisor;
         this.directory = directory;
         this.store = store;
         this.clock = clock;
-        this.peers = peers;
+        this.members = members;
+        this.maintenance = maintenance;
     }
 
     @Override
     public void probe(ProbeRequest request, StreamObserver<ProbeReply> observer) {
         sendReply(observer, () -> {
+            Optional<RaftNode> node = supervisor.findNode();
+            boolean contradictsCaller =
+                    node.isPresent() && node.get().getTermHistory().contradictsRecords(request.getRecentTermsList());
+            members.observePeerList(request.getMemberList(), contradictsCaller);
+            MemberView view = members.get();
             ProbeReply.Builder reply = ProbeReply.newBuilder()
-                    .setMasterIndex(options.masterIndex())
-                    .setMasterCount(options.getMasterCount())
+                    .setMasterIndex(view.ownIndex())
+                    .setMasterCount(view.list().getMembers().size())
+                    .setAddress(options.address().toString())
                     .setClusterId(identity.getClusterId())
                     .setOrigin(identity.getOrigin())
                     .setHoldsPacks(store.holdsPacks())
                     .setDiskProblem(directory.findSpaceProblem().orElse(""));
-            peers.stream().filter(Peer::isAbsent).map(Peer::getMasterIndex).forEach(reply::addAbsentIndexes);
-            supervisor
-                    .findNode()
-                    .ifPresent(node -> reply.setLog(node.describeLog())
-                            .addAllRecentTerms(node.getTermHistory().listRecentRecords())
-                            .setContradictsCaller(
-                                    node.getTermHistory().contradictsRecords(request.getRecentTermsList())));
+            view.peers().stream()
+                    .filter(Peer::isAbsent)
+                    .map(Peer::getMasterIndex)
+                    .forEach(reply::addAbsentIndexes);
+            // The node of an earlier generation vouches for what it has done as another member, or with an old list.
+            node.filter(current -> current.getGeneration() == view.generation())
+                    .ifPresent(current -> reply.setLog(current.describeLog())
+                            .addAllRecentTerms(current.getTermHistory().listRecentRecords())
+                            .setContradictsCaller(contradictsCaller));
+            members.findChangedList().ifPresent(reply::setMemberList);
             identity.getBinding().describeBinding(reply);
             clock.describeClocks(reply);
             return reply.build();
@@ -108,6 +125,34 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
                 observer,
                 (node, payload) -> node.installSnapshot(InstallSnapshotRequestProto.parseFrom(payload))
                         .toByteArray());
+    }
+
+    @Override
+    public void startLeaderElection(RaftMessage message, StreamObserver<RaftMessage> observer) {
+        sendRaftReply(
+                message,
+                observer,
+                (node, payload) -> node.startElection(StartLeaderElectionRequestProto.parseFrom(payload))
+                        .toByteArray());
+    }
+
+    @Override
+    public void reserveTerm(RaftMessage message, StreamObserver<RaftMessage> observer) {
+        sendRaftReply(message, observer, (node, payload) -> {
+            node.reserveTerm(RequestVoteRequestProto.parseFrom(payload));
+            return new byte[0];
+        });
+    }
+
+    @Override
+    public void copyPacks(CopyPacksRequest request, StreamObserver<CopyPacksReply> observer) {
+        sendReply(observer, () -> {
+            identity.checkSender(request.getClusterId());
+            return CopyPacksReply.newBuilder()
+                    .addAllMissingPacks(
+                            maintenance.fetchPacks(Lists.transform(request.getPacksList(), PackKey::fromRequest)))
+                    .build();
+        });
     }
 
     @Override
@@ -151,7 +196,10 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
     }
 
     private RaftNode getNode() throws IOException {
-        return supervisor.findNode().orElseThrow(() -> new IOException(supervisor.getFailure()));
+        return supervisor
+                .findNode()
+                .filter(node -> node.getGeneration() == members.get().generation())
+                .orElseThrow(() -> new IOException(supervisor.getFailure()));
     }
 
     private void sendRaftReply(RaftMessage message, StreamObserver<RaftMessage> observer, RaftHandler handler) {

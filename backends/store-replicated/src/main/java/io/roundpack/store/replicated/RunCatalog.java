@@ -177,7 +177,7 @@ public final class RunCatalog {
     /** Returns the run that has the id of {@code header} afterwards, which a concurrent call may have created. */
     private RunHeader storeRun(Leadership leader, RunHeader.Builder header, List<Blob> attachments) throws IOException {
         long runNumber = log.allocateRunNumber(leader);
-        try {
+        try (PackReplicator.PendingWrite unused = replicator.beginWrite()) {
             List<PackId> packIds =
                     replicator.replicateBlobs(leader, runNumber, CatalogState.SUBMISSION_EPOCH, attachments);
             header.setRunNumber(runNumber)

@@ -60,6 +60,9 @@ final class Waiting {
 
     /** Completes with true once {@code requiredCount} of {@code results} are true, and with false once that is impossible. */
     static CompletableFuture<Boolean> combineResults(List<CompletableFuture<Boolean>> results, int requiredCount) {
+        if (requiredCount == 0 || requiredCount > results.size()) {
+            return CompletableFuture.completedFuture(requiredCount == 0);
+        }
         CompletableFuture<Boolean> combinedResult = new CompletableFuture<>();
         AtomicInteger successCount = new AtomicInteger();
         AtomicInteger failureCount = new AtomicInteger();

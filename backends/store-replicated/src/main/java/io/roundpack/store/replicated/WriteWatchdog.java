@@ -2,7 +2,6 @@ package io.roundpack.store.replicated;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 
 /**
@@ -19,15 +18,15 @@ final class WriteWatchdog {
     /** @param position changes when the write, or a step of it, ends */
     private record PendingWrite(String description, long position, Duration timeout) {}
 
-    private final List<Peer> peers;
+    private final Members members;
     private Optional<PendingWrite> lastWrite = Optional.empty();
     /** Counts checks, since the clock also advances while this process is paused. */
     private Duration pendingDuration = Duration.ZERO;
 
     private volatile String problem = "";
 
-    WriteWatchdog(List<Peer> peers) {
-        this.peers = peers;
+    WriteWatchdog(Members members) {
+        this.members = members;
     }
 
     void checkWrites(RaftNode node) {
@@ -38,7 +37,7 @@ final class WriteWatchdog {
                 .map(pending -> pending.description() + " took over "
                         + pending.timeout().toSeconds() + " s")
                 .orElse("");
-        if (!problem.isEmpty() && (!peers.isEmpty() || node.isCandidate())) {
+        if (!problem.isEmpty() && (!members.getPeers().isEmpty() || node.isCandidate())) {
             lastWrite = Optional.empty();
             node.recordFailure(new IOException(problem));
         }
@@ -50,7 +49,7 @@ final class WriteWatchdog {
     }
 
     private Optional<PendingWrite> findPendingWrite(RaftNode node) {
-        if (node.isCandidate()) {
+        if (node.isCandidate() && !node.hasPausedElections()) {
             // Ratis also stops asking for votes if the write has failed, and reports that to nobody.
             return Optional.of(
                     new PendingWrite("A write of the vote", node.getTransport().getVoteRequestCount(), WRITE_TIMEOUT));

@@ -316,8 +316,15 @@ class DiskFaultTest extends ReplicaFixture {
         cluster.close();
         cluster = new ReplicaCluster(root, 3, SNAPSHOT_INTERVAL);
 
-        assertThatThrownBy(() -> cluster.startMaster(0, StartMode.JOIN))
-                .hasMessageContaining("for 1 masters, expected version 2 for 3 masters");
+        // It cannot be refused, since it may be an old disk of a cluster that has grown.
+        cluster.startAll(StartMode.CREATE);
+
+        waitForProblem(0, "correct --address and --cluster");
+        assertNeverLeader(0, 1, 2);
+        cluster.close();
+        cluster = new ReplicaCluster(root, 1, SNAPSHOT_INTERVAL);
+        cluster.startMaster(0, StartMode.JOIN);
+        assertNoCommitIsLost();
     }
 
     /** Also removes the master's packs. */

@@ -60,7 +60,7 @@ class FollowerRequestTest {
                 directory,
                 /* isUnconfirmed= */ false,
                 syncer,
-                List.of(),
+                () -> ReplicaFixture.createView(options),
                 RaftSettings.DEFAULT_SNAPSHOT_INTERVAL);
     }
 
@@ -118,7 +118,7 @@ class FollowerRequestTest {
 
         IOException error = catchIOException(() -> follower.installSnapshot(request));
 
-        assertThat(Membership.holdsOnly(follower.describeLog(), 1, 2))
+        assertThat(MasterExclusion.holdsOnly(follower.describeLog(), 1, 2))
                 .as("the exclusion of master 0")
                 .isTrue();
         assertThat(error).hasMessageContaining("term 1");
@@ -148,7 +148,7 @@ class FollowerRequestTest {
 
         AppendEntriesReplyProto reply = follower.appendEntries(first);
 
-        assertThat(Membership.holdsOnly(follower.describeLog(), 1, 2))
+        assertThat(MasterExclusion.holdsOnly(follower.describeLog(), 1, 2))
                 .as("the exclusion of master 0")
                 .isTrue();
         assertThat(reply).isEqualTo(expectedReply);
@@ -228,8 +228,7 @@ class FollowerRequestTest {
                 .setTerm(term)
                 .setIndex(index)
                 .setConfigurationEntry(RaftConfigurationProto.newBuilder()
-                        .addAllPeers(ProtoUtils.toRaftPeerProtos(
-                                RaftSettings.createMembers(3, excludedIndex, /* provisional= */ false))))
+                        .addAllPeers(ProtoUtils.toRaftPeerProtos(ReplicaFixture.createMembers(excludedIndex))))
                 .build();
     }
 

@@ -171,8 +171,7 @@ class LogTruncationTest {
         int expectedSyncCount = syncCount.get();
         LogEntryProto exclusion = createEntry(/* term= */ 3, /* index= */ 6).toBuilder()
                 .setConfigurationEntry(RaftConfigurationProto.newBuilder()
-                        .addAllPeers(ProtoUtils.toRaftPeerProtos(
-                                RaftSettings.createMembers(3, OptionalInt.of(0), /* provisional= */ false))))
+                        .addAllPeers(ProtoUtils.toRaftPeerProtos(ReplicaFixture.createMembers(OptionalInt.of(0)))))
                 .build();
 
         assertThat(follower.installSnapshot(request.toBuilder()
@@ -248,7 +247,7 @@ class LogTruncationTest {
                 directory,
                 /* isUnconfirmed= */ false,
                 path -> syncCount.incrementAndGet(),
-                List.of(),
+                () -> ReplicaFixture.createView(options),
                 RaftSettings.DEFAULT_SNAPSHOT_INTERVAL);
     }
 
@@ -288,8 +287,7 @@ class LogTruncationTest {
                 .setTerm(term)
                 .setIndex(index)
                 .setConfigurationEntry(RaftConfigurationProto.newBuilder()
-                        .addAllPeers(ProtoUtils.toRaftPeerProtos(
-                                RaftSettings.createMembers(3, OptionalInt.empty(), /* provisional= */ false))))
+                        .addAllPeers(ProtoUtils.toRaftPeerProtos(ReplicaFixture.createMembers(OptionalInt.empty()))))
                 .build();
     }
 

@@ -2,10 +2,15 @@ package io.roundpack.store.replicated;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.Maps;
 import io.roundpack.store.replicated.RecoveryGuard.Bounds;
 import io.roundpack.store.replicated.proto.LogState;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 
@@ -23,7 +28,7 @@ class PartialRecoveryTest {
     private static final LogState LEADER =
             FOLLOWER.toBuilder().setLeaderTerm(5).setLastEntryIndex(12).build();
 
-    private final PartialRecovery recovery = new PartialRecovery(new Quorum(5), /* startNanos= */ 0);
+    private final PartialRecovery recovery = new PartialRecovery(/* startNanos= */ 0);
 
     @Test
     void leaderOfTheHighestTermGivesTheBoundsWithoutAFence() {
@@ -38,6 +43,23 @@ class PartialRecoveryTest {
         assertThat(findBounds(0, REPLACED, LEADER, FOLLOWER, RESTARTED)).isEmpty();
         assertThat(findBounds(0, RESTARTED, LEADER, FOLLOWER, REPLACED)).isEmpty();
         assertThat(findBounds(0, RESTARTED, LEADER, FOLLOWER, RESTARTED)).isPresent();
+    }
+
+    @Test
+    void twoOfFourMastersAreWitnesses() {
+        assertThat(findBounds(4, List.of(REPLACED, LEADER, RESTARTED), true, 0)).isEmpty();
+        assertThat(findBounds(4, List.of(REPLACED, LEADER, FOLLOWER), true, 0)).isPresent();
+    }
+
+    @Test
+    void changeNeedsWitnessesAmongTheOldAndTheNewVoters() {
+        List<Set<Integer>> voterSets = List.of(Set.of(0, 1, 2, 3), Set.of(0, 1, 2, 3, 4));
+        Map<Integer, LogState> logByIndex = new HashMap<>(Map.of(0, RESTARTED, 1, LEADER, 2, FOLLOWER));
+        assertThat(recovery.findBounds(voterSets, logByIndex, true, 0)).isEmpty();
+
+        logByIndex.put(4, FOLLOWER);
+
+        assertThat(recovery.findBounds(voterSets, logByIndex, true, 0)).isPresent();
     }
 
     @Test
@@ -69,16 +91,25 @@ class PartialRecoveryTest {
     @Test
     void fencesAtOnceIfNoLeaderCanBeElectedAndNoProbeIsPending() {
         List<LogState> logs = List.of(RESTARTED, RESTARTED, FOLLOWER, FOLLOWER);
-        assertThat(recovery.findBounds(logs, /* hasProbedAllPeers= */ false, LATE_NANOS))
+        assertThat(findBounds(5, logs, /* hasProbedAllPeers= */ false, LATE_NANOS))
                 .isEmpty();
         assertThat(recovery.getRequestedFenceTerm()).isZero();
 
-        assertThat(recovery.findBounds(logs, /* hasProbedAllPeers= */ true, 0)).isEmpty();
+        assertThat(findBounds(5, logs, /* hasProbedAllPeers= */ true, 0)).isEmpty();
 
         assertThat(recovery.getRequestedFenceTerm()).isEqualTo(6);
     }
 
     private Optional<Bounds> findBounds(long nowNanos, LogState... logs) {
-        return recovery.findBounds(List.of(logs), /* hasProbedAllPeers= */ true, nowNanos);
+        return findBounds(5, List.of(logs), /* hasProbedAllPeers= */ true, nowNanos);
+    }
+
+    private Optional<Bounds> findBounds(
+            int masterCount, List<LogState> logs, boolean hasProbedAllPeers, long nowNanos) {
+        return recovery.findBounds(
+                List.of(ContiguousSet.closedOpen(0, masterCount)),
+                Maps.asMap(ContiguousSet.closedOpen(0, logs.size()), logs::get),
+                hasProbedAllPeers,
+                nowNanos);
     }
 }

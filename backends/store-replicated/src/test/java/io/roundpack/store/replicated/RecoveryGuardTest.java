@@ -21,7 +21,7 @@ class RecoveryGuardTest {
     private static final LogState LIVE_PEER =
             createLog(5, NEWEST_ENTRY).toBuilder().setCaughtUp(true).build();
 
-    private final RecoveryGuard guard = new RecoveryGuard(new Quorum(3), false);
+    private final RecoveryGuard guard = new RecoveryGuard(() -> new Quorum(3), false);
 
     @Test
     void takesNoPartBeforeHearingFromBothPeers() {

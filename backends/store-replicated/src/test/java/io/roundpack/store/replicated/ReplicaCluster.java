@@ -59,7 +59,11 @@ final class ReplicaCluster implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
     private final Path root;
+    /** Includes the masters that a test may add. */
     private final int masterCount;
+
+    private final int initialMasterCount;
+    private final Map<Integer, List<Integer>> listedMastersByMaster = new ConcurrentHashMap<>();
     private final int snapshotInterval;
     private final Credentials credentials = Credentials.createEphemeral();
     private final Map<Link, Server> servers = new HashMap<>();
@@ -94,7 +98,12 @@ final class ReplicaCluster implements AutoCloseable {
 
     /** Starts no master. */
     ReplicaCluster(Path root, int masterCount, int snapshotInterval) throws IOException {
+        this(root, masterCount, masterCount, snapshotInterval);
+    }
+
+    ReplicaCluster(Path root, int initialMasterCount, int masterCount, int snapshotInterval) throws IOException {
         this.root = root;
+        this.initialMasterCount = initialMasterCount;
         this.masterCount = masterCount;
         this.snapshotInterval = snapshotInterval;
         for (int caller = 0; caller < masterCount; caller++) {
@@ -121,7 +130,7 @@ final class ReplicaCluster implements AutoCloseable {
     }
 
     void startAll(StartMode mode) throws IOException {
-        for (int index = 0; index < masterCount; index++) {
+        for (int index = 0; index < initialMasterCount; index++) {
             startMaster(index, mode);
         }
     }
@@ -154,15 +163,18 @@ final class ReplicaCluster implements AutoCloseable {
 
     /** Answers calls, and loads no log. */
     void openReplica(int index, StartMode mode, long reservedBytes) throws IOException {
-        List<HostAndPort> addresses = IntStream.range(0, masterCount)
-                .mapToObj(callee -> HostAndPort.fromParts(
-                        "127.0.0.1", servers.get(new Link(index, callee)).getPort()))
-                .toList();
+        List<HostAndPort> addresses =
+                listAddresses(IntStream.range(0, masterCount).boxed().toList());
+        List<HostAndPort> listedAddresses = listedMastersByMaster.containsKey(index)
+                ? listAddresses(listedMastersByMaster.get(index))
+                : addresses.subList(0, initialMasterCount);
         InstantSource wallClock = () ->
                 Instant.now().plusMillis(suspendedMillis.get()).plus(clockOffsets.getOrDefault(index, Duration.ZERO));
         Replica replica = new Replica(
-                new ReplicaOptions(getDirectory(index), addresses, index, mode, reservedBytes),
-                credentials,
+                new ReplicaOptions(getDirectory(index), listedAddresses, addresses.get(index), mode, reservedBytes),
+                address -> Rpc.openChannel(
+                        addresses.contains(address) ? getAddress(new Link(index, addresses.indexOf(address))) : address,
+                        credentials),
                 wallClock,
                 () -> Optional.of(new Uptime(
                         "boot-" + bootCount + "-" + machineByMaster.getOrDefault(index, index),
@@ -206,6 +218,7 @@ final class ReplicaCluster implements AutoCloseable {
 
     /** Like {@link #stopMaster}, with the steps that a master takes at SIGTERM. */
     void stopMasterGracefully(int index) throws IOException {
+        replicas.get(index).transferLeadership();
         replicas.get(index).fetchPacksOfLog();
         stopMaster(index);
     }
@@ -351,6 +364,10 @@ final class ReplicaCluster implements AutoCloseable {
         return replicas.get(index).getCatalog();
     }
 
+    Optional<RunCatalog> findCatalog(int index) {
+        return Optional.ofNullable(replicas.get(index)).map(Replica::getCatalog);
+    }
+
     ReplicationGrpc.AsyncService getService(int index) {
         return (ReplicationGrpc.AsyncService) replicas.get(index).getService();
     }
@@ -365,6 +382,61 @@ final class ReplicaCluster implements AutoCloseable {
         } finally {
             server.shutdownNow();
         }
+    }
+
+    /** Sets the {@code --cluster} of the master's next start. */
+    void setListedMasters(int index, Integer... listedMasters) {
+        listedMastersByMaster.put(index, List.of(listedMasters));
+    }
+
+    List<HostAndPort> listAddresses(List<Integer> indexes) {
+        return indexes.stream().map(index -> getAddress(new Link(index, index))).toList();
+    }
+
+    MasterList getMasterList(int index) {
+        return replicas.get(index).getMasterList();
+    }
+
+    boolean isRunning(int index) {
+        return replicas.containsKey(index);
+    }
+
+    void addMasters(Integer... indexes) throws IOException {
+        changeMembers(client -> client.addMasters(listAddresses(List.of(indexes))));
+    }
+
+    void removeMasters(Integer... indexes) throws IOException {
+        changeMembers(client -> client.removeMasters(listAddresses(List.of(indexes))));
+    }
+
+    @FunctionalInterface
+    private interface MemberChange {
+        List<HostAndPort> callLeader(MemberAdminClient client) throws IOException;
+    }
+
+    /** Follows the leader, as the commands do. */
+    private void changeMembers(MemberChange change) throws IOException {
+        while (true) {
+            Replica leader = replicas.get(waitForLeader());
+            if (leader == null) {
+                continue;
+            }
+            Server server = Rpc.startServer(
+                    HostAndPort.fromParts("127.0.0.1", 0), credentials, List.of(leader.getMemberAdminService()));
+            try {
+                var unused = change.callLeader(
+                        new MemberAdminClient(HostAndPort.fromParts("127.0.0.1", server.getPort()), credentials));
+                return;
+            } catch (NotLeaderException e) {
+                Waiting.sleepBeforeRetry(/* failureCount= */ 3);
+            } finally {
+                server.shutdownNow();
+            }
+        }
+    }
+
+    private HostAndPort getAddress(Link link) {
+        return HostAndPort.fromParts("127.0.0.1", servers.get(link).getPort());
     }
 
     ReplicaStatus getStatus(int index) {
@@ -385,7 +457,7 @@ final class ReplicaCluster implements AutoCloseable {
 
     /** Waits until both other masters report that the quorum excludes {@code index}. */
     void waitForExclusion(int index) {
-        waitUntil(() -> IntStream.range(0, masterCount)
+        waitUntil(() -> IntStream.range(0, initialMasterCount)
                 .filter(other -> other != index)
                 .allMatch(other -> getStatus(other).problem().contains("The quorum excludes")));
     }
@@ -409,7 +481,9 @@ final class ReplicaCluster implements AutoCloseable {
 
     private boolean answersReads(int index) {
         try {
-            getCatalog(index).listOpenRuns();
+            findCatalog(index)
+                    .orElseThrow(() -> new NotLeaderException("The master has stopped"))
+                    .listOpenRuns();
             return true;
         } catch (IOException e) {
             return false;

@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -31,8 +32,10 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
@@ -219,6 +222,23 @@ abstract class ReplicaFixture {
     /** The next write to the log syncs {@code logDirectory} only if that has changed. */
     static void requireDirectorySync(Path logDirectory) throws IOException {
         Files.setLastModifiedTime(logDirectory, FileTime.fromMillis(0));
+    }
+
+    /** Returns the view of a master that has no connections. */
+    static MemberView createView(ReplicaOptions options) {
+        return new MemberView(
+                MemberList.createInitialList(options.masterAddresses()),
+                options.masterIndex(),
+                List.of(),
+                List.of(),
+                /* generation= */ 0);
+    }
+
+    /** Returns the configuration of three masters, or of the two others. */
+    static List<RaftPeer> createMembers(OptionalInt excludedIndex) {
+        return RaftSettings.createMembers(
+                Sets.difference(Set.of(0, 1, 2), Set.of(excludedIndex.orElse(MemberView.NO_INDEX))),
+                /* provisional= */ false);
     }
 
     static void deleteDirectory(Path directory) throws IOException {

@@ -272,7 +272,9 @@ class SnapshotFaultTest extends ReplicaFixture {
     }
 
     private CatalogStateMachine createStateMachine(DataDirectory directory) throws IOException {
-        LogStorage storage = new LogStorage(directory, path -> {}, /* masterCount= */ 1);
+        MemberView view = ReplicaFixture.createView(new ReplicaOptions(
+                directory.getRoot(), List.of(HostAndPort.fromParts("127.0.0.1", 1)), 0, StartMode.JOIN));
+        LogStorage storage = new LogStorage(directory, path -> {}, () -> view);
         return new CatalogStateMachine(storage, new TermRecorder(storage), SNAPSHOT_INTERVAL, logFailures::add);
     }
 }

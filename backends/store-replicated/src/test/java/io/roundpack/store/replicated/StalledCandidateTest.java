@@ -21,7 +21,7 @@ class StalledCandidateTest {
                 .setCaughtUp(true)
                 .build();
         LogState laggingLog = stalledLog.toBuilder().setLastEntryIndex(8).build();
-        RecoveryGuard guard = new RecoveryGuard(new Quorum(3), /* trustDisk= */ false);
+        RecoveryGuard guard = new RecoveryGuard(() -> new Quorum(3), /* trustDisk= */ false);
         guard.observeLogs(List.of(stalledLog, laggingLog, stalledLog));
         guard.observeResponsivePeers(List.of(stalledLog, laggingLog));
         RequestVoteRequestProto request = RequestVoteRequestProto.newBuilder()

@@ -104,6 +104,30 @@ class LocalClusterCommandTest extends CommandTestBase {
                 .contains(masters);
     }
 
+    /** The worker knows only the first master, which is stopped in the end. */
+    @Test
+    void workerAndRunsFollowTheClusterToAnotherMaster() throws IOException {
+        HostAndPort first = TestCluster.reserveAddress();
+        harness.runCommand("cluster", "start", "--workers=1", "--port", first.getPort());
+        startSolve(output, "--cluster", first, "--max-rounds=0").expectExit(0);
+        assertThat(harness.startCommand("cluster", "remove-master", first)
+                        .expectExit(2)
+                        .readStderr())
+                .contains("at least one master");
+
+        assertThat(harness.runCommand("cluster", "add-master").readStdout()).contains("2 masters");
+        Matcher second = Pattern.compile("--cluster (\\S+)")
+                .matcher(harness.runCommand("cluster", "remove-master", first).readStdout());
+
+        assertThat(second.find()).isTrue();
+        harness.runCommand("resume", output.directory(), "--cluster", second.group(1), "--max-rounds=1");
+        HARD_INSTANCE.checkResult(output);
+        assertThat(output.readRounds()).hasSize(2);
+        assertThat(harness.runCommand("cluster", "status").readStdout())
+                .contains(second.group(1), "healthy")
+                .doesNotContain(first.toString());
+    }
+
     @Test
     void anEvenNumberOfMastersIsBadInput() throws IOException {
         assertThat(harness.startCommand("cluster", "start", "--masters=4")

@@ -122,6 +122,11 @@ public final class BatchMaster implements BatchBackend, AutoCloseable {
         return availableSlotCounts.getOrDefault(codeVersion, 0);
     }
 
+    /** Makes the workers ask for the addresses of the masters whenever {@code masterListHash} changes. */
+    public void announceMasters(long masterListHash) {
+        postEvent(target -> target.announceMasters(masterListHash));
+    }
+
     /** Returns a snapshot, which is empty once the master is closed. */
     public ClusterStatus getStatus() {
         try {

@@ -92,6 +92,10 @@ public final class Scheduler {
         }
     }
 
+    public void announceMasters(long masterListHash) {
+        workers.announceMasters(masterListHash);
+    }
+
     public void handleDisconnect(WorkerLink link) {
         WorkerState worker = workers.findWorker(link);
         if (worker != null) {

@@ -26,6 +26,8 @@ final class WorkerRegistry {
     private final Map<String, WorkerGroup> groups = new LinkedHashMap<>();
     private long nextWorkerId;
 
+    private long masterListHash;
+
     WorkerRegistry(SchedulerOptions options) {
         speedAware = options.isEnabled(Feature.SPEED_AWARE_DISPATCH);
     }
@@ -80,13 +82,27 @@ final class WorkerRegistry {
         updateHealth(worker, nowNanos);
     }
 
+    void announceMasters(long hash) {
+        if (hash != masterListHash) {
+            masterListHash = hash;
+            workers.values().forEach(this::sendHeartbeat);
+        }
+    }
+
+    private void sendHeartbeat(WorkerState worker) {
+        worker.sendMessage(
+                masterListHash == 0
+                        ? MasterMessage.newBuilder()
+                        : MasterMessage.newBuilder().setMasterListHash(masterListHash));
+    }
+
     /** Updates each worker's health, sends the heartbeats that are due, and returns the workers whose lease expired. */
     List<WorkerState> checkLeases(long nowNanos) {
         for (WorkerState worker : workers.values()) {
             updateHealth(worker, nowNanos);
             if (nowNanos - worker.lastHeartbeatSentNanos >= MASTER_HEARTBEAT_NANOS) {
                 worker.lastHeartbeatSentNanos = nowNanos;
-                worker.sendMessage(MasterMessage.newBuilder());
+                sendHeartbeat(worker);
             }
         }
         groups.values().forEach(WorkerGroup::refreshStatistics);

@@ -33,6 +33,7 @@ final class MasterSession implements StreamObserver<MasterMessage> {
     private @Nullable StreamObserver<WorkerMessage> requests;
     private @Nullable Status endStatus;
     private long masterId;
+    private long masterListHash;
     private long lastMessageNanos;
 
     MasterSession(WorkerContext context, HostAndPort address) {
@@ -80,6 +81,10 @@ final class MasterSession implements StreamObserver<MasterMessage> {
         message.getClosedJobIdsList().forEach(jobs::remove);
         if (message.hasOpenJob()) {
             jobs.put(message.getOpenJob().getJobId(), message.getOpenJob());
+        }
+        if (message.hasMasterListHash() && message.getMasterListHash() != masterListHash) {
+            masterListHash = message.getMasterListHash();
+            context.masterChangeCount().incrementAndGet();
         }
         switch (message.getBodyCase()) {
             case MASTER_ID -> {

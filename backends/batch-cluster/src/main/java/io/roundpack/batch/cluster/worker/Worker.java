@@ -19,6 +19,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,12 +82,18 @@ public final class Worker implements AutoCloseable {
                 fetcher,
                 new EpochFence(),
                 threadPool,
-                killAction);
+                killAction,
+                new AtomicLong());
         return new Worker(context, options.masters(), peerServer);
     }
 
     public boolean isConnectedToAllMasters() {
         return connections.values().stream().allMatch(MasterConnection::isConnected);
+    }
+
+    /** Returns a number that grows whenever a master announces other addresses than before. */
+    public long getMasterChangeCount() {
+        return context.masterChangeCount().get();
     }
 
     /** Replaces the addresses of the masters, and keeps the sessions with those that remain. */

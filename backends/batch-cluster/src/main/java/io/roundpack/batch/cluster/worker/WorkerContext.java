@@ -3,6 +3,7 @@ package io.roundpack.batch.cluster.worker;
 import io.roundpack.batch.cluster.protocol.Registration;
 import io.roundpack.rpc.Credentials;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** What the sessions of one worker share. */
 record WorkerContext(
@@ -13,4 +14,5 @@ record WorkerContext(
         BlobFetcher fetcher,
         EpochFence fence,
         ExecutorService threadPool,
-        Runnable killAction) {}
+        Runnable killAction,
+        AtomicLong masterChangeCount) {}

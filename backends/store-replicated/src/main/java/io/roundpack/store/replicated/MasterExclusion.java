@@ -1,11 +1,12 @@
 package io.roundpack.store.replicated;
 
+import com.google.common.collect.Sets;
 import io.roundpack.store.replicated.proto.Command;
 import io.roundpack.store.replicated.proto.LogState;
 import io.roundpack.store.replicated.proto.ProbeReply;
 import java.io.IOException;
-import java.util.List;
-import java.util.OptionalInt;
+import java.util.Optional;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,19 +19,26 @@ import org.slf4j.LoggerFactory;
  * elects during a change appends the new configuration although the joint one may not be committed. With this step, that
  * can neither complete an exclusion nor end one on only one of the two members.
  */
-final class Membership {
-    private static final Logger LOGGER = LoggerFactory.getLogger(Membership.class);
-    /** No run has this number. */
-    private static final Command NO_OP_COMMAND = Command.newBuilder()
-            .setRunNumber(-1)
-            .setDeleteRun(Command.DeleteRun.getDefaultInstance())
-            .build();
+final class MasterExclusion {
+    private static final Logger LOGGER = LoggerFactory.getLogger(MasterExclusion.class);
+    private static final int MASTER_COUNT = 3;
+    private static final Command NO_OP_COMMAND =
+            Command.newBuilder().setBatch(Command.Batch.getDefaultInstance()).build();
 
-    private final List<Peer> peers;
     private volatile boolean preparingExclusion;
 
-    Membership(List<Peer> peers) {
-        this.peers = peers;
+    static boolean appliesTo(MemberView view) {
+        return view.getAllVoters().size() == MASTER_COUNT;
+    }
+
+    /** Returns the one of three masters that {@code voters} lacks, if it consists of the other two. */
+    static Optional<Integer> findExcludedIndex(MemberView view, RaftVoters voters) {
+        Set<Integer> missingIndexes = Sets.difference(view.getAllVoters(), voters.getAllVoters());
+        return appliesTo(view)
+                        && missingIndexes.size() == 1
+                        && voters.getAllVoters().size() == MASTER_COUNT - 1
+                ? missingIndexes.stream().findFirst()
+                : Optional.empty();
     }
 
     /** Returns whether the last configuration in {@code log} consists of these two masters, and is not provisional. */
@@ -51,21 +59,21 @@ final class Membership {
     }
 
     /** Excludes or readmits at most one master. */
-    void updateMembers(RaftNode leader) throws IOException {
+    void updateVoters(RaftNode leader, MemberView view) throws IOException {
         LogState log = leader.describeLog();
-        for (Peer peer : peers) {
-            OptionalInt index = OptionalInt.of(peer.getMasterIndex());
+        for (Peer peer : view.peers()) {
+            Set<Integer> otherIndexes = Sets.difference(view.getAllVoters(), Set.of(peer.getMasterIndex()));
             if (!log.hasExcludedIndex()) {
                 if (!log.getChangingMembers() && peer.isAbsent()) {
-                    startExclusion(leader, peer);
+                    startExclusion(leader, view, peer);
                 }
             } else if (log.getExcludedIndex() == peer.getMasterIndex()) {
                 if (log.getChangingMembers()) {
-                    leader.setMembers(index, /* provisional= */ false);
+                    leader.setVoters(otherIndexes, /* provisional= */ false);
                     LOGGER.warn("Excluded the absent {} from the quorum", peer);
                 } else if (acceptsEntries(peer)) {
-                    leader.setMembers(index, /* provisional= */ true);
-                    leader.setMembers(OptionalInt.empty(), /* provisional= */ false);
+                    leader.setVoters(otherIndexes, /* provisional= */ true);
+                    leader.setVoters(view.getAllVoters(), /* provisional= */ false);
                     LOGGER.info("Readmitted {} to the quorum", peer);
                 }
             }
@@ -76,9 +84,9 @@ final class Membership {
      * Asks both peers again. The periodic probes lag, so the absent one may have caught up since, and the cluster would
      * stop if the other one were then taken down.
      */
-    private void startExclusion(RaftNode leader, Peer absentPeer) throws IOException {
+    private void startExclusion(RaftNode leader, MemberView view, Peer absentPeer) throws IOException {
         int absentIndex = absentPeer.getMasterIndex();
-        Peer otherPeer = peers.get(1 - peers.indexOf(absentPeer));
+        Peer otherPeer = view.peers().get(1 - view.peers().indexOf(absentPeer));
         if (otherPeer
                 .findRecentReply()
                 .filter(reply -> confirmsAbsence(reply, absentIndex))
@@ -92,7 +100,7 @@ final class Membership {
             if (!requestReply(absentPeer).hasLog()
                     && absentPeer.isAbsent()
                     && confirmsAbsence(requestReply(otherPeer), absentIndex)) {
-                leader.setMembers(OptionalInt.of(absentIndex), /* provisional= */ true);
+                leader.setVoters(Sets.difference(view.getAllVoters(), Set.of(absentIndex)), /* provisional= */ true);
             }
         } finally {
             preparingExclusion = false;

@@ -1,0 +1,184 @@
+package io.roundpack.store.replicated;
+
+import com.google.common.net.HostAndPort;
+import io.roundpack.store.replicated.proto.MemberListRecord;
+import io.roundpack.store.replicated.proto.MemberListRecord.Member;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The newest {@link MemberList} that this master knows, and its connections to those members. Only committed lists exist, so
+ * it adopts a newer one from its log or from any probe. Thread-safe. See journal/member-changes.md.
+ */
+final class Members implements Supplier<MemberView>, AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Members.class);
+
+    private final ReplicaOptions options;
+    private final Peer.Context context;
+    private final ClusterIdentity identity;
+    private volatile MemberView view = new MemberView(MemberList.EMPTY, MemberView.NO_INDEX, List.of(), List.of(), 0);
+    private boolean started;
+    private boolean closed;
+
+    Members(ReplicaOptions options, MemberList initialList, Peer.Context context) {
+        this.options = options;
+        this.context = context;
+        identity = context.identity();
+        setList(initialList, /* isFromPeer= */ false);
+    }
+
+    @Override
+    public MemberView get() {
+        return view;
+    }
+
+    List<Peer> getPeers() {
+        return view.peers();
+    }
+
+    synchronized void startProbes() {
+        started = true;
+        view.listAllPeers().forEach(Peer::startProbes);
+    }
+
+    /** Returns the list for a probe or its reply. */
+    Optional<MemberListRecord> findChangedList() {
+        return Optional.of(view.list().record()).filter(record -> record.getVersion() > 0);
+    }
+
+    /** Takes the list of this master's applied log. */
+    void observeAppliedList(MemberListRecord record) {
+        if (record.getVersion() > view.list().getVersion()) {
+            synchronized (this) {
+                if (record.getVersion() > view.list().getVersion()) {
+                    setList(new MemberList(record), /* isFromPeer= */ false);
+                }
+            }
+        }
+    }
+
+    /** Takes the list in a probe or its reply, whose sender may have the directory of another cluster, or of a copy of this one. */
+    void observePeerList(MemberListRecord record, boolean hasOtherHistory) {
+        if (shouldAdoptPeerList(record, hasOtherHistory)) {
+            synchronized (this) {
+                if (shouldAdoptPeerList(record, hasOtherHistory)) {
+                    setList(new MemberList(record), /* isFromPeer= */ true);
+                }
+            }
+        }
+    }
+
+    /** Returns why this master must not load its log; empty if it may. */
+    Optional<String> findStartProblem(boolean trustsDisk) {
+        MemberView current = view;
+        if (isRemoved()) {
+            return Optional.of("This master has been removed from its cluster, and can be stopped");
+        }
+        if (!current.isMember()) {
+            return Optional.of("No running cluster has named " + options.address()
+                    + " as a member. Add it with `roundpack cluster add-master`, or correct --address and --cluster");
+        }
+        List<HostAndPort> silentAddresses = new ArrayList<>(options.masterAddresses());
+        silentAddresses.remove(options.address());
+        current.learners().stream()
+                .filter(learner -> learner.getLastProbe().isPresent())
+                .forEach(learner -> silentAddresses.remove(learner.getAddress()));
+        return current.isAlone() && !trustsDisk && !silentAddresses.isEmpty()
+                ? Optional.of(
+                        ("The data directory has one master, but --cluster also names %s. If they are members, it is"
+                                        + " an old copy, which catches up once one of them answers. Otherwise restart this master"
+                                        + " without them")
+                                .formatted(silentAddresses))
+                : Optional.empty();
+    }
+
+    boolean isRemoved() {
+        return !view.isMember() && view.list().isFormerAddress(options.address());
+    }
+
+    /** Repeats a write of the list that has failed. */
+    synchronized void storeList() {
+        if (!closed && !view.list().getMembers().isEmpty()) {
+            identity.getBinding().storeMemberList(view.list(), view.ownIndex());
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        closed = true;
+        view.listAllPeers().forEach(Peer::close);
+    }
+
+    private boolean shouldAdoptPeerList(MemberListRecord record, boolean hasOtherHistory) {
+        MemberView current = view;
+        MemberList list = new MemberList(record);
+        if (list.getVersion() == 0
+                || record.equals(current.list().record())
+                || identity.namesOtherCluster(record.getClusterId())) {
+            return false;
+        }
+        boolean namesThisMaster = list.findMember(options.address()).isPresent();
+        if (!namesThisMaster
+                && (hasOtherHistory
+                        || (identity.getClusterId().isEmpty() && !list.isFormerAddress(options.address())))) {
+            return false;
+        }
+        // Two lists of one version differ if --cluster has given a member a new address.
+        return list.getVersion() > current.list().getVersion()
+                || (namesThisMaster
+                        && !current.isMember()
+                        && (list.getVersion() == current.list().getVersion()
+                                || !record.getClusterId()
+                                        .equals(current.list().record().getClusterId())));
+    }
+
+    private synchronized void setList(MemberList list, boolean isFromPeer) {
+        if (closed) {
+            return;
+        }
+        MemberView previous = view;
+        int ownIndex = list.findMember(options.address()).map(Member::getIndex).orElse(MemberView.NO_INDEX);
+        List<Peer> peers = new ArrayList<>();
+        List<Peer> learners = new ArrayList<>();
+        for (Member member : list.getMembers()) {
+            if (ownIndex != MemberView.NO_INDEX && member.getIndex() != ownIndex) {
+                HostAndPort address = MemberList.parseAddress(member);
+                (member.getRole() == Member.Role.ROLE_LEARNER ? learners : peers)
+                        .add(previous.findPeer(member.getIndex())
+                                .filter(peer -> peer.getAddress().equals(address))
+                                .orElseGet(() -> new Peer(context, this, member.getIndex(), address)));
+            }
+        }
+        // A single master commits each change itself, so it learns one from a peer only if its disk is old.
+        boolean mustRecover = ownIndex != previous.ownIndex() || (isFromPeer && previous.isAlone());
+        MemberView next =
+                new MemberView(list, ownIndex, peers, learners, previous.generation() + (mustRecover ? 1 : 0));
+        context.clock().setMembers(next);
+        view = next;
+        previous.listAllPeers().stream()
+                .filter(peer -> !next.listAllPeers().contains(peer))
+                .forEach(Peer::close);
+        if (list.getVersion() > 0) {
+            LOGGER.info(
+                    "Version {} of the members of {} is {}",
+                    list.getVersion(),
+                    options.dataDirectory(),
+                    describeMembers(list));
+        }
+        storeList();
+        if (started) {
+            startProbes();
+        }
+    }
+
+    private static List<String> describeMembers(MemberList list) {
+        return list.getMembers().stream()
+                .map(member ->
+                        RaftSettings.getPeerId(member.getIndex()) + " " + member.getAddress() + " " + member.getRole())
+                .toList();
+    }
+}
