@@ -247,8 +247,18 @@ public final class Plan {
 
     /** Returns what the rounds minimize, in the workload's {@link ObjectiveUnit}: {@link #getHostCount}, or the cost of those hosts. */
     public int getObjective() {
-        Instance instance = workload.getInstance();
-        return instance.getHostSupply().hasCosts() ? placement.computeObjective(instance) : hostCount;
+        HostSupply supply = workload.getInstance().getHostSupply();
+        if (!supply.hasCosts()) {
+            return hostCount;
+        }
+        // An empty host that is kept on counts even if another host of its type is used.
+        int[] counts = new int[supply.getTypeCount()];
+        Stream.concat(
+                        activeHosts.stream(),
+                        workload.getHosts().stream().filter(Host::mustBeOn).map(Host::name))
+                .distinct()
+                .forEach(name -> counts[workload.getTypeOfHost(workload.findHostIndex(name))]++);
+        return supply.computeObjective(counts);
     }
 
     /** Returns the placement of the items. Its hosts are those of {@link #getHostNames}. */

@@ -1,5 +1,7 @@
 package io.roundpack.model.input;
 
+import java.util.List;
+import io.roundpack.model.Plan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -77,6 +79,13 @@ class CostColumnTest {
         assertThat(readWorkload(VMS, "name,cpu,cost/h1,8,3/h2,8,0/h3,8,", InputOptions.NONE)
                         .hasIdenticalHosts())
                 .isTrue();
+    }
+
+    @Test
+    void emptyHostThatIsKeptOnCountsBesideAUsedOneOfItsType() throws IOException {
+        Workload workload = readWithCosts("name,cpu,cost,keep_on/h1,8,3,/h2,8,3,true/h3,8,5,");
+
+        assertThat(new Plan(workload, List.of("h1")).getObjective()).isEqualTo(6);
     }
 
     @Test

@@ -27,7 +27,10 @@ final class HostCountLp {
     /** By cut. Non-negative integers in proportion to the duals. */
     final long[] multipliers;
 
-    /** The counts n have a sum of n(t) coefficients(t) of at least {@code total}. */
+    /** By cut, how far {@link #counts} exceed it, in hosts. */
+ final double[] surpluses;
+
+ /** The counts n have a sum of n(t) coefficients(t) of at least {@code total}. */
     private record Row(double[] coefficients, double total) {}
 
     HostCountLp(AvailableHosts hosts, List<HostCut> cuts, CountRanges ranges, WorkBudget budget) {
@@ -49,7 +52,7 @@ final class HostCountLp {
                         Math.max(scales[row], minCounts[hostType] < maxCounts[hostType] ? rows[row][hostType] : 0);
             }
             demands[row] = -Doubles.constrainToRange(
-                    deficit / scales[row], row < cuts.size() ? -1 : -maxActivity, maxActivity);
+                    deficit / scales[row], hosts.getSupply().hasCosts() ? -maxActivity : -1, maxActivity);
         }
         // The columns are the rows' surpluses, the counts above their minimum, and the violation.
         int columnCount = rowCount + minCounts.length + 1;
@@ -85,7 +88,8 @@ final class HostCountLp {
         budget.charge(5_000 + 30L * rowCount * columnCount);
 
         double[] values = simplex.computeValues();
-        counts = new double[minCounts.length];
+        surpluses = Arrays.copyOf(values, cuts.size());
+ counts = new double[minCounts.length];
         Arrays.setAll(counts, hostType -> minCounts[hostType] + values[rowCount + hostType]);
         double[] duals = new double[cuts.size()];
         Arrays.setAll(duals, row -> -simplex.getDual(row) > 1e-9 ? -simplex.getDual(row) / scales[row] : 0);

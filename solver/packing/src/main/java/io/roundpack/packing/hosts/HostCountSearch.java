@@ -1,5 +1,6 @@
 package io.roundpack.packing.hosts;
 
+import com.google.common.collect.Lists;
 import static io.roundpack.model.HostSupply.UNLIMITED_TYPE;
 
 import com.google.common.primitives.Ints;
@@ -32,7 +33,12 @@ public final class HostCountSearch {
     /** With costs, splits gain a part of a host on most inputs, so they get a larger tree. */
     private static final int COST_TREE_FACTOR = 10;
 
+    /** A search for the highest cost tries many such trees, which share this work. */
+    private static final long MAX_COST_SPLIT_WORK = WorkBudget.UNITS_PER_SECOND / 8;
+
     private static final int MAX_TESTED_CUT_COUNT = 16;
+    /** In hosts. Of more cuts, the LP below the root of such a tree drops those that the root's solution exceeds by this much. */
+    private static final double MAX_ROW_SURPLUS = 1.5;
     private static final double FIRST_STEP_SHARE = 0.25;
     private static final double MIN_FRACTION = 1e-6;
     private static final int THRESHOLD_WORK = 60;
@@ -41,6 +47,7 @@ public final class HostCountSearch {
     private final HostSupply supply;
     private final List<HostCut> cuts;
     private final WorkBudget budget;
+ private final long splitEndWork;
 
     /** The sum of the cuts by the duals of the root's LP, which is the same for every bound that needs no added host. */
     private @Nullable Sum rootSum;
@@ -56,6 +63,7 @@ public final class HostCountSearch {
         cuts = Stream.concat(node.getHosts().getFreeCuts().stream(), priceCuts.stream())
                 .toList();
         this.budget = budget;
+ splitEndWork = supply.hasCosts() ? budget.getUsed() + MAX_COST_SPLIT_WORK : Long.MAX_VALUE;
     }
 
     /** Returns about the fractional objective that the free cuts of {@code node} need. */
@@ -151,6 +159,8 @@ public final class HostCountSearch {
         private final int maxObjective;
         private final CountRanges ranges;
         private int remainingNodeCount;
+        /** The indexes of the cuts that the LP has. */
+        private List<Integer> rowCuts = IntStream.range(0, cuts.size()).boxed().toList();
 
         Tree(int maxObjective, int maxNodeCount) {
             this.maxObjective = maxObjective;
@@ -186,10 +196,17 @@ public final class HostCountSearch {
             if (--remainingNodeCount <= 0 && isRoot && rootSum != null) {
                 return closeBySum(rootSum);
             }
-            HostCountLp lp = new HostCountLp(hosts, cuts, ranges, budget);
-            Sum sum = addCuts(lp.multipliers);
+            HostCountLp lp = new HostCountLp(hosts, Lists.transform(rowCuts, cuts::get), ranges, budget);
+            long[] multipliers = new long[cuts.size()];
+            for (int row = 0; row < rowCuts.size(); row++) {
+                multipliers[rowCuts.get(row)] = lp.multipliers[row];
+            }
+            if (isRoot && supply.hasCosts() && cuts.size() > MAX_TESTED_CUT_COUNT) {
+                rowCuts = rowCuts.stream().filter(row -> lp.surpluses[row] < MAX_ROW_SURPLUS).toList();
+            }
+            Sum sum = addCuts(multipliers);
             rootSum = isRoot ? sum : rootSum;
-            return closeBySum(sum) || (remainingNodeCount > 0 && splitNode(lp.counts));
+            return closeBySum(sum) || (remainingNodeCount > 0 && budget.getUsed() < splitEndWork && splitNode(lp.counts));
         }
 
         private boolean closeBySum(Sum sum) {

@@ -38,11 +38,17 @@ class CostObjectiveTest {
             int[] capacities = random.ints(HOST_COUNT, 7, 20).toArray();
             int[] loads = sumLoads(demands, origins);
             Arrays.setAll(capacities, host -> Math.max(capacities[host], loads[host]));
+            if (random.nextBoolean()) {
+                // The host that may be kept on then shares its type with a used one.
+                capacities[0] = Math.max(capacities[0], capacities[1]);
+                capacities[1] = capacities[0];
+            }
             int factor = 1 + random.nextInt(5);
             int[] costs = random.ints(HOST_COUNT, 1, 2 + random.nextInt(30))
                     .map(cost -> cost * factor)
                     .toArray();
-            return new SmallCluster(capacities, costs, demands, origins, random.nextInt(3) * random.nextInt(3));
+            costs[1] = capacities[0] == capacities[1] ? costs[0] : costs[1];
+ return new SmallCluster(capacities, costs, demands, origins, random.nextInt(3) * random.nextInt(3));
         }
 
         static int[] sumLoads(int[] demands, int[] hostByVm) {
