@@ -39,7 +39,8 @@ record RefinementRounds(Refinement refinement, RunOptions options) {
         return new Refinement.Reserve(
                 reserve.roundCount(),
                 Math.min(reserve.budget(), options.planning().budgetLimit()),
-                reserve.slotCount());
+                reserve.slotCount(),
+                reserve.maxShare());
     }
 
     RoundRequest requestRound(RoundState state, ByteString content, int completedRoundCount) {

@@ -3,6 +3,7 @@ package io.roundpack.engine;
 import com.google.common.base.Ticker;
 import com.google.common.primitives.Longs;
 import io.roundpack.records.ledger.RoundTimings;
+import io.roundpack.search.Refinement.Reserve;
 import io.roundpack.search.WorkBudget;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
@@ -16,9 +17,6 @@ final class RoundClock {
     private static final double DEADLINE_SHARE = 0.5;
     /** A round is planned for this share of the remaining worker time, which leaves room for duplicate attempts. */
     private static final double WORKER_TIME_SHARE = 0.6;
-
-    /** The search yields at most this share of each limit to the refinement. */
-    private static final double MAX_REFINEMENT_SHARE = 0.3;
 
     /** A job may take this multiple of its predicted time. */
     private static final double TIME_LIMIT_FACTOR = 10;
@@ -67,20 +65,23 @@ final class RoundClock {
         return measurementStartNanos - previousNanos;
     }
 
-    /** Withholds from both limits what {@code roundCount} later rounds need to run with their whole {@code budget}. */
-    void reserveRounds(int roundCount, long budget, int slotCount, int workerCount) {
+    /** Withholds from both limits what the rounds of {@code reserve} need to run with their whole budget. */
+    void reserveRounds(Reserve reserve, int workerCount) {
+        int roundCount = reserve.roundCount();
+        long budget = reserve.budget();
+        int slotCount = reserve.slotCount();
         // The last of them is planned for only a share of what remains, and the first runs cold code.
         double budgetCount = roundCount == 0 ? 0 : roundCount + 1 / DEADLINE_SHARE;
         refinementNanos = (long) Math.min(
-                MAX_REFINEMENT_SHARE * timeLimitNanos,
+                reserve.maxShare() * timeLimitNanos,
                 (double) roundCount * (launchNanos + getCommitReserveNanos())
                         + budgetCount * predictNanos(budget, slotCount, workerCount));
-        refinementWorkerNanos = (long)
-                Math.min(MAX_REFINEMENT_SHARE * maxWorkerNanos, budgetCount * predictNanos(budget, slotCount, 1));
+        refinementWorkerNanos =
+                (long) Math.min(reserve.maxShare() * maxWorkerNanos, budgetCount * predictNanos(budget, slotCount, 1));
     }
 
     void releaseReserve() {
-        reserveRounds(0, 0, 1, 1);
+        reserveRounds(Reserve.NONE, 1);
     }
 
     private long getCommitReserveNanos() {

@@ -199,11 +199,7 @@ public final class RoundLoop implements Closeable {
     private void reserveRefinementTime() {
         if (refinementRounds.isPresent() && log.getLastManifest().getCompleteTaskCount() > 0) {
             Refinement.Reserve reserve = refinementRounds.get().estimateReserve(state);
-            clock.reserveRounds(
-                    reserve.roundCount(),
-                    reserve.budget(),
-                    reserve.slotCount(),
-                    environment.workerCount().getAsInt());
+            clock.reserveRounds(reserve, environment.workerCount().getAsInt());
         }
     }
 

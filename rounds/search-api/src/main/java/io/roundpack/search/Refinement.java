@@ -11,8 +11,16 @@ import java.util.List;
  * read it.
  */
 public interface Refinement {
-    /** The rounds for which a search that reaches a limit leaves time, and the work units of each of their slots. */
-    record Reserve(int roundCount, long budget, int slotCount) {}
+    /** The rounds for which a search that reaches a limit leaves time, the work units of each of their slots, and the greatest share of a limit that they get. */
+    record Reserve(int roundCount, long budget, int slotCount, double maxShare) {
+        public static final Reserve NONE = new Reserve(0, 0, 1);
+
+        private static final double DEFAULT_MAX_SHARE = 0.3;
+
+        public Reserve(int roundCount, long budget, int slotCount) {
+            this(roundCount, budget, slotCount, DEFAULT_MAX_SHARE);
+        }
+    }
 
     Reserve estimateReserve(RoundLimits limits);
 

@@ -35,6 +35,7 @@ public final class MigrationProblem implements MigrationPhase {
     private static final int RESERVED_ROUND_COUNT = 2;
 
     private static final int LIMITED_RESERVED_ROUND_COUNT = 5;
+    private static final double MAX_COST_RESERVE_SHARE = 0.45;
 
     /** The client's work if no round has had its whole budget. */
     private static final long FALLBACK_BUDGET_PER_ITEM = 100_000;
@@ -66,11 +67,15 @@ public final class MigrationProblem implements MigrationPhase {
         if (effort.usesShards()) {
             return ShardSearch.estimateReserve(fleet.getItemCount(), limits);
         }
+        if (effort.hasCosts()) {
+            return new Reserve(
+                    LIMITED_RESERVED_ROUND_COUNT,
+                    effort.computeReservedBudget(limits),
+                    effort.countTasks(limits),
+                    MAX_COST_RESERVE_SHARE);
+        }
         return new Reserve(
-                fleet.getRecord().hasMaxMoves()
-                                || fleet.getInstance().getHostSupply().hasCosts()
-                        ? LIMITED_RESERVED_ROUND_COUNT
-                        : RESERVED_ROUND_COUNT,
+                fleet.getRecord().hasMaxMoves() ? LIMITED_RESERVED_ROUND_COUNT : RESERVED_ROUND_COUNT,
                 effort.computeReservedBudget(limits),
                 effort.countTasks(limits));
     }

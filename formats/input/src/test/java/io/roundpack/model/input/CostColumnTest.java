@@ -1,7 +1,5 @@
 package io.roundpack.model.input;
 
-import java.util.List;
-import io.roundpack.model.Plan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,11 +7,13 @@ import io.roundpack.model.BadInputException;
 import io.roundpack.model.HostType;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.Objective;
+import io.roundpack.model.Plan;
 import io.roundpack.model.ReadOptions;
 import io.roundpack.model.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

@@ -20,6 +20,11 @@ final class HostTypeProver extends PriceProver {
     /** One in this many provers starts with envelopes that keep the restrictions apart. */
     private static final int SEPARATING_PERIOD = 6;
 
+    /** With costs, a fallback gives up a random part of what the first target would have gained. */
+    private static final double MIN_FALLBACK_SHARE = 0.2;
+
+    private static final double FALLBACK_SHARE_RANGE = 0.6;
+
     private boolean mergesRestrictions;
     private Optional<Proposal> proposal = Optional.empty();
 
@@ -38,6 +43,12 @@ final class HostTypeProver extends PriceProver {
     @Override
     int selectFallback(int target, int shortfall) {
         int distance = target - shortfall - (bound + 1);
+        if (root.getHosts().getSupply().hasCosts()) {
+            // A few units of a cost would not make a tree smaller.
+            return target
+                    - shortfall
+                    - (int) (distance * (MIN_FALLBACK_SHARE + FALLBACK_SHARE_RANGE * random.nextDouble()));
+        }
         return target - shortfall - (int) Math.min(distance, Math.round(StrictMath.pow(distance, random.nextDouble())));
     }
 

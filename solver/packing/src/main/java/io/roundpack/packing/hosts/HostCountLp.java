@@ -28,9 +28,9 @@ final class HostCountLp {
     final long[] multipliers;
 
     /** By cut, how far {@link #counts} exceed it, in hosts. */
- final double[] surpluses;
+    final double[] surpluses;
 
- /** The counts n have a sum of n(t) coefficients(t) of at least {@code total}. */
+    /** The counts n have a sum of n(t) coefficients(t) of at least {@code total}. */
     private record Row(double[] coefficients, double total) {}
 
     HostCountLp(AvailableHosts hosts, List<HostCut> cuts, CountRanges ranges, WorkBudget budget) {
@@ -89,7 +89,7 @@ final class HostCountLp {
 
         double[] values = simplex.computeValues();
         surpluses = Arrays.copyOf(values, cuts.size());
- counts = new double[minCounts.length];
+        counts = new double[minCounts.length];
         Arrays.setAll(counts, hostType -> minCounts[hostType] + values[rowCount + hostType]);
         double[] duals = new double[cuts.size()];
         Arrays.setAll(duals, row -> -simplex.getDual(row) > 1e-9 ? -simplex.getDual(row) / scales[row] : 0);

@@ -1,8 +1,8 @@
 package io.roundpack.packing.hosts;
 
-import com.google.common.collect.Lists;
 import static io.roundpack.model.HostSupply.UNLIMITED_TYPE;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import io.roundpack.model.HostSupply;
 import io.roundpack.packing.node.AvailableHosts;
@@ -39,6 +39,7 @@ public final class HostCountSearch {
     private static final int MAX_TESTED_CUT_COUNT = 16;
     /** In hosts. Of more cuts, the LP below the root of such a tree drops those that the root's solution exceeds by this much. */
     private static final double MAX_ROW_SURPLUS = 1.5;
+
     private static final double FIRST_STEP_SHARE = 0.25;
     private static final double MIN_FRACTION = 1e-6;
     private static final int THRESHOLD_WORK = 60;
@@ -47,7 +48,7 @@ public final class HostCountSearch {
     private final HostSupply supply;
     private final List<HostCut> cuts;
     private final WorkBudget budget;
- private final long splitEndWork;
+    private final long splitEndWork;
 
     /** The sum of the cuts by the duals of the root's LP, which is the same for every bound that needs no added host. */
     private @Nullable Sum rootSum;
@@ -63,7 +64,7 @@ public final class HostCountSearch {
         cuts = Stream.concat(node.getHosts().getFreeCuts().stream(), priceCuts.stream())
                 .toList();
         this.budget = budget;
- splitEndWork = supply.hasCosts() ? budget.getUsed() + MAX_COST_SPLIT_WORK : Long.MAX_VALUE;
+        splitEndWork = supply.hasCosts() ? budget.getUsed() + MAX_COST_SPLIT_WORK : Long.MAX_VALUE;
     }
 
     /** Returns about the fractional objective that the free cuts of {@code node} need. */
@@ -202,11 +203,14 @@ public final class HostCountSearch {
                 multipliers[rowCuts.get(row)] = lp.multipliers[row];
             }
             if (isRoot && supply.hasCosts() && cuts.size() > MAX_TESTED_CUT_COUNT) {
-                rowCuts = rowCuts.stream().filter(row -> lp.surpluses[row] < MAX_ROW_SURPLUS).toList();
+                rowCuts = rowCuts.stream()
+                        .filter(row -> lp.surpluses[row] < MAX_ROW_SURPLUS)
+                        .toList();
             }
             Sum sum = addCuts(multipliers);
             rootSum = isRoot ? sum : rootSum;
-            return closeBySum(sum) || (remainingNodeCount > 0 && budget.getUsed() < splitEndWork && splitNode(lp.counts));
+            return closeBySum(sum)
+                    || (remainingNodeCount > 0 && budget.getUsed() < splitEndWork && splitNode(lp.counts));
         }
 
         private boolean closeBySum(Sum sum) {

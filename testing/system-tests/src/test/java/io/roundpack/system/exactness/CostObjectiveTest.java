@@ -48,7 +48,7 @@ class CostObjectiveTest {
                     .map(cost -> cost * factor)
                     .toArray();
             costs[1] = capacities[0] == capacities[1] ? costs[0] : costs[1];
- return new SmallCluster(capacities, costs, demands, origins, random.nextInt(3) * random.nextInt(3));
+            return new SmallCluster(capacities, costs, demands, origins, random.nextInt(3) * random.nextInt(3));
         }
 
         static int[] sumLoads(int[] demands, int[] hostByVm) {
