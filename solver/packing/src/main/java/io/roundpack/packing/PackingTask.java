@@ -3,9 +3,11 @@ package io.roundpack.packing;
 import com.google.protobuf.ByteString;
 import io.roundpack.model.PackingRecords;
 import io.roundpack.packing.bound.CertificateTrees;
+import io.roundpack.packing.classes.ItemClasses;
 import io.roundpack.packing.hints.RootProof;
 import io.roundpack.packing.hints.TaskInput;
 import io.roundpack.packing.node.Incumbent;
+import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.RootTypes;
 import io.roundpack.packing.pool.CutProof;
 import io.roundpack.packing.strategy.Strategy;
@@ -72,7 +74,7 @@ final class PackingTask implements SearchTask {
                 || proposal.getWork() > 2 * budget.getRemaining()) {
             return 0;
         }
-        BoundTreeResult result = CertificateTrees.createSearcher(context.root, certificate)
+        BoundTreeResult result = createSearcher(context.root, certificate, budget)
                 .search(CertificateTrees.getRootChildren(certificate), budget, context::addRootColumn);
         if (result instanceof BoundTreeResult.Searched searched
                 && searched.open().isEmpty()) {
@@ -96,7 +98,7 @@ final class PackingTask implements SearchTask {
             BoundCertificate certificate = PackingRecords.parseMessage(BoundCertificate.parser(), tree.definition());
             CertificateTrees.Searcher searcher = certificate.getPrices().getCutsCount() > 0
                     ? CutProof.createSearcher(node.getProblem(), certificate, budget)
-                    : CertificateTrees.createSearcher(node.getProblem(), certificate);
+                    : createSearcher(node.getProblem(), certificate, budget);
             lastBoundTree = new LoadedBoundTree(tree, node, searcher);
         }
         TreeNode node = lastBoundTree.node();
@@ -108,6 +110,13 @@ final class PackingTask implements SearchTask {
             context.summary.setRootTreeWork(context.summary.getRootTreeWork() + budget.getUsed() - usedWork);
         }
         return result;
+    }
+
+    private CertificateTrees.Searcher createSearcher(
+            PackingNode node, BoundCertificate certificate, WorkBudget budget) {
+        return certificate.getItemClassesCount() > 0
+                ? ItemClasses.createSearcher(context.instance, certificate, budget)
+                : CertificateTrees.createSearcher(node, certificate);
     }
 
     @Override

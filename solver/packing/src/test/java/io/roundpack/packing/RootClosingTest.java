@@ -28,11 +28,13 @@ class RootClosingTest {
     private static final int ITEM_COUNT = 40;
 
     /** No four of these items fit a host, which no single resource shows. So they need at least 14 hosts. */
-    private final RootTypes types = new RootTypes(new Instance(
+    private final Instance instance = new Instance(
             new long[] {1000, 1000},
             IntStream.range(0, ITEM_COUNT)
                     .mapToObj(item -> new long[] {60 + 10 * item, 450 - 10 * item})
-                    .toArray(long[][]::new)));
+                    .toArray(long[][]::new));
+
+    private final RootTypes types = new RootTypes(instance);
 
     @Test
     void closedTreeClosesTheRoot() {
@@ -54,6 +56,7 @@ class RootClosingTest {
         PackingNode root = types.getNode();
         SolverParameters parameters = SolverParameters.getDefaultInstance();
         TaskContext context = new TaskContext(
+                instance,
                 root,
                 parameters,
                 SearchHints::getDefaultInstance,

@@ -70,6 +70,12 @@ public abstract sealed class PriceProver permits CountProver, HostTypeProver {
         return true;
     }
 
+    /** Like {@link #attemptProof(ColumnGeneration, int, WorkBudget)}, with one pass that aims at most {@code shortfall} lower. */
+    public final boolean attemptProof(ColumnGeneration lp, int maxBound, int shortfall, WorkBudget budget) {
+        int target = Math.min(maxBound, estimateBound(lp));
+        return target <= bound || searchTrees(lp, Math.max(bound + 1, target - shortfall), budget);
+    }
+
     /** Returns the bound that the prices of {@code lp} would prove if no pattern refuted them. */
     abstract int estimateBound(ColumnGeneration lp);
 

@@ -100,6 +100,11 @@ public final class AvailableHosts {
         return new AvailableHosts(supply, capacities, freeCuts, newMinCounts, newMaxCounts, minHostCount);
     }
 
+    /** Returns these hosts with the free cuts of {@code other}, which has the same supply. */
+    public AvailableHosts withFreeCuts(AvailableHosts other) {
+        return new AvailableHosts(supply, capacities, other.freeCuts, minCounts, maxCounts, minHostCount);
+    }
+
     /** Returns the hosts that remain beside those of {@code patterns}. */
     public AvailableHosts removeHosts(List<Pattern> patterns) {
         int[] usedCounts = countByType(patterns);

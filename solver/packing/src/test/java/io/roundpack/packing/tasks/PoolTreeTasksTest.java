@@ -35,8 +35,10 @@ class PoolTreeTasksTest {
     private static TaskContext runRootTask(int lowerBound) {
         long[][] demands = new long[13][];
         Arrays.setAll(demands, item -> new long[] {35 + item});
-        PackingNode root = new RootTypes(new Instance(new long[] {100}, demands)).getNode();
+        Instance instance = new Instance(new long[] {100}, demands);
+        PackingNode root = new RootTypes(instance).getNode();
         TaskContext task = new TaskContext(
+                instance,
                 root,
                 SolverParameters.getDefaultInstance(),
                 SearchHints::getDefaultInstance,
