@@ -221,13 +221,8 @@ class ChargedWorkTest {
                         Ascii.toLowerCase(candidate.getKindCase().name()).equals(kind))
                 .findFirst()
                 .orElseThrow();
-        TaskContext context = new TaskContext(
-                PackingRecords.toInstance(record),
-                root,
-                record.getParameters(),
-                SearchHints::getDefaultInstance,
-                incumbent,
-                random);
+        TaskContext context =
+                new TaskContext(root, record.getParameters(), SearchHints::getDefaultInstance, incumbent, random);
         return budget -> new Strategy(root, record.getParameters(), Escalation.RULES).runTask(input, context, budget);
     }
 

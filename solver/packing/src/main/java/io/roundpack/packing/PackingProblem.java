@@ -98,7 +98,6 @@ public final class PackingProblem implements SearchProblem {
                 rootTypes.groupItems(Ints.toArray(placement.getHostsList()), placement.getHostTypesList()),
                 state.lowerBound());
         TaskContext context = new TaskContext(
-                instance,
                 getRoot(addsHosts(state)),
                 record.getParameters(),
                 Suppliers.memoize(() -> parseHints(state)),

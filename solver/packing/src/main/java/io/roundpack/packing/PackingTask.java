@@ -115,7 +115,7 @@ final class PackingTask implements SearchTask {
     private CertificateTrees.Searcher createSearcher(
             PackingNode node, BoundCertificate certificate, WorkBudget budget) {
         return certificate.getItemClassesCount() > 0
-                ? ItemClasses.createSearcher(context.instance, certificate, budget)
+                ? ItemClasses.createSearcher(rootTypes.getInstance(), certificate, budget)
                 : CertificateTrees.createSearcher(node, certificate);
     }
 

@@ -28,13 +28,11 @@ class RootClosingTest {
     private static final int ITEM_COUNT = 40;
 
     /** No four of these items fit a host, which no single resource shows. So they need at least 14 hosts. */
-    private final Instance instance = new Instance(
+    private final RootTypes types = new RootTypes(new Instance(
             new long[] {1000, 1000},
             IntStream.range(0, ITEM_COUNT)
                     .mapToObj(item -> new long[] {60 + 10 * item, 450 - 10 * item})
-                    .toArray(long[][]::new));
-
-    private final RootTypes types = new RootTypes(instance);
+                    .toArray(long[][]::new)));
 
     @Test
     void closedTreeClosesTheRoot() {
@@ -56,7 +54,6 @@ class RootClosingTest {
         PackingNode root = types.getNode();
         SolverParameters parameters = SolverParameters.getDefaultInstance();
         TaskContext context = new TaskContext(
-                instance,
                 root,
                 parameters,
                 SearchHints::getDefaultInstance,

@@ -2,7 +2,11 @@ package io.roundpack.packing.bound;
 
 import static io.roundpack.packing.pricing.PriceVector.HOST_DUAL_VALUE;
 
+import io.roundpack.model.HostSupply;
 import io.roundpack.packing.count.CountRepair;
+import io.roundpack.packing.count.SubtreeRepair;
+import io.roundpack.packing.hints.CountNodePath;
+import io.roundpack.packing.hints.DividedRepairRecord;
 import io.roundpack.packing.lp.ColumnGeneration;
 import io.roundpack.packing.lp.WarmStart;
 import io.roundpack.packing.node.PackingNode;
@@ -12,6 +16,7 @@ import io.roundpack.records.packing.BoundCertificate;
 import io.roundpack.search.WorkBudget;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The prover for identical hosts, whose certificate has one count tree. */
@@ -50,15 +55,11 @@ public final class CountProver extends PriceProver {
     boolean searchTrees(ColumnGeneration lp, int target, WorkBudget budget) {
         PriceVector prices = PriceVector.roundPrices(root, lp.copyPrices());
         WorkBudget pass = budget.createSlice(Long.MAX_VALUE);
-        double slack = (double) (prices.computeTotal() - (target - 1L) * HOST_DUAL_VALUE);
-        long threshold = HOST_DUAL_VALUE + (long) (THRESHOLD_SHARE * slack / (target - 1));
-        List<WarmStart.Column> columns = lp.createSnapshot(2).getColumns();
-        columns.forEach(column -> prices.repairPrices(column.pattern(), threshold));
-        budget.charge(200L * columns.size());
+        SubtreeRepair.Goal goal = prepareRepair(prices, lp, target, budget);
         CountRepair repair = new CountRepair(prices, random, pass);
         hasCatalogue = repair.hasCatalogue();
-        boolean isFinished = repair.repairPrices(threshold, (long) (DISCOUNT_SHARE * slack), pass, lp::addColumn);
-        int provenBound = prices.computeBound(threshold);
+        boolean isFinished = repair.repairPrices(goal.threshold(), goal.maxDiscount(), pass, lp::addColumn);
+        int provenBound = prices.computeBound(goal.threshold());
         if (!isFinished) {
             // The frontier has no limit on the depth of its paths, so it must not get a tree that is known to be too
             // deep.
@@ -73,6 +74,33 @@ public final class CountProver extends PriceProver {
             provenWork = pass.getUsed();
         }
         return true;
+    }
+
+    @Override
+    Optional<DividedRepairRecord> draftRepair(ColumnGeneration lp, int target, WorkBudget budget) {
+        PriceVector prices = PriceVector.roundPrices(root, lp.copyPrices());
+        SubtreeRepair.Goal goal = prepareRepair(prices, lp, target, budget);
+        DividedRepairRecord.Builder repair = DividedRepairRecord.newBuilder()
+                .addHostValues(goal.hostValue())
+                .addDiscounts(goal.maxDiscount())
+                .addOpenNodes(CountNodePath.getDefaultInstance());
+        IntStream.range(0, root.getTypeCount()).mapToLong(prices::getPrice).forEach(repair.getCutBuilder()::addPrices);
+        repair.getCutBuilder()
+                .addClaimsBuilder()
+                .addHostTypes(HostSupply.UNLIMITED_TYPE)
+                .setThreshold(goal.threshold())
+                .setTree(new CountRepair(prices, random, budget).describeTree());
+        return Optional.of(repair.build());
+    }
+
+    /** Divides the slack above {@code target - 1}, and lowers {@code prices} for the known columns. */
+    private static SubtreeRepair.Goal prepareRepair(PriceVector prices, ColumnGeneration lp, int target, WorkBudget budget) {
+        double slack = (double) (prices.computeTotal() - (target - 1L) * HOST_DUAL_VALUE);
+        long threshold = HOST_DUAL_VALUE + (long) (THRESHOLD_SHARE * slack / (target - 1));
+        List<WarmStart.Column> columns = lp.createSnapshot(2).getColumns();
+        columns.forEach(column -> prices.repairPrices(column.pattern(), threshold));
+        budget.charge(200L * columns.size());
+        return new SubtreeRepair.Goal(threshold, HOST_DUAL_VALUE, (long) (DISCOUNT_SHARE * slack));
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.roundpack.packing.bound;
 
 import io.roundpack.model.HostSupply;
+import io.roundpack.packing.hints.DividedRepairRecord;
 import io.roundpack.packing.hosts.CountCutRepair;
 import io.roundpack.packing.hosts.HostCountSearch;
 import io.roundpack.packing.lp.ColumnGeneration;
@@ -76,6 +77,11 @@ final class HostTypeProver extends PriceProver {
             mergesRestrictions = !mergesRestrictions;
         }
         return repair.isFinished();
+    }
+
+    @Override
+    Optional<DividedRepairRecord> draftRepair(ColumnGeneration lp, int target, WorkBudget budget) {
+        return new CountCutRepair(root, lp, target, mergesRestrictions, random).draftRepair(bound + 1, budget);
     }
 
     /** No pricing prover exists for host types, so the count provers go on. */

@@ -1,5 +1,6 @@
 package io.roundpack.packing.bound;
 
+import io.roundpack.packing.hints.DividedRepairRecord;
 import io.roundpack.packing.lp.ColumnGeneration;
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.SeededRandom;
@@ -75,6 +76,14 @@ public abstract sealed class PriceProver permits CountProver, HostTypeProver {
         int target = Math.min(maxBound, estimateBound(lp));
         return target <= bound || searchTrees(lp, Math.max(bound + 1, target - shortfall), budget);
     }
+
+    /** Starts a {@link DividedRepair} of the prices of {@code lp} that aims at most at {@code maxTarget}, if they promise a higher bound. */
+    public final Optional<DividedRepairRecord> startRepair(ColumnGeneration lp, int maxTarget, WorkBudget budget) {
+        int target = Math.min(maxTarget, estimateBound(lp));
+        return target <= bound ? Optional.empty() : draftRepair(lp, target, budget);
+    }
+
+    abstract Optional<DividedRepairRecord> draftRepair(ColumnGeneration lp, int target, WorkBudget budget);
 
     /** Returns the bound that the prices of {@code lp} would prove if no pattern refuted them. */
     abstract int estimateBound(ColumnGeneration lp);

@@ -3,16 +3,25 @@ package io.roundpack.packing.classes;
 import com.google.common.primitives.Floats;
 import com.google.common.primitives.Ints;
 import io.roundpack.model.Instance;
+import io.roundpack.packing.bound.DividedRepair;
 import io.roundpack.packing.bound.PriceProver;
 import io.roundpack.packing.bound.Proposal;
 import io.roundpack.packing.hints.ClassBoundRecord;
 import io.roundpack.packing.hints.ClassLpRecord;
+import io.roundpack.packing.hints.ClassRepairPart;
+import io.roundpack.packing.hints.ClassRepairRecord;
+import io.roundpack.packing.hints.DividedRepairRecord;
 import io.roundpack.packing.lp.ColumnGeneration;
 import io.roundpack.packing.lp.WarmStartRecords;
 import io.roundpack.packing.node.PackingNode;
+import io.roundpack.packing.node.Pattern;
+import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.packing.strategy.TaskContext;
 import io.roundpack.search.WorkBudget;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
 
 /** Runs one task of {@link ClassBoundTasks}, and adds its results to the task's summary. */
 final class ClassBoundSolver {
@@ -37,6 +46,7 @@ final class ClassBoundSolver {
     private static final double SHORTFALL_SHARE = 0.25;
 
     private static final int MAX_TREE_COUNT = 8;
+    private static final int REPORTED_COLUMNS_PER_CLASS = 4;
 
     private final TaskContext task;
     private final Instance instance;
@@ -44,10 +54,10 @@ final class ClassBoundSolver {
     private final ClassBoundRecord state;
     private final ClassBoundRecord.Builder result;
 
-    ClassBoundSolver(TaskContext task, WorkBudget budget) {
+    ClassBoundSolver(Instance instance, TaskContext task, WorkBudget budget) {
         this.task = task;
         this.budget = budget;
-        instance = task.instance;
+        this.instance = instance;
         state = task.getHints().getClassBound();
         result = task.summary.getClassBoundBuilder();
     }
@@ -77,7 +87,7 @@ final class ClassBoundSolver {
             lp = refineClasses(lp, slopes, classCount).improveSolution(task.random, sliceBudget(SECOND_LP_SHARE));
         }
         boolean isExact = lp.classes().getClassCount() < classCount;
-        reportLp(proveBound(lp, claimedBound, OPENING_SLACK), 0, isExact);
+        reportLp(proveBound(lp, claimedBound), 0, isExact);
     }
 
     /** The new classes depend only on the hints, so the solutions of all such tasks of a round can be averaged. */
@@ -90,12 +100,36 @@ final class ClassBoundSolver {
         reportLp(lp, state.getLp().getGeneration() + 1, lp.classes().getClassCount() < classCount);
     }
 
-    void proveBound(int claimedBound, double slack) {
-        ClassLp lp = readLp().polishSolution(task.random, sliceBudget(PROOF_LP_SHARE));
+    void polishSolution() {
         reportLp(
-                proveBound(lp, claimedBound, slack),
+                readLp().polishSolution(task.random, budget),
                 state.getLp().getGeneration(),
                 state.getLp().getIsExact());
+    }
+
+    /** Runs a part of the repair of the hints, or of a new one for their LP. */
+    void repairPrices(int claimedBound, ClassRepairPart part) {
+        ClassRepairRecord.Builder report =
+                result.getRepairBuilder().setPartCount(part.getCount()).setCompletePartCount(1);
+        ItemClasses classes;
+        Optional<DividedRepairRecord> repair;
+        if (state.hasRepair()) {
+            classes = ItemClasses.roundDown(instance, Ints.toArray(state.getRepair().getItemClassesList()), budget);
+            repair = Optional.of(state.getRepair().getRepair());
+        } else {
+            ClassLp lp = readLp();
+            classes = lp.classes();
+            PackingNode node = classes.createProofNode(task.root);
+            SeededRandom random = new SeededRandom(part.getSeed());
+            repair = PriceProver.createProver(node, claimedBound, random)
+                    .startRepair(new ColumnGeneration(node, lp.solution(), random), part.getTarget(), budget);
+        }
+        List<Pattern> columns = new ArrayList<>();
+        repair.ifPresent(record -> report.setRepair(new DividedRepair(classes.node, record, part.getCount(), columns::add)
+                .repairPart(part.getIndex(), budget)));
+        int maxColumnCount = 1 + REPORTED_COLUMNS_PER_CLASS * classes.getClassCount() / part.getCount();
+        report.setColumns(WarmStartRecords.toPatternList(
+                columns.subList(Math.max(0, columns.size() - maxColumnCount), columns.size())));
     }
 
     private ClassLp refineClasses(ClassLp lp, PriceSlopes slopes, int classCount) {
@@ -109,12 +143,11 @@ final class ClassBoundSolver {
     }
 
     /** Searches trees with ever less slack, and returns the LP with the patterns that they have found. */
-    private ClassLp proveBound(ClassLp start, int claimedBound, double slack) {
+    private ClassLp proveBound(ClassLp start, int claimedBound) {
         ItemClasses classes = start.classes();
-        PackingNode node = classes.node.withHosts(classes.node.getHosts().withFreeCuts(task.root.getHosts()));
+        PackingNode node = classes.createProofNode(task.root);
         PriceProver prover = PriceProver.createProver(node, claimedBound, task.random);
         ClassLp lp = start;
-        result.getProofBuilder().setObjective(start.computeObjective());
         for (int treeCount = 0; treeCount < MAX_TREE_COUNT; treeCount++) {
             double objective = Math.min(lp.computeObjective(), task.incumbent.getHostCount());
             double shortfall = SHORTFALL_SHARE * (objective - prover.getBound());
@@ -123,9 +156,8 @@ final class ClassBoundSolver {
             boolean isFinished = prover.attemptProof(
                     columns,
                     task.incumbent.getHostCount(),
-                    (int) (treeCount == 0 ? slack * objective : Math.min(shortfall, slack * objective)),
+                    (int) Math.min(shortfall, OPENING_SLACK * objective),
                     budget);
-            result.getProofBuilder().setHasFailed(!isFinished && treeCount == 0);
             lp = ClassLp.fromColumns(classes, columns);
             long treeWork = budget.getUsed() - initialWork;
             if (!isFinished || prover.getBound() >= objective || budget.getRemaining() < 2 * treeWork) {
@@ -134,7 +166,6 @@ final class ClassBoundSolver {
             lp = lp.polishSolution(task.random, sliceBudget(PROOF_LP_SHARE));
         }
         prover.createProposal(budget).ifPresent(proposal -> {
-            result.getProofBuilder().setBound(prover.getBound());
             task.reportProposal(new Proposal(
                     proposal.certificate().toBuilder()
                             .addAllItemClasses(classes.listClasses())

@@ -1,9 +1,14 @@
 package io.roundpack.packing.classes;
 
+import com.google.common.primitives.Ints;
+import io.roundpack.model.Instance;
+import io.roundpack.packing.bound.DividedRepair;
 import io.roundpack.packing.hints.ClassBoundInput;
 import io.roundpack.packing.hints.ClassBoundRecord;
 import io.roundpack.packing.hints.ClassLpRecord;
-import io.roundpack.packing.hints.ClassProofRecord;
+import io.roundpack.packing.hints.ClassRepairRecord;
+import io.roundpack.packing.hints.DividedRepairRecord;
+import io.roundpack.packing.hints.RootProof;
 import io.roundpack.packing.hints.TaskInput;
 import io.roundpack.packing.hints.TaskSummary;
 import io.roundpack.packing.lp.WarmStartRecords;
@@ -13,158 +18,87 @@ import io.roundpack.packing.strategy.PlanningContext;
 import io.roundpack.packing.strategy.RoundDraft;
 import io.roundpack.packing.strategy.TaskContext;
 import io.roundpack.packing.strategy.TaskKind;
+import io.roundpack.records.packing.BoundCertificate;
 import io.roundpack.search.WorkBudget;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 
-/**
- * Proposes bounds from the items rounded down to classes. After the opening, some tasks of a round refine the classes while others
- * prove the prices of the previous ones. See docs/class-bound.md.
- */
+/** Proposes bounds from the items rounded down to classes. It must conclude a round before the root tree. See docs/class-bound.md. */
 public final class ClassBoundTasks implements TaskKind {
-    private static final int MAX_OPENING_TASK_COUNT = 32;
-    private static final int MAX_TASK_COUNT_PER_STEP = 12;
+    public static final String NAME = "class_bound";
+
     private static final int SHARED_COLUMNS_PER_CLASS = 5;
 
-    /** An LP needs about this much after a refinement, and so does a tree. */
-    private static final long WORK_PER_CLASS = 400_000;
+    /** A repair is abandoned beyond these limits. The work is some tens of times the usual. */
+    private static final long MAX_REPAIR_WORK_PER_CLASS = 15_000_000;
 
-    private static final int GROWTH_FACTOR = 2;
+    private static final long MIN_REPAIR_WORK_LIMIT = 30 * WorkBudget.UNITS_PER_SECOND;
+    private static final int MAX_OPEN_NODE_COUNT = 10_000;
 
-    /** The slack of the first prover. It is multiplied by the factor after each failure. */
-    private static final double SLACK = 0.0006;
+    private final Instance instance;
 
-    private static final double SLACK_FACTOR = 2.5;
-
-    /** The other provers have these multiples of it. */
-    private static final double[] SLACK_RATIOS = {1, 0.5, 2, 0.25};
-
-    /** Finer classes lose more to repairs, so the last refinement must have gained this share of the last proof's loss. */
-    private static final double MIN_GAIN_SHARE = 0.5;
-
-    private static final int MAX_STALLED_PROOF_COUNT = 2;
-    private static final int MAX_STALLED_REFINEMENT_COUNT = 5;
-    private static final int MAX_FAILED_PROOF_COUNT = 5;
-
-    /** No affordable refinement lifts an LP that is below this share of the bound. */
-    private static final double MIN_OBJECTIVE_SHARE = 0.96;
+    public ClassBoundTasks(Instance instance) {
+        this.instance = instance;
+    }
 
     @Override
     public String getName() {
-        return "class_bound";
+        return NAME;
     }
 
     /** Returns whether further tasks may raise the bound. */
     public static boolean hasWork(PlanningContext context) {
-        ClassBoundRecord state = context.hints().getClassBound();
-        return context.getClaimedBound() < context.getHostCount()
-                && (!state.hasLp() || needsProof(context) || mayRefine(context));
+        return new ClassBoundPlan(context).hasWork();
     }
 
-    private static boolean needsProof(PlanningContext context) {
-        ClassBoundRecord state = context.hints().getClassBound();
-        return state.getLp().getObjective() > context.getClaimedBound()
-                && state.getFailedProofCount() < MAX_FAILED_PROOF_COUNT
-                && state.getStalledProofCount() < (mayRefine(context) ? 1 : 3) * MAX_STALLED_PROOF_COUNT;
-    }
-
-    private static boolean mayRefine(PlanningContext context) {
-        ClassBoundRecord state = context.hints().getClassBound();
-        return !state.getLp().getIsExact()
-                && state.getLp().getObjective() > MIN_OBJECTIVE_SHARE * context.getClaimedBound()
-                && state.getFailedProofCount() == 0
-                && state.getStalledRefinementCount() < MAX_STALLED_REFINEMENT_COUNT;
+    @Override
+    public long getMinBudget(PlanningContext context) {
+        return new ClassBoundPlan(context).getMinBudget();
     }
 
     @Override
     public void planTasks(PlanningContext context, int slotCount, RoundDraft round) {
-        ClassBoundRecord state = context.hints().getClassBound();
-        ClassBoundInput input = ClassBoundInput.newBuilder()
-                .setClaimedBound(context.getClaimedBound())
-                .build();
-        if (!state.hasLp()) {
-            addTasks(input.toBuilder(), Math.min(slotCount, MAX_OPENING_TASK_COUNT), round);
-            return;
-        }
-        int refinerCount = countRefiners(context, slotCount);
-        addTasks(input.toBuilder().setClassCount(selectClassCount(state, round)), refinerCount, round);
-        int proverCount = needsProof(context) ? Math.min(slotCount - refinerCount, MAX_TASK_COUNT_PER_STEP) : 0;
-        double slack = SLACK * StrictMath.pow(SLACK_FACTOR, state.getFailedProofCount() - state.getStalledProofCount());
-        for (int index = 0; index < proverCount; index++) {
-            addTasks(input.toBuilder().setSlack(slack * SLACK_RATIOS[index % SLACK_RATIOS.length]), 1, round);
-        }
-    }
-
-    private static void addTasks(ClassBoundInput.Builder input, int count, RoundDraft round) {
-        round.addTasks(TaskInput.newBuilder().setClassBound(input), count);
-    }
-
-    private static int countRefiners(PlanningContext context, int slotCount) {
-        ClassBoundRecord state = context.hints().getClassBound();
-        if (!mayRefine(context)) {
-            return 0;
-        }
-        if (!needsProof(context)) {
-            return state.getLp().getObjective() > context.getClaimedBound()
-                    ? Math.min(slotCount, MAX_TASK_COUNT_PER_STEP)
-                    : 1;
-        }
-        double proofLoss = state.getProof().getObjective() - context.getClaimedBound();
-        if (state.getLp().getGeneration() > 0 && state.getRefinementGain() < MIN_GAIN_SHARE * proofLoss) {
-            return 0;
-        }
-        return Math.min((slotCount + (state.getHasAttempt() ? 1 : 0)) / 2, MAX_TASK_COUNT_PER_STEP);
-    }
-
-    private static int selectClassCount(ClassBoundRecord state, RoundDraft round) {
-        int classCount = state.getLp().getWarmStart().getPricesCount();
-        return (int) Math.max(
-                classCount, Math.min((long) GROWTH_FACTOR * classCount, round.getMaxTaskBudget() / WORK_PER_CLASS));
+        new ClassBoundPlan(context).addTasks(slotCount, round);
     }
 
     @Override
     public void runTask(TaskInput input, TaskContext task, WorkBudget budget) {
         ClassBoundInput step = input.getClassBound();
-        ClassBoundSolver solver = new ClassBoundSolver(task, budget);
-        switch (step.getStepCase()) {
-            case STEP_NOT_SET -> solver.openClasses(step.getClaimedBound());
-            case CLASS_COUNT -> solver.refineClasses(step.getClassCount());
-            case SLACK -> solver.proveBound(step.getClaimedBound(), step.getSlack());
+        ClassBoundSolver solver = new ClassBoundSolver(instance, task, budget);
+        if (step.hasRepair()) {
+            solver.repairPrices(step.getClaimedBound(), step.getRepair());
+        } else if (!step.hasClassCount()) {
+            solver.openClasses(step.getClaimedBound());
+        } else if (step.getClassCount() > 0) {
+            solver.refineClasses(step.getClassCount());
+        } else {
+            solver.polishSolution();
         }
     }
 
     @Override
     public void combineSummaries(PackingNode root, List<TaskSummary> summaries, TaskSummary.Builder combined) {
-        List<ClassBoundRecord> results = summaries.stream()
-                .filter(TaskSummary::hasClassBound)
-                .map(TaskSummary::getClassBound)
+        List<ClassBoundRecord> results =
+                summaries.stream().map(TaskSummary::getClassBound).toList();
+        // Each opening has its own classes. The other tasks of a round have the same.
+        Optional<ClassBoundRecord> bestOpening = results.stream()
+                .filter(ClassBoundRecord::hasSlopes)
+                .max(Comparator.comparingDouble(result -> result.getLp().getObjective()));
+        List<ClassLpRecord> lps = results.stream()
+                .filter(ClassBoundRecord::hasLp)
+                .map(ClassBoundRecord::getLp)
                 .toList();
-        if (results.isEmpty()) {
-            return;
-        }
-        ClassBoundRecord best = results.stream()
-                .max(Comparator.comparingInt(
-                                (ClassBoundRecord result) -> result.getLp().getGeneration())
-                        .thenComparingDouble(result -> result.getLp().getObjective()))
-                .orElseThrow();
-        ClassBoundRecord.Builder merged = best.toBuilder();
-        // Only the openings have slopes, and each of them has its own classes.
-        if (!best.hasSlopes()) {
-            merged.setLp(averageSolutions(results.stream()
-                    .map(ClassBoundRecord::getLp)
-                    .filter(lp -> lp.getGeneration() == best.getLp().getGeneration())
-                    .toList()));
+        if (bestOpening.isPresent()) {
+            combined.setClassBound(bestOpening.get());
+        } else if (!lps.isEmpty()) {
+            combined.getClassBoundBuilder().setLp(averageSolutions(lps));
         }
         results.stream()
-                .filter(ClassBoundRecord::hasProof)
-                .map(ClassBoundRecord::getProof)
-                .reduce((first, second) -> ClassProofRecord.newBuilder()
-                        .setBound(Math.max(first.getBound(), second.getBound()))
-                        .setHasFailed(first.getHasFailed() && second.getHasFailed())
-                        .setObjective(Math.max(first.getObjective(), second.getObjective()))
-                        .build())
-                .ifPresent(merged::setProof);
-        combined.setClassBound(merged);
+                .filter(ClassBoundRecord::hasRepair)
+                .map(ClassBoundRecord::getRepair)
+                .reduce(ClassBoundTasks::combineParts)
+                .ifPresent(repair -> combined.getClassBoundBuilder().setRepair(repair));
     }
 
     private static ClassLpRecord averageSolutions(List<ClassLpRecord> lps) {
@@ -186,6 +120,16 @@ public final class ClassBoundTasks implements TaskKind {
                 .build();
     }
 
+    private static ClassRepairRecord combineParts(ClassRepairRecord first, ClassRepairRecord second) {
+        ClassRepairRecord.Builder combined = first.toBuilder()
+                .setCompletePartCount(first.getCompletePartCount() + second.getCompletePartCount())
+                .mergeColumns(second.getColumns());
+        return first.hasRepair()
+                ? combined.setRepair(DividedRepair.combineParts(first.getRepair(), second.getRepair()))
+                        .build()
+                : combined.build();
+    }
+
     @Override
     public void concludeRound(TaskSummary summary, Conclusion conclusion) {
         if (!summary.hasClassBound()) {
@@ -193,27 +137,83 @@ public final class ClassBoundTasks implements TaskKind {
         }
         ClassBoundRecord result = summary.getClassBound();
         ClassBoundRecord.Builder state = conclusion.hints.getClassBoundBuilder();
+        int repairedGeneration = state.hasRepair()
+                ? state.getRepair().getGeneration()
+                : state.getLp().getGeneration();
+        // A round that was cut short may have lost the open nodes of a part, and is then repeated.
+        if (result.hasRepair()
+                && result.getRepair().getCompletePartCount()
+                        == result.getRepair().getPartCount()) {
+            concludeRepair(result.getRepair(), state, conclusion);
+        }
         if (result.hasSlopes()) {
             state.setSlopes(result.getSlopes());
         }
-        if (result.hasProof()) {
-            ClassProofRecord proof = result.getProof();
-            state.setProof(proof)
-                    .setHasAttempt(true)
-                    .setFailedProofCount(proof.getHasFailed() ? state.getFailedProofCount() + 1 : 0);
-            if (proof.getBound() > 0) {
-                state.clearStalledProofCount().clearStalledRefinementCount();
-            } else if (!proof.getHasFailed()) {
-                state.setStalledProofCount(state.getStalledProofCount() + 1);
-            }
-        }
         if (result.getLp().getGeneration() > state.getLp().getGeneration()) {
-            state.setRefinementGain(
-                            result.getLp().getObjective() - state.getLp().getObjective())
-                    .setHasAttempt(false)
-                    .clearStalledProofCount()
+            state.setRefinementGain(result.getLp().getObjective() - state.getLp().getObjective())
+                    .clearStalledRepairCount()
                     .setStalledRefinementCount(state.getStalledRefinementCount() + 1);
         }
-        state.setLp(result.getLp());
+        if (result.hasLp()) {
+            state.setLp(result.getLp()).clearHasRepairStarted();
+        }
+        if (result.hasRepair() && repairedGeneration == state.getLp().getGeneration()) {
+            // Columns after those with values have the value 0.
+            state.getLpBuilder().getWarmStartBuilder().mergeColumns(result.getRepair().getColumns());
+        }
+    }
+
+    private void concludeRepair(ClassRepairRecord result, ClassBoundRecord.Builder state, Conclusion conclusion) {
+        if (!state.hasRepair()) {
+            state.setHasRepairStarted(true)
+                    .getRepairBuilder()
+                    .setGeneration(state.getLp().getGeneration())
+                    .addAllItemClasses(state.getLp().getItemClassesList())
+                    .setObjective(state.getLp().getObjective());
+        }
+        DividedRepairRecord repair = result.getRepair().toBuilder()
+                .setWork(state.getRepair().getRepair().getWork() + result.getRepair().getWork())
+                .build();
+        ClassRepairRecord record = state.getRepairBuilder().setRepair(repair).build();
+        if (repair.getOpenNodesCount() == 0) {
+            state.clearRepair().clearFailedRepairCount();
+            proposeBound(record, state, conclusion);
+        } else if (isTooLarge(repair)) {
+            state.clearRepair().setFailedRepairCount(state.getFailedRepairCount() + 1);
+        }
+    }
+
+    private static boolean isTooLarge(DividedRepairRecord repair) {
+        long maxWork = Math.max(MIN_REPAIR_WORK_LIMIT, MAX_REPAIR_WORK_PER_CLASS * repair.getCut().getPricesCount());
+        return repair.getWork() > maxWork
+                || repair.getOpenNodesCount() > MAX_OPEN_NODE_COUNT
+                || DividedRepair.isTooDeep(repair);
+    }
+
+    private void proposeBound(ClassRepairRecord record, ClassBoundRecord.Builder state, Conclusion conclusion) {
+        int claimedBound = Math.max(
+                conclusion.state.lowerBound(),
+                conclusion.hints.getProof().getCertificate().getBound());
+        Optional<BoundCertificate> certificate = record.getRepair().hasCut()
+                ? DividedRepair.createCertificate(
+                        ItemClasses.roundDown(
+                                        instance,
+                                        Ints.toArray(record.getItemClassesList()),
+                                        new WorkBudget(Long.MAX_VALUE))
+                                .createProofNode(conclusion.root),
+                        record.getRepair(),
+                        claimedBound,
+                        conclusion.state.incumbent().objective())
+                : Optional.empty();
+        state.setRepairLoss(
+                record.getObjective() - certificate.map(BoundCertificate::getBound).orElse(claimedBound));
+        if (certificate.isEmpty()) {
+            state.setStalledRepairCount(state.getStalledRepairCount() + 1);
+            return;
+        }
+        state.clearStalledRepairCount().clearStalledRefinementCount();
+        conclusion.hints.setProof(RootProof.newBuilder()
+                .setCertificate(certificate.get().toBuilder().addAllItemClasses(record.getItemClassesList()))
+                .setWork((double) record.getRepair().getWork()));
     }
 }

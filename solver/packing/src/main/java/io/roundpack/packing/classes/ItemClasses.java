@@ -83,6 +83,11 @@ public final class ItemClasses {
         return new ItemClasses(instance, labels, means, budget);
     }
 
+    /** Returns {@link #node} with the free cuts of the items themselves, which a certificate for {@code root} may use. */
+    PackingNode createProofNode(PackingNode root) {
+        return node.withHosts(node.getHosts().withFreeCuts(root.getHosts()));
+    }
+
     int getClassCount() {
         return node.getTypeCount();
     }

@@ -10,23 +10,12 @@ import io.roundpack.packing.pricing.PriceVector;
 import io.roundpack.records.packing.BoundCertificate;
 import io.roundpack.records.packing.PriceArgument;
 import io.roundpack.search.WorkBudget;
-import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Searches a count tree and lowers the prices of each pattern above the threshold on the spot. Lower prices keep the
- * searched part valid, so one pass yields prices that no pattern refutes.
- */
+/** Builds a count tree for some prices and {@linkplain SubtreeRepair repairs} all of it, so that no pattern refutes them. */
 public final class CountRepair {
-    private static final int UNDISCOUNTED_NODE_COUNT = 50;
-    private static final int NODES_PER_DISCOUNT = 12;
-
-    /** A discount reaches a few dozen types, so more types need more and smaller ones. */
-    private static final int TYPES_PER_DISCOUNT = 8;
-
-    private static final int MIN_DISCOUNT_COUNT = 100;
-
     private final PriceVector prices;
     private final CountSearch search;
     private final SizeClasses classes;
@@ -53,36 +42,13 @@ public final class CountRepair {
     /**
      * Returns whether the pass finished, so that no pattern has a dual value above {@code threshold} any more.
      *
-     * @param maxDiscount how much of the price total a long pass may give up to get shorter. The discounts go to the types
-     *     in the LP solutions of its nodes, since noise in their prices is what keeps those nodes open.
+     * @param maxDiscount see {@link SubtreeRepair.Goal}
      */
     public boolean repairPrices(
             long threshold, long maxDiscount, WorkBudget budget, Consumer<Pattern> violatedPatterns) {
-        long nextDiscountNode = search.nodeCount + UNDISCOUNTED_NODE_COUNT;
-        int maxDiscountCount = Math.max(MIN_DISCOUNT_COUNT, search.model.size() / TYPES_PER_DISCOUNT);
-        int discountCount = 0;
-        // A pattern left exactly at the threshold would keep the nodes of all similar ones open.
-        long repairedValue = threshold - Math.max(0, threshold - hostValue) / 2;
-        search.moveToRoot(threshold);
-        boolean isOpen = true;
-        while (isOpen && search.depth < CountSearch.MAX_DESCENT && !budget.isExhausted()) {
-            CountSearch.Outcome outcome = search.evaluateNode();
-            if (outcome == CountSearch.Outcome.REFUTED) {
-                violatedPatterns.accept(search.counterexample);
-                prices.repairPrices(search.counterexample, repairedValue);
-                search.model.priceVersion++;
-            } else if (outcome == CountSearch.Outcome.BRANCHED
-                    && search.nodeCount >= nextDiscountNode
-                    && discountCount < maxDiscountCount) {
-                applyDiscount((double) maxDiscount / maxDiscountCount);
-                discountCount++;
-                nextDiscountNode = search.nodeCount + NODES_PER_DISCOUNT;
-            } else {
-                isOpen = search.moveToNext(outcome, 0);
-            }
-            search.chargeWork(budget);
-        }
-        return !isOpen;
+        return new SubtreeRepair(search, new SubtreeRepair.Goal(threshold, hostValue, maxDiscount), 1)
+                .repairSubtree(List.of(), Integer.MAX_VALUE, budget, violatedPatterns)
+                .isEmpty();
     }
 
     /** Raises the threshold instead of lowering prices. See {@link CountKnapsacks.Tree#computeUpperBound}. */
@@ -106,34 +72,24 @@ public final class CountRepair {
         return classes.hasCatalogue;
     }
 
-    private void applyDiscount(double discount) {
-        LpSolution solution = search.solution;
-        double copyCount = 0;
-        for (int index = 0; index < solution.size; index++) {
-            copyCount += solution.values[index];
-        }
-        for (int index = 0; index < solution.size; index++) {
-            int type = search.model.knapsack.types[solution.positions[index]];
-            prices.lowerPrice(
-                    type, (long) (discount * solution.values[index] / copyCount / prices.node.getCount(type)));
-        }
-        search.model.priceVersion++;
-    }
-
     /** Returns the claim that the repaired prices prove {@code bound}, with the rows of this search if they still apply. */
     public BoundCertificate createCertificate(int bound, WorkBudget budget) {
-        return Arrays.stream(classes.order).allMatch(type -> prices.getPrice(type) > 0)
-                ? toCertificate(prices, bound, classes)
+        return createCertificate(prices, bound, describeTree(), budget);
+    }
+
+    /** Returns the claim that {@code prices} prove {@code bound}, with the order and rows of {@code tree} if they still apply. */
+    public static BoundCertificate createCertificate(PriceVector prices, int bound, PriceArgument tree, WorkBudget budget) {
+        return tree.getOrderList().stream().allMatch(type -> prices.getPrice(type) > 0)
+                ? toCertificate(prices, bound, tree.toBuilder())
                 : createCertificate(prices, bound, budget);
     }
 
     /** Returns the claim that {@code prices} prove {@code bound}, with the rows of its count tree. */
     public static BoundCertificate createCertificate(PriceVector prices, int bound, WorkBudget budget) {
-        return toCertificate(prices, bound, new SizeClasses(prices, budget));
+        return toCertificate(prices, bound, describeTree(new SizeClasses(prices, budget)));
     }
 
-    private static BoundCertificate toCertificate(PriceVector prices, int bound, SizeClasses classes) {
-        PriceArgument.Builder argument = describeTree(classes);
+    private static BoundCertificate toCertificate(PriceVector prices, int bound, PriceArgument.Builder argument) {
         for (int type = 0; type < prices.node.getTypeCount(); type++) {
             argument.addPrices(prices.getPrice(type));
         }

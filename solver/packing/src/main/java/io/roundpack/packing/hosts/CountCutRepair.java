@@ -1,6 +1,7 @@
 package io.roundpack.packing.hosts;
 
 import io.roundpack.packing.count.CountRepair;
+import io.roundpack.packing.hints.DividedRepairRecord;
 import io.roundpack.packing.lp.ColumnGeneration;
 import io.roundpack.packing.lp.WarmStart;
 import io.roundpack.packing.node.HostCut;
@@ -10,7 +11,9 @@ import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.packing.pricing.PriceVector;
 import io.roundpack.search.WorkBudget;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the solution of the root LP into a true price cut, by searching one count tree for each envelope. */
 public final class CountCutRepair {
@@ -35,6 +38,9 @@ public final class CountCutRepair {
     private final SeededRandom random;
     private final CutDraft draft;
     private boolean isFinished = true;
+
+    /** Present if the trees that lower prices are left to other tasks. */
+    private DividedRepairRecord.@Nullable Builder deferred;
 
     /**
      * Aims at the bound {@code target}. The objective of {@code lp} must exceed {@code target - 1}, and violated patterns are added to it.
@@ -76,6 +82,15 @@ public final class CountCutRepair {
         return draft.createCuts();
     }
 
+    /** Like {@link #proveCut}, but returns the trees that lower prices as open nodes. */
+    public Optional<DividedRepairRecord> draftRepair(int minBound, WorkBudget budget) {
+        DividedRepairRecord.Builder repair = DividedRepairRecord.newBuilder();
+        deferred = repair;
+        return proveCut(minBound, budget).stream()
+                .findFirst()
+                .map(cut -> repair.setCut(cut.definition().getPrices()).build());
+    }
+
     /** Returns whether the tree closed. */
     private boolean proveClaim(CutDraft.Envelope envelope, long discount, WorkBudget budget) {
         PriceVector prices = draft.createPrices(envelope);
@@ -96,8 +111,13 @@ public final class CountCutRepair {
             long workPerMargin = 1 + (long) (DOUBLING_SHARE * (double) budget.getRemaining());
             envelope.threshold = repair.computeUpperBound(
                     envelope.lpValue, envelope.threshold - envelope.lpValue, workPerMargin, budget, violated);
+        } else if (deferred != null) {
+            deferred.addOpenNodesBuilder().setClaimIndex(deferred.getHostValuesCount());
         } else if (!repair.repairPrices(envelope.threshold, discount, budget, violated)) {
             return false;
+        }
+        if (deferred != null) {
+            deferred.addHostValues(envelope.lpValue).addDiscounts(discount);
         }
         draft.addClaim(envelope, prices, repair.describeTree());
         return true;

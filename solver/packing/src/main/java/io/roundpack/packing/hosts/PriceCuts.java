@@ -50,7 +50,7 @@ public final class PriceCuts {
     }
 
     /** Returns {@code prices} for the item types that {@code envelope} admits, and 0 for the others. */
-    static PriceVector restrictPrices(PackingNode envelope, long[] prices) {
+    public static PriceVector restrictPrices(PackingNode envelope, long[] prices) {
         return new PriceVector(
                 envelope,
                 IntStream.range(0, prices.length)
@@ -69,7 +69,7 @@ public final class PriceCuts {
     }
 
     /** Returns a sink that passes a pattern of the envelope of {@code hostTypes} on for each of them that can hold it. */
-    static Consumer<Pattern> forwardPatterns(PackingNode node, List<Integer> hostTypes, Consumer<Pattern> sink) {
+    public static Consumer<Pattern> forwardPatterns(PackingNode node, List<Integer> hostTypes, Consumer<Pattern> sink) {
         return pattern -> hostTypes.stream()
                 .map(pattern::withHostType)
                 .filter(node::isFeasible)

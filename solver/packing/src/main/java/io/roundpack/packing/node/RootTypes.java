@@ -17,10 +17,12 @@ public final class RootTypes {
     private record TypeKey(List<Long> demands, List<Integer> conflictGroups, int restriction) {}
 
     private final List<List<Integer>> itemsByType = new ArrayList<>();
+    private final Instance instance;
     private final int[] typeByItem;
     private final PackingNode node;
 
     public RootTypes(Instance instance) {
+        this.instance = instance;
         typeByItem = new int[instance.getItemCount()];
         Map<TypeKey, Integer> typeByKey = new HashMap<>();
         for (int item = 0; item < typeByItem.length; item++) {
@@ -85,6 +87,10 @@ public final class RootTypes {
             }
         }
         return true;
+    }
+
+    public Instance getInstance() {
+        return instance;
     }
 
     public PackingNode getNode() {

@@ -1,6 +1,5 @@
 package io.roundpack.packing.strategy;
 
-import io.roundpack.model.Instance;
 import io.roundpack.packing.bound.Proposal;
 import io.roundpack.packing.hints.RootLpRecord;
 import io.roundpack.packing.hints.SearchHints;
@@ -23,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 public final class TaskContext {
     public static final int MAX_REPORTED_COLUMN_COUNT = 4096;
 
-    public final Instance instance;
     public final PackingNode root;
     public final SolverParameters parameters;
     public final Incumbent incumbent;
@@ -34,13 +32,11 @@ public final class TaskContext {
     private @Nullable WarmStart rootStart;
 
     public TaskContext(
-            Instance instance,
             PackingNode root,
             SolverParameters parameters,
             Supplier<SearchHints> hints,
             Incumbent incumbent,
             SeededRandom random) {
-        this.instance = instance;
         this.root = root;
         this.parameters = parameters;
         this.hints = hints;

@@ -35,10 +35,8 @@ class PoolTreeTasksTest {
     private static TaskContext runRootTask(int lowerBound) {
         long[][] demands = new long[13][];
         Arrays.setAll(demands, item -> new long[] {35 + item});
-        Instance instance = new Instance(new long[] {100}, demands);
-        PackingNode root = new RootTypes(instance).getNode();
+        PackingNode root = new RootTypes(new Instance(new long[] {100}, demands)).getNode();
         TaskContext task = new TaskContext(
-                instance,
                 root,
                 SolverParameters.getDefaultInstance(),
                 SearchHints::getDefaultInstance,

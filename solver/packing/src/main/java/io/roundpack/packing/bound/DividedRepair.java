@@ -1,0 +1,167 @@
+package io.roundpack.packing.bound;
+
+import com.google.common.collect.Comparators;
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import io.roundpack.packing.count.CountRepair;
+import io.roundpack.packing.count.SubtreeRepair;
+import io.roundpack.packing.hints.CountNodePath;
+import io.roundpack.packing.hints.DividedRepairRecord;
+import io.roundpack.packing.hosts.HostCountSearch;
+import io.roundpack.packing.hosts.PriceCuts;
+import io.roundpack.packing.node.PackingNode;
+import io.roundpack.packing.node.Pattern;
+import io.roundpack.packing.pricing.Knapsack;
+import io.roundpack.packing.pricing.PriceVector;
+import io.roundpack.records.packing.BoundCertificate;
+import io.roundpack.records.packing.ThresholdClaim;
+import io.roundpack.search.Step;
+import io.roundpack.search.WorkBudget;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * One part of the repair of count trees that are too large for a task. All parts of a round split the open nodes in the same way,
+ * and each then repairs its share of them. The least price of any part holds for the shares of all.
+ */
+public final class DividedRepair {
+    /** The sizes of subtrees are unknown and differ widely, so each part gets many. */
+    private static final int NODES_PER_PART = (int) Double.parseDouble(System.getProperty("npp", "16"));
+
+    private static final int SPLIT_DESCENT = 2;
+    private static final double MAX_SPLIT_SHARE = Double.parseDouble(System.getProperty("mss", "0.3"));
+    private static final int LOAD_WORK_PER_TYPE = 1000;
+
+    private static final Comparator<CountNodePath> DEPTH_FIRST_ORDER = Comparator.comparingInt(
+                    CountNodePath::getClaimIndex)
+            .thenComparing(
+                    CountNodePath::getChildIndexesList, Comparators.lexicographical(Comparator.<Integer>naturalOrder()));
+
+    private final PackingNode root;
+    private final DividedRepairRecord record;
+    private final int partCount;
+    private final Consumer<Pattern> violatedPatterns;
+    private final Map<Integer, LoadedClaim> claims = new HashMap<>();
+
+    /** Each claim has a copy of the prices, so another claim's repairs reach it only in the next round. */
+    private record LoadedClaim(PriceVector prices, SubtreeRepair repair, Consumer<Pattern> violatedPatterns) {}
+
+    public DividedRepair(
+            PackingNode root, DividedRepairRecord record, int partCount, Consumer<Pattern> violatedPatterns) {
+        this.root = root;
+        this.record = record;
+        this.partCount = partCount;
+        this.violatedPatterns = violatedPatterns;
+    }
+
+    /** Returns the prices, the open nodes and the work of one part. All parts must have the same {@code budget} left. */
+    public DividedRepairRecord repairPart(int partIndex, WorkBudget budget) {
+        List<CountNodePath> nodes =
+                record.getOpenNodesList().stream().sorted(DEPTH_FIRST_ORDER).toList();
+        WorkBudget splitBudget = budget.createSlice((long) (MAX_SPLIT_SHARE * (double) budget.getRemaining()));
+        while (partCount > 1 && !nodes.isEmpty() && nodes.size() < NODES_PER_PART * partCount && !splitBudget.isExhausted()) {
+            nodes = repairNodes(nodes, SPLIT_DESCENT, splitBudget);
+        }
+        List<CountNodePath> ownNodes = new ArrayList<>();
+        for (int index = partIndex; index < nodes.size(); index += partCount) {
+            ownNodes.add(nodes.get(index));
+        }
+        long initialWork = budget.getUsed();
+        DividedRepairRecord.Builder result = partIndex == 0 ? record.toBuilder() : DividedRepairRecord.newBuilder();
+        result.clearOpenNodes()
+                .addAllOpenNodes(repairNodes(ownNodes, SubtreeRepair.MAX_DEPTH, budget))
+                .setWork(budget.getUsed() - initialWork + (partIndex == 0 ? splitBudget.getUsed() : 0));
+        long[] prices = Longs.toArray(record.getCut().getPricesList());
+        for (LoadedClaim claim : claims.values()) {
+            Arrays.setAll(
+                    prices,
+                    type -> claim.prices.node.getCount(type) > 0
+                            ? Math.min(prices[type], claim.prices.getPrice(type))
+                            : prices[type]);
+        }
+        result.getCutBuilder().clearPrices().addAllPrices(Longs.asList(prices));
+        return result.build();
+    }
+
+    private List<CountNodePath> repairNodes(List<CountNodePath> nodes, int maxDescent, WorkBudget budget) {
+        List<CountNodePath> open = new ArrayList<>();
+        for (CountNodePath node : nodes) {
+            if (budget.isExhausted()) {
+                open.add(node);
+                continue;
+            }
+            LoadedClaim claim = claims.computeIfAbsent(node.getClaimIndex(), index -> loadClaim(index, budget));
+            List<Step> path = IntStream.range(0, node.getBranchingsCount())
+                    .mapToObj(depth -> new Step(node.getBranchings(depth), 2, node.getChildIndexes(depth)))
+                    .toList();
+            for (List<Step> openPath : claim.repair.repairSubtree(path, maxDescent, budget, claim.violatedPatterns)) {
+                CountNodePath.Builder openNode = CountNodePath.newBuilder().setClaimIndex(node.getClaimIndex());
+                openPath.forEach(step -> openNode.addBranchings(step.branching()).addChildIndexes(step.childIndex()));
+                open.add(openNode.build());
+            }
+        }
+        return open;
+    }
+
+    private LoadedClaim loadClaim(int claimIndex, WorkBudget budget) {
+        ThresholdClaim claim = record.getCut().getClaims(claimIndex);
+        List<Integer> hostTypes = claim.getHostTypesList();
+        PriceVector prices = PriceCuts.restrictPrices(
+                root.hasHostTypes() ? root.createEnvelope(hostTypes) : root,
+                Longs.toArray(record.getCut().getPricesList()));
+        budget.charge((long) LOAD_WORK_PER_TYPE * root.getTypeCount());
+        return new LoadedClaim(
+                prices,
+                new SubtreeRepair(
+                        new Knapsack(prices, Ints.toArray(claim.getTree().getOrderList())),
+                        claim.getTree().getCountBranching().getRowsList(),
+                        new SubtreeRepair.Goal(
+                                claim.getThreshold(), record.getHostValues(claimIndex), record.getDiscounts(claimIndex)),
+                        partCount),
+                PriceCuts.forwardPatterns(root, hostTypes, violatedPatterns));
+    }
+
+    /** Combines the results of two parts, or of two sets of them. */
+    public static DividedRepairRecord combineParts(DividedRepairRecord first, DividedRepairRecord second) {
+        DividedRepairRecord.Builder combined = first.toBuilder().mergeFrom(second).setWork(first.getWork() + second.getWork());
+        combined.getCutBuilder().clearPrices();
+        for (int type = 0; type < first.getCut().getPricesCount(); type++) {
+            combined.getCutBuilder()
+                    .addPrices(Math.min(first.getCut().getPrices(type), second.getCut().getPrices(type)));
+        }
+        return combined.build();
+    }
+
+    /** Returns whether the trees are known to be too deep for the frontier. */
+    public static boolean isTooDeep(DividedRepairRecord record) {
+        return record.getOpenNodesList().stream()
+                .anyMatch(node -> node.getBranchingsCount() >= SubtreeRepair.MAX_DEPTH);
+    }
+
+    /** Returns the certificate of a repair without open nodes, if it has a bound above {@code lowerBound}, at most {@code maxBound}. */
+    public static Optional<BoundCertificate> createCertificate(
+            PackingNode root, DividedRepairRecord record, int lowerBound, int maxBound) {
+        WorkBudget budget = new WorkBudget(Long.MAX_VALUE);
+        long[] priceArray = Longs.toArray(record.getCut().getPricesList());
+        PriceVector prices = new PriceVector(root, priceArray);
+        if (prices.computeTotal() == 0) {
+            return Optional.empty();
+        }
+        List<ThresholdClaim> claims = record.getCut().getClaimsList();
+        if (root.hasHostTypes()) {
+            return new HostCountSearch(root, List.of(PriceCuts.createCut(root, priceArray, claims)), budget)
+                    .findHighestBound(lowerBound, maxBound);
+        }
+        int bound = Math.min(maxBound, prices.computeBound(claims.get(0).getThreshold()));
+        return bound > Math.max(1, lowerBound)
+                ? Optional.of(CountRepair.createCertificate(prices, bound, claims.get(0).getTree(), budget))
+                : Optional.empty();
+    }
+}

@@ -1,0 +1,160 @@
+package io.roundpack.packing.classes;
+
+import com.google.common.primitives.Longs;
+import io.roundpack.packing.hints.ClassBoundInput;
+import io.roundpack.packing.hints.ClassBoundRecord;
+import io.roundpack.packing.hints.ClassRepairPart;
+import io.roundpack.packing.hints.TaskInput;
+import io.roundpack.packing.strategy.PlanningContext;
+import io.roundpack.packing.strategy.RoundDraft;
+import io.roundpack.search.WorkBudget;
+
+/**
+ * The tasks of {@link ClassBoundTasks} in one round. After the opening, some refine the classes or improve their LP, while others
+ * repair the prices of an earlier LP. See journal/class-bound.md.
+ */
+final class ClassBoundPlan {
+    static double opt(String n,double d){return Double.parseDouble(System.getProperty(n,""+d));}
+    private static final int MAX_OPENING_TASK_COUNT = 32;
+    private static final int MAX_LP_TASK_COUNT = 16;
+    private static final int MAX_PART_COUNT = 64;
+    private static final long OPENING_WORK_PER_ITEM = 150_000;
+    private static final long MAX_OPENING_WORK = 3 * WorkBudget.UNITS_PER_SECOND;
+    private static final long LP_WORK_PER_CLASS = (long) opt("lpw",200_000);
+
+    /** Several times the usual work of a tree, since its parts are uneven. */
+    private static final long REPAIR_WORK_PER_CLASS = 2_500_000;
+
+    private static final int GROWTH_FACTOR = (int) opt("grow",4);
+
+    /** The limit on the classes, and so on the round's length, rises by this many with each refinement. */
+    private static final int CLASSES_PER_GENERATION = 8000;
+
+    private static final int MAX_CLASS_COUNT = 48_000;
+
+    /** The trees must close, and be checked, on the run's slots. */
+    private static final int MAX_CLASSES_PER_SLOT = 4000;
+
+    /** A repair gives up at most this share of the LP estimate, times the factor for each failure. */
+    private static final double MAX_SLACK = opt("slack",0.0006);
+
+    private static final double SLACK_FACTOR = 3;
+
+    /** It also gives up at most this share of what the estimate exceeds the bound by. */
+    private static final double SHORTFALL_SHARE = 0.25;
+
+    /** Finer classes lose more to repairs, so the last refinement must have gained this share of the last repair's loss. */
+    private static final double MIN_GAIN_SHARE = 0.5;
+
+    private static final int MAX_STALLED_REPAIR_COUNT = 6;
+    private static final int MAX_STALLED_REFINEMENT_COUNT = 4;
+    private static final int MAX_FAILED_REPAIR_COUNT = 3;
+
+    /** After this many repairs without a higher bound, the classes are refined whatever that gained before. */
+    private static final int REFINEMENT_PERIOD = 3;
+
+    /** No affordable refinement lifts an LP that is below this share of the bound. */
+    private static final double MIN_OBJECTIVE_SHARE = 0.96;
+
+    private final PlanningContext context;
+    private final ClassBoundRecord state;
+    private final int claimedBound;
+    private final int classCount;
+    private final double objective;
+
+    ClassBoundPlan(PlanningContext context) {
+        this.context = context;
+        state = context.hints().getClassBound();
+        claimedBound = context.getClaimedBound();
+        classCount = state.getLp().getWarmStart().getPricesCount();
+        objective = state.getLp().getObjective();
+    }
+
+    boolean hasWork() {
+        return claimedBound < context.getHostCount() && (!state.hasLp() || needsRepair() || mayRefine());
+    }
+
+    long getMinBudget() {
+        if (!state.hasLp()) {
+            return Math.min(MAX_OPENING_WORK, OPENING_WORK_PER_ITEM * context.root().countItems());
+        }
+        // An LP that promises nothing must not slow the other kinds.
+        return objective > claimedBound ? LP_WORK_PER_CLASS * (needsRefinement() ? selectClassCount(0) : classCount) : 0;
+    }
+
+    void addTasks(int slotCount, RoundDraft round) {
+        if (!state.hasLp()) {
+            addTasks(ClassBoundInput.newBuilder(), Math.min(slotCount, MAX_OPENING_TASK_COUNT), round);
+            return;
+        }
+        int lpTaskCount = countLpTasks(slotCount);
+        addTasks(
+                ClassBoundInput.newBuilder().setClassCount(needsRefinement() ? selectClassCount(round.getMaxTaskBudget()) : 0),
+                lpTaskCount,
+                round);
+        long usefulPartCount = state.hasRepair() ? MAX_PART_COUNT : 1 + REPAIR_WORK_PER_CLASS * classCount / round.getMaxTaskBudget();
+        int partCount = needsRepair() ? (int) Longs.min(slotCount - lpTaskCount, usefulPartCount, MAX_PART_COUNT) : 0;
+        ClassRepairPart.Builder part = ClassRepairPart.newBuilder()
+                .setCount(partCount)
+                .setTarget(selectTarget())
+                .setSeed(context.limits().round());
+        for (int index = 0; index < partCount; index++) {
+            addTasks(ClassBoundInput.newBuilder().setRepair(part.setIndex(index)), 1, round);
+        }
+    }
+
+    private void addTasks(ClassBoundInput.Builder input, int count, RoundDraft round) {
+        round.addTasks(TaskInput.newBuilder().setClassBound(input.setClaimedBound(claimedBound)), count);
+    }
+
+    private int countLpTasks(int slotCount) {
+        if (!needsRepair()) {
+            return objective > claimedBound ? Math.min(slotCount, MAX_LP_TASK_COUNT) : 1;
+        }
+        if (slotCount == 1) {
+            return state.hasRepair() || !state.getHasRepairStarted() ? 0 : 1;
+        }
+        // An LP that no repair has used yet can wait for the running one.
+        return state.hasRepair() && !state.getHasRepairStarted() && !needsRefinement()
+                ? 0
+                : Math.min(MAX_LP_TASK_COUNT, (slotCount + 2) / 3);
+    }
+
+    private boolean needsRepair() {
+        return state.hasRepair()
+                || (objective > claimedBound
+                        && state.getFailedRepairCount() < MAX_FAILED_REPAIR_COUNT
+                        && state.getStalledRepairCount() < MAX_STALLED_REPAIR_COUNT);
+    }
+
+    private boolean mayRefine() {
+        return !state.getLp().getIsExact()
+                && objective > MIN_OBJECTIVE_SHARE * claimedBound
+                && state.getFailedRepairCount() == 0
+                && state.getStalledRefinementCount() < MAX_STALLED_REFINEMENT_COUNT;
+    }
+
+    private boolean needsRefinement() {
+        return mayRefine()
+                && (!needsRepair()
+                        || state.getRefinementGain() >= MIN_GAIN_SHARE * state.getRepairLoss()
+                        || (state.getStalledRepairCount() >= REFINEMENT_PERIOD && !state.hasRepair()));
+    }
+
+    private int selectClassCount(long taskBudget) {
+        long maxCount = Longs.min(
+                Math.max(CLASSES_PER_GENERATION * (state.getLp().getGeneration() + 1L), taskBudget / LP_WORK_PER_CLASS),
+                MAX_CLASSES_PER_SLOT * (context.limits().slotCount() + 1L),
+                MAX_CLASS_COUNT,
+                (long) GROWTH_FACTOR * classCount,
+                taskBudget > 0 ? taskBudget / LP_WORK_PER_CLASS : MAX_CLASS_COUNT);
+        return (int) Math.max(classCount, maxCount);
+    }
+
+    private int selectTarget() {
+        double reachable = Math.min(objective, context.getHostCount());
+        double shortfall = Math.min(MAX_SLACK * reachable, SHORTFALL_SHARE * (reachable - claimedBound))
+                * StrictMath.pow(SLACK_FACTOR, state.getFailedRepairCount());
+        return Math.max(claimedBound + 1, (int) Math.ceil(reachable) - (int) shortfall);
+    }
+}

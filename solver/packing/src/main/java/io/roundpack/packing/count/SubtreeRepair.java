@@ -1,0 +1,155 @@
+package io.roundpack.packing.count;
+
+import com.google.common.collect.Lists;
+import io.roundpack.packing.node.Pattern;
+import io.roundpack.packing.pricing.Knapsack;
+import io.roundpack.packing.pricing.PriceVector;
+import io.roundpack.records.packing.CountRow;
+import io.roundpack.search.Step;
+import io.roundpack.search.WorkBudget;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Searches subtrees of a count tree, and lowers the prices of each pattern above the threshold on the spot. Lower prices keep the
+ * searched part valid, so the minima of the prices of several searches hold for all their subtrees.
+ */
+public final class SubtreeRepair {
+    /** The deepest node that a repair visits. */
+    public static final int MAX_DEPTH = CountSearch.MAX_DESCENT;
+
+    private static final int UNDISCOUNTED_NODE_COUNT = 50;
+    private static final int NODES_PER_DISCOUNT = 12;
+
+    /** A discount reaches a few dozen types, so more types need more and smaller ones. */
+    private static final int TYPES_PER_DISCOUNT = 8;
+
+    private static final int MIN_DISCOUNT_COUNT = 100;
+
+    private final PriceVector prices;
+    private final CountSearch search;
+    private final long threshold;
+    private final long repairedValue;
+    private final double discount;
+    private int remainingDiscountCount;
+    private long nextDiscountNode;
+
+    /**
+     * The parameters of a repair.
+     *
+     * @param hostValue about the dual value of a full host
+     * @param maxDiscount how much of the price total a long search may give up to get shorter. The discounts go to the types in
+     *     the LP solutions of its nodes, since noise in their prices is what keeps those nodes open
+     */
+    public record Goal(long threshold, long hostValue, long maxDiscount) {}
+
+    /** Creates one of {@code partCount} repairs that share the discount of {@code goal}. It modifies the prices of {@code knapsack}. */
+    public SubtreeRepair(Knapsack knapsack, List<CountRow> rows, Goal goal, int partCount) {
+        this(new CountSearch(new CountModel(knapsack, rows)), goal, partCount);
+    }
+
+    SubtreeRepair(CountSearch search, Goal goal, int partCount) {
+        this.search = search;
+        prices = search.model.knapsack.priceVector;
+        threshold = goal.threshold;
+        // A pattern left exactly at the threshold would keep the nodes of all similar ones open.
+        repairedValue = threshold - Math.max(0, threshold - goal.hostValue) / 2;
+        int discountCount = Math.max(MIN_DISCOUNT_COUNT, search.model.size() / TYPES_PER_DISCOUNT);
+        discount = (double) goal.maxDiscount / discountCount;
+        remainingDiscountCount = 1 + (discountCount - 1) / partCount;
+        nextDiscountNode = search.nodeCount + UNDISCOUNTED_NODE_COUNT;
+        search.moveToRoot(threshold);
+    }
+
+    /**
+     * Repairs the subtree at {@code path}, which omits the step to the root node. Calls in depth-first order share their ancestors.
+     *
+     * @param maxDescent the nodes this far below {@code path} stay open; positive
+     * @return the paths of the open nodes, in depth-first order
+     */
+    public List<List<Step>> repairSubtree(
+            List<Step> path, int maxDescent, WorkBudget budget, Consumer<Pattern> violatedPatterns) {
+        List<List<Step>> open = new ArrayList<>();
+        boolean isOpen = moveToNode(path, violatedPatterns);
+        while (isOpen && search.depth < MAX_DEPTH && !budget.isExhausted()) {
+            if (search.depth - path.size() < maxDescent) {
+                isOpen = visitNode(path.size(), violatedPatterns);
+            } else {
+                open.add(copyPath(search.depth));
+                isOpen = search.moveToNext(CountSearch.Outcome.CLOSED, path.size());
+            }
+            search.chargeWork(budget);
+        }
+        search.chargeWork(budget);
+        if (isOpen) {
+            open.add(copyPath(search.depth));
+            for (int depth = search.depth - 1; depth >= path.size(); depth--) {
+                if (search.getFrame(depth).childIndex == 0) {
+                    List<Step> sibling = copyPath(depth + 1);
+                    sibling.set(depth, sibling.get(depth).withChildIndex(1));
+                    open.add(sibling);
+                }
+            }
+        }
+        return open;
+    }
+
+    /** Returns false if an ancestor is closed. */
+    private boolean moveToNode(List<Step> path, Consumer<Pattern> violatedPatterns) {
+        List<Step> fullPath = Lists.newArrayList(CountTree.ROOT_STEP);
+        fullPath.addAll(path);
+        CountSearch.Outcome outcome = search.moveToNode(fullPath);
+        for (; outcome == CountSearch.Outcome.REFUTED; outcome = search.moveToNode(fullPath)) {
+            repairCounterexample(violatedPatterns);
+        }
+        return outcome == CountSearch.Outcome.BRANCHED;
+    }
+
+    /** Returns whether a node below {@code baseDepth} is left. */
+    private boolean visitNode(int baseDepth, Consumer<Pattern> violatedPatterns) {
+        CountSearch.Outcome outcome = search.evaluateNode();
+        if (outcome == CountSearch.Outcome.REFUTED) {
+            repairCounterexample(violatedPatterns);
+            return true;
+        }
+        if (outcome == CountSearch.Outcome.BRANCHED
+                && search.nodeCount >= nextDiscountNode
+                && remainingDiscountCount > 0) {
+            applyDiscount();
+            return true;
+        }
+        return search.moveToNext(outcome, baseDepth);
+    }
+
+    private void repairCounterexample(Consumer<Pattern> violatedPatterns) {
+        violatedPatterns.accept(search.counterexample);
+        prices.repairPrices(search.counterexample, repairedValue);
+        search.model.priceVersion++;
+    }
+
+    private void applyDiscount() {
+        LpSolution solution = search.solution;
+        double copyCount = 0;
+        for (int index = 0; index < solution.size; index++) {
+            copyCount += solution.values[index];
+        }
+        for (int index = 0; index < solution.size; index++) {
+            int type = search.model.knapsack.types[solution.positions[index]];
+            prices.lowerPrice(
+                    type, (long) (discount * solution.values[index] / copyCount / prices.node.getCount(type)));
+        }
+        search.model.priceVersion++;
+        remainingDiscountCount--;
+        nextDiscountNode = search.nodeCount + NODES_PER_DISCOUNT;
+    }
+
+    private List<Step> copyPath(int length) {
+        List<Step> path = new ArrayList<>();
+        for (int depth = 0; depth < length; depth++) {
+            CountSearch.Frame frame = search.getFrame(depth);
+            path.add(new Step(frame.branching.encode(), Branching.CHILD_COUNT, frame.childIndex));
+        }
+        return path;
+    }
+}
