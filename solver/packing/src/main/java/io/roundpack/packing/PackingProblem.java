@@ -56,7 +56,7 @@ public final class PackingProblem implements SearchProblem {
                 rootTypes.getNode().withHosts(rootTypes.getNode().getHosts().allowAddedHosts());
         shards = new ShardTasks(record, instance);
         rules = PlanningContext.isRegion(rootTypes.getNode(), record.getParameters())
-                ? RegionRules.createRules(shards)
+                ? RegionRules.createRules(instance, shards)
                 : Escalation.RULES;
     }
 

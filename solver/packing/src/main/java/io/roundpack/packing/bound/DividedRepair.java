@@ -33,10 +33,10 @@ import java.util.stream.IntStream;
  */
 public final class DividedRepair {
     /** The sizes of subtrees are unknown and differ widely, so each part gets many. */
-    private static final int NODES_PER_PART = (int) Double.parseDouble(System.getProperty("npp", "16"));
+    private static final int NODES_PER_PART = 16;
 
     private static final int SPLIT_DESCENT = 2;
-    private static final double MAX_SPLIT_SHARE = Double.parseDouble(System.getProperty("mss", "0.3"));
+    private static final double MAX_SPLIT_SHARE = 0.3;
     private static final int LOAD_WORK_PER_TYPE = 1000;
 
     private static final Comparator<CountNodePath> DEPTH_FIRST_ORDER = Comparator.comparingInt(
@@ -76,7 +76,7 @@ public final class DividedRepair {
         long initialWork = budget.getUsed();
         DividedRepairRecord.Builder result = partIndex == 0 ? record.toBuilder() : DividedRepairRecord.newBuilder();
         result.clearOpenNodes()
-                .addAllOpenNodes(repairNodes(ownNodes, SubtreeRepair.MAX_DEPTH, budget))
+                .addAllOpenNodes(repairNodes(ownNodes, Integer.MAX_VALUE, budget))
                 .setWork(budget.getUsed() - initialWork + (partIndex == 0 ? splitBudget.getUsed() : 0));
         long[] prices = Longs.toArray(record.getCut().getPricesList());
         for (LoadedClaim claim : claims.values()) {

@@ -14,18 +14,17 @@ import io.roundpack.search.WorkBudget;
  * repair the prices of an earlier LP. See journal/class-bound.md.
  */
 final class ClassBoundPlan {
-    static double opt(String n,double d){return Double.parseDouble(System.getProperty(n,""+d));}
     private static final int MAX_OPENING_TASK_COUNT = 32;
     private static final int MAX_LP_TASK_COUNT = 16;
     private static final int MAX_PART_COUNT = 64;
     private static final long OPENING_WORK_PER_ITEM = 150_000;
     private static final long MAX_OPENING_WORK = 3 * WorkBudget.UNITS_PER_SECOND;
-    private static final long LP_WORK_PER_CLASS = (long) opt("lpw",200_000);
+    private static final long LP_WORK_PER_CLASS = 200_000;
 
     /** Several times the usual work of a tree, since its parts are uneven. */
     private static final long REPAIR_WORK_PER_CLASS = 2_500_000;
 
-    private static final int GROWTH_FACTOR = (int) opt("grow",4);
+    private static final int GROWTH_FACTOR = 4;
 
     /** The limit on the classes, and so on the round's length, rises by this many with each refinement. */
     private static final int CLASSES_PER_GENERATION = 8000;
@@ -36,22 +35,25 @@ final class ClassBoundPlan {
     private static final int MAX_CLASSES_PER_SLOT = 4000;
 
     /** A repair gives up at most this share of the LP estimate, times the factor for each failure. */
-    private static final double MAX_SLACK = opt("slack",0.0006);
+    private static final double MAX_SLACK = 0.0006;
 
     private static final double SLACK_FACTOR = 3;
+    private static final double[] SLACK_RATIOS = {1, 2, 0.5};
+    private static final double MAX_TREE_SHARE = 0.7;
 
     /** It also gives up at most this share of what the estimate exceeds the bound by. */
     private static final double SHORTFALL_SHARE = 0.25;
 
     /** Finer classes lose more to repairs, so the last refinement must have gained this share of the last repair's loss. */
-    private static final double MIN_GAIN_SHARE = 0.5;
+    private static final double MIN_GAIN_SHARE = 1.5;
 
+    private static final double FAST_GAIN_SHARE = 4;
     private static final int MAX_STALLED_REPAIR_COUNT = 6;
     private static final int MAX_STALLED_REFINEMENT_COUNT = 4;
     private static final int MAX_FAILED_REPAIR_COUNT = 3;
 
     /** After this many repairs without a higher bound, the classes are refined whatever that gained before. */
-    private static final int REFINEMENT_PERIOD = 3;
+    private static final int REFINEMENT_PERIOD = 2;
 
     /** No affordable refinement lifts an LP that is below this share of the bound. */
     private static final double MIN_OBJECTIVE_SHARE = 0.96;
@@ -87,6 +89,12 @@ final class ClassBoundPlan {
             addTasks(ClassBoundInput.newBuilder(), Math.min(slotCount, MAX_OPENING_TASK_COUNT), round);
             return;
         }
+        if (needsRepair() && !state.hasRepair() && !needsRefinement() && fitsTree(round.getMaxTaskBudget())) {
+            for (int index = 0; index < Math.min(slotCount, MAX_LP_TASK_COUNT); index++) {
+                addTasks(ClassBoundInput.newBuilder().setSlack(MAX_SLACK * SLACK_RATIOS[index % SLACK_RATIOS.length]), 1, round);
+            }
+            return;
+        }
         int lpTaskCount = countLpTasks(slotCount);
         addTasks(
                 ClassBoundInput.newBuilder().setClassCount(needsRefinement() ? selectClassCount(round.getMaxTaskBudget()) : 0),
@@ -105,6 +113,11 @@ final class ClassBoundPlan {
 
     private void addTasks(ClassBoundInput.Builder input, int count, RoundDraft round) {
         round.addTasks(TaskInput.newBuilder().setClassBound(input.setClaimedBound(claimedBound)), count);
+    }
+
+    /** A task that repairs whole trees passes their counterexamples to its LP at once. */
+    private boolean fitsTree(long taskBudget) {
+        return state.getTreeWork() * classCount < MAX_TREE_SHARE * (double) taskBudget;
     }
 
     private int countLpTasks(int slotCount) {
@@ -146,7 +159,7 @@ final class ClassBoundPlan {
                 Math.max(CLASSES_PER_GENERATION * (state.getLp().getGeneration() + 1L), taskBudget / LP_WORK_PER_CLASS),
                 MAX_CLASSES_PER_SLOT * (context.limits().slotCount() + 1L),
                 MAX_CLASS_COUNT,
-                (long) GROWTH_FACTOR * classCount,
+                (long) classCount * (state.getRefinementGain() >= FAST_GAIN_SHARE * state.getRepairLoss() ? GROWTH_FACTOR : 2),
                 taskBudget > 0 ? taskBudget / LP_WORK_PER_CLASS : MAX_CLASS_COUNT);
         return (int) Math.max(classCount, maxCount);
     }

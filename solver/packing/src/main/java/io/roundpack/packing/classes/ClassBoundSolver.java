@@ -45,6 +45,9 @@ final class ClassBoundSolver {
     /** Each further tree gives up this share of what the LP estimate exceeds the bound by. */
     private static final double SHORTFALL_SHARE = 0.25;
 
+    /** The guessed work of an unfinished tree, relative to what it has taken. */
+    private static final double UNFINISHED_WORK_RATIO = 3;
+
     private static final int MAX_TREE_COUNT = 8;
     private static final int REPORTED_COLUMNS_PER_CLASS = 4;
 
@@ -84,10 +87,12 @@ final class ClassBoundSolver {
         lp = splitClasses(lp, slopes, restrictions, classCount)
                 .improveSolution(task.random, sliceBudget(FIRST_LP_SHARE));
         if (lp.classes().getClassCount() >= classCount) {
+            double firstObjective = lp.computeObjective();
             lp = refineClasses(lp, slopes, classCount).improveSolution(task.random, sliceBudget(SECOND_LP_SHARE));
+            result.setRefinementGain(lp.computeObjective() - firstObjective);
         }
         boolean isExact = lp.classes().getClassCount() < classCount;
-        reportLp(proveBound(lp, claimedBound), 0, isExact);
+        reportLp(proveBound(lp, claimedBound, OPENING_SLACK), 0, isExact);
     }
 
     /** The new classes depend only on the hints, so the solutions of all such tasks of a round can be averaged. */
@@ -103,6 +108,14 @@ final class ClassBoundSolver {
     void polishSolution() {
         reportLp(
                 readLp().polishSolution(task.random, budget),
+                state.getLp().getGeneration(),
+                state.getLp().getIsExact());
+    }
+
+    void proveBound(int claimedBound, double slack) {
+        ClassLp lp = readLp().polishSolution(task.random, sliceBudget(PROOF_LP_SHARE));
+        reportLp(
+                proveBound(lp, claimedBound, slack),
                 state.getLp().getGeneration(),
                 state.getLp().getIsExact());
     }
@@ -143,7 +156,7 @@ final class ClassBoundSolver {
     }
 
     /** Searches trees with ever less slack, and returns the LP with the patterns that they have found. */
-    private ClassLp proveBound(ClassLp start, int claimedBound) {
+    private ClassLp proveBound(ClassLp start, int claimedBound, double slack) {
         ItemClasses classes = start.classes();
         PackingNode node = classes.createProofNode(task.root);
         PriceProver prover = PriceProver.createProver(node, claimedBound, task.random);
@@ -156,10 +169,13 @@ final class ClassBoundSolver {
             boolean isFinished = prover.attemptProof(
                     columns,
                     task.incumbent.getHostCount(),
-                    (int) Math.min(shortfall, OPENING_SLACK * objective),
+                    (int) Math.min(shortfall, slack * objective),
                     budget);
             lp = ClassLp.fromColumns(classes, columns);
             long treeWork = budget.getUsed() - initialWork;
+            if (treeCount == 0) {
+                result.setTreeWork((1.0 + (double) treeWork) * (isFinished ? 1 : UNFINISHED_WORK_RATIO) / classes.getClassCount());
+            }
             if (!isFinished || prover.getBound() >= objective || budget.getRemaining() < 2 * treeWork) {
                 break;
             }

@@ -68,6 +68,8 @@ public final class ClassBoundTasks implements TaskKind {
         ClassBoundSolver solver = new ClassBoundSolver(instance, task, budget);
         if (step.hasRepair()) {
             solver.repairPrices(step.getClaimedBound(), step.getRepair());
+        } else if (step.hasSlack()) {
+            solver.proveBound(step.getClaimedBound(), step.getSlack());
         } else if (!step.hasClassCount()) {
             solver.openClasses(step.getClaimedBound());
         } else if (step.getClassCount() > 0) {
@@ -94,6 +96,11 @@ public final class ClassBoundTasks implements TaskKind {
         } else if (!lps.isEmpty()) {
             combined.getClassBoundBuilder().setLp(averageSolutions(lps));
         }
+        results.stream()
+                .mapToDouble(ClassBoundRecord::getTreeWork)
+                .filter(work -> work > 0)
+                .min()
+                .ifPresent(work -> combined.getClassBoundBuilder().setTreeWork(work));
         results.stream()
                 .filter(ClassBoundRecord::hasRepair)
                 .map(ClassBoundRecord::getRepair)
@@ -147,7 +154,7 @@ public final class ClassBoundTasks implements TaskKind {
             concludeRepair(result.getRepair(), state, conclusion);
         }
         if (result.hasSlopes()) {
-            state.setSlopes(result.getSlopes());
+            state.setSlopes(result.getSlopes()).setRefinementGain(result.getRefinementGain());
         }
         if (result.getLp().getGeneration() > state.getLp().getGeneration()) {
             state.setRefinementGain(result.getLp().getObjective() - state.getLp().getObjective())
@@ -156,6 +163,14 @@ public final class ClassBoundTasks implements TaskKind {
         }
         if (result.hasLp()) {
             state.setLp(result.getLp()).clearHasRepairStarted();
+        }
+        if (result.getTreeWork() > 0) {
+            state.setTreeWork(result.getTreeWork());
+            recordBound(
+                    result.getLp().getObjective(),
+                    summary.getProposal().getCertificate().getBound(),
+                    state,
+                    conclusion);
         }
         if (result.hasRepair() && repairedGeneration == state.getLp().getGeneration()) {
             // Columns after those with values have the value 0.
@@ -176,7 +191,9 @@ public final class ClassBoundTasks implements TaskKind {
                 .build();
         ClassRepairRecord record = state.getRepairBuilder().setRepair(repair).build();
         if (repair.getOpenNodesCount() == 0) {
-            state.clearRepair().clearFailedRepairCount();
+            state.clearRepair()
+                    .clearFailedRepairCount()
+                    .setTreeWork((double) repair.getWork() / Math.max(1, repair.getCut().getPricesCount()));
             proposeBound(record, state, conclusion);
         } else if (isTooLarge(repair)) {
             state.clearRepair().setFailedRepairCount(state.getFailedRepairCount() + 1);
@@ -191,9 +208,6 @@ public final class ClassBoundTasks implements TaskKind {
     }
 
     private void proposeBound(ClassRepairRecord record, ClassBoundRecord.Builder state, Conclusion conclusion) {
-        int claimedBound = Math.max(
-                conclusion.state.lowerBound(),
-                conclusion.hints.getProof().getCertificate().getBound());
         Optional<BoundCertificate> certificate = record.getRepair().hasCut()
                 ? DividedRepair.createCertificate(
                         ItemClasses.roundDown(
@@ -202,18 +216,28 @@ public final class ClassBoundTasks implements TaskKind {
                                         new WorkBudget(Long.MAX_VALUE))
                                 .createProofNode(conclusion.root),
                         record.getRepair(),
-                        claimedBound,
+                        getClaimedBound(conclusion),
                         conclusion.state.incumbent().objective())
                 : Optional.empty();
-        state.setRepairLoss(
-                record.getObjective() - certificate.map(BoundCertificate::getBound).orElse(claimedBound));
-        if (certificate.isEmpty()) {
+        recordBound(record.getObjective(), certificate.map(BoundCertificate::getBound).orElse(0), state, conclusion);
+        certificate.ifPresent(value -> conclusion.hints.setProof(RootProof.newBuilder()
+                .setCertificate(value.toBuilder().addAllItemClasses(record.getItemClassesList()))
+                .setWork((double) record.getRepair().getWork())));
+    }
+
+    /** @param bound what a repair of an LP with {@code objective} has reached, or 0 */
+    private static void recordBound(double objective, int bound, ClassBoundRecord.Builder state, Conclusion conclusion) {
+        state.setRepairLoss(objective - Math.max(bound, getClaimedBound(conclusion)));
+        if (bound > getClaimedBound(conclusion)) {
+            state.clearStalledRepairCount().clearStalledRefinementCount();
+        } else {
             state.setStalledRepairCount(state.getStalledRepairCount() + 1);
-            return;
         }
-        state.clearStalledRepairCount().clearStalledRefinementCount();
-        conclusion.hints.setProof(RootProof.newBuilder()
-                .setCertificate(certificate.get().toBuilder().addAllItemClasses(record.getItemClassesList()))
-                .setWork((double) record.getRepair().getWork()));
+    }
+
+    private static int getClaimedBound(Conclusion conclusion) {
+        return Math.max(
+                conclusion.state.lowerBound(),
+                conclusion.hints.getProof().getCertificate().getBound());
     }
 }

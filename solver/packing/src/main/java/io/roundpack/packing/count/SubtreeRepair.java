@@ -73,11 +73,18 @@ public final class SubtreeRepair {
         List<List<Step>> open = new ArrayList<>();
         boolean isOpen = moveToNode(path, violatedPatterns);
         while (isOpen && search.depth < MAX_DEPTH && !budget.isExhausted()) {
-            if (search.depth - path.size() < maxDescent) {
-                isOpen = visitNode(path.size(), violatedPatterns);
-            } else {
-                open.add(copyPath(search.depth));
+            CountSearch.Outcome outcome = search.evaluateNode();
+            boolean isBranched = outcome == CountSearch.Outcome.BRANCHED;
+            if (outcome == CountSearch.Outcome.REFUTED) {
+                repairCounterexample(violatedPatterns);
+            } else if (isBranched && search.nodeCount >= nextDiscountNode && remainingDiscountCount > 0) {
+                applyDiscount();
+            } else if (isBranched && search.depth + 1 - path.size() >= maxDescent) {
+                open.add(createChildPath(search.depth, 0));
+                open.add(createChildPath(search.depth, 1));
                 isOpen = search.moveToNext(CountSearch.Outcome.CLOSED, path.size());
+            } else {
+                isOpen = search.moveToNext(outcome, path.size());
             }
             search.chargeWork(budget);
         }
@@ -86,9 +93,7 @@ public final class SubtreeRepair {
             open.add(copyPath(search.depth));
             for (int depth = search.depth - 1; depth >= path.size(); depth--) {
                 if (search.getFrame(depth).childIndex == 0) {
-                    List<Step> sibling = copyPath(depth + 1);
-                    sibling.set(depth, sibling.get(depth).withChildIndex(1));
-                    open.add(sibling);
+                    open.add(createChildPath(depth, 1));
                 }
             }
         }
@@ -104,22 +109,6 @@ public final class SubtreeRepair {
             repairCounterexample(violatedPatterns);
         }
         return outcome == CountSearch.Outcome.BRANCHED;
-    }
-
-    /** Returns whether a node below {@code baseDepth} is left. */
-    private boolean visitNode(int baseDepth, Consumer<Pattern> violatedPatterns) {
-        CountSearch.Outcome outcome = search.evaluateNode();
-        if (outcome == CountSearch.Outcome.REFUTED) {
-            repairCounterexample(violatedPatterns);
-            return true;
-        }
-        if (outcome == CountSearch.Outcome.BRANCHED
-                && search.nodeCount >= nextDiscountNode
-                && remainingDiscountCount > 0) {
-            applyDiscount();
-            return true;
-        }
-        return search.moveToNext(outcome, baseDepth);
     }
 
     private void repairCounterexample(Consumer<Pattern> violatedPatterns) {
@@ -142,6 +131,13 @@ public final class SubtreeRepair {
         search.model.priceVersion++;
         remainingDiscountCount--;
         nextDiscountNode = search.nodeCount + NODES_PER_DISCOUNT;
+    }
+
+    /** Returns the path of a child of the current path's node at {@code depth}. */
+    private List<Step> createChildPath(int depth, int childIndex) {
+        List<Step> path = copyPath(depth + 1);
+        path.set(depth, path.get(depth).withChildIndex(childIndex));
+        return path;
     }
 
     private List<Step> copyPath(int length) {
