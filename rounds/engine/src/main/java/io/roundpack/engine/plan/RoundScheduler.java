@@ -21,6 +21,7 @@ import io.roundpack.store.BlobId;
 import io.roundpack.store.ComputePool;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -210,10 +211,7 @@ public final class RoundScheduler {
                 Comparator.<Share>comparingDouble(share -> share.budgets().size() / share.weight())
                         .thenComparingInt(share -> share.tree().id()));
         queue.addAll(shares);
-        long slotBudget = request.heuristics().stream().allMatch(heuristic -> heuristic.budget() < request.budget())
-                ? request.budget()
-                : Math.min(options.budgetLimit(), (long) (BUDGET_FACTOR_BESIDE_HEURISTICS * request.budget()));
-        for (Long budget : divideBudget(slotBudget, slotCount, MIN_TASK_BUDGET, Integer.MAX_VALUE)) {
+        for (Long budget : planBoundTreeBudgets(trees, slotCount)) {
             Share share = queue.remove();
             share.budgets().add(budget);
             queue.add(share);
@@ -229,6 +227,21 @@ public final class RoundScheduler {
                         state.feedback().getBoundTaskWidth());
             }
         }
+    }
+
+    private List<Long> planBoundTreeBudgets(List<LiveTree> trees, int slotCount) {
+        if (request.heuristics().stream().allMatch(heuristic -> heuristic.budget() < request.budget())) {
+            return divideBudget(request.budget(), slotCount, MIN_TASK_BUDGET, Integer.MAX_VALUE);
+        }
+        LiveTree first = trees.get(0);
+        if (trees.size() == 1
+                && first.workUnits() == 0
+                && first.tree().rootChildren().siblingCount() <= slotCount) {
+            // Later waves would have no subtree, and the round lasts as long as its heuristics anyway.
+            return Collections.nCopies(slotCount, Math.min(options.budgetLimit(), request.budget()));
+        }
+        long slotBudget = Math.min(options.budgetLimit(), (long) (BUDGET_FACTOR_BESIDE_HEURISTICS * request.budget()));
+        return divideBudget(slotBudget, slotCount, MIN_TASK_BUDGET, Integer.MAX_VALUE);
     }
 
     private List<Long> divideBudget(long slotBudget, int slotCount, long minTaskBudget, int maxWaveCount) {
