@@ -5,7 +5,6 @@ import com.google.common.primitives.Ints;
 import io.roundpack.model.Instance;
 import io.roundpack.packing.bound.DividedRepair;
 import io.roundpack.packing.bound.PriceProver;
-import io.roundpack.packing.bound.Proposal;
 import io.roundpack.packing.hints.ClassBoundRecord;
 import io.roundpack.packing.hints.ClassLpRecord;
 import io.roundpack.packing.hints.ClassRepairPart;
@@ -181,14 +180,10 @@ final class ClassBoundSolver {
             }
             lp = lp.polishSolution(task.random, sliceBudget(PROOF_LP_SHARE));
         }
-        prover.createProposal(budget).ifPresent(proposal -> {
-            task.reportProposal(new Proposal(
-                    proposal.certificate().toBuilder()
-                            .addAllItemClasses(classes.listClasses())
-                            .build(),
-                    proposal.work(),
-                    false));
-        });
+        prover.createProposal(budget)
+                .ifPresent(proposal -> result.getProposalBuilder()
+                        .setCertificate(proposal.certificate().toBuilder().addAllItemClasses(classes.listClasses()))
+                        .setWork(proposal.work()));
         return lp;
     }
 

@@ -16,6 +16,7 @@ import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.strategy.Conclusion;
 import io.roundpack.packing.strategy.PlanningContext;
 import io.roundpack.packing.strategy.RoundDraft;
+import io.roundpack.packing.strategy.Strategy;
 import io.roundpack.packing.strategy.TaskContext;
 import io.roundpack.packing.strategy.TaskKind;
 import io.roundpack.records.packing.BoundCertificate;
@@ -97,6 +98,11 @@ public final class ClassBoundTasks implements TaskKind {
             combined.getClassBoundBuilder().setLp(averageSolutions(lps));
         }
         results.stream()
+                .filter(ClassBoundRecord::hasProposal)
+                .map(ClassBoundRecord::getProposal)
+                .max(Comparator.comparingInt(proposal -> proposal.getCertificate().getBound()))
+                .ifPresent(proposal -> combined.getClassBoundBuilder().setProposal(proposal));
+        results.stream()
                 .mapToDouble(ClassBoundRecord::getTreeWork)
                 .filter(work -> work > 0)
                 .min()
@@ -139,10 +145,18 @@ public final class ClassBoundTasks implements TaskKind {
 
     @Override
     public void concludeRound(TaskSummary summary, Conclusion conclusion) {
-        if (!summary.hasClassBound()) {
-            return;
+        if (summary.hasClassBound()) {
+            applyResult(summary.getClassBound(), conclusion);
         }
-        ClassBoundRecord result = summary.getClassBound();
+        if (conclusion.hints.getClassBound().hasProposal()
+                && (conclusion.frontier.boundTrees().isEmpty()
+                        || Strategy.hasTreeOfUnknownSize(conclusion.hints.getProof()))) {
+            conclusion.hints.setProof(conclusion.hints.getClassBound().getProposal());
+            conclusion.hints.getClassBoundBuilder().clearProposal();
+        }
+    }
+
+    private void applyResult(ClassBoundRecord result, Conclusion conclusion) {
         ClassBoundRecord.Builder state = conclusion.hints.getClassBoundBuilder();
         int repairedGeneration = state.hasRepair()
                 ? state.getRepair().getGeneration()
@@ -168,7 +182,7 @@ public final class ClassBoundTasks implements TaskKind {
             state.setTreeWork(result.getTreeWork());
             recordBound(
                     result.getLp().getObjective(),
-                    summary.getProposal().getCertificate().getBound(),
+                    result.getProposal(),
                     state,
                     conclusion);
         }
@@ -219,25 +233,22 @@ public final class ClassBoundTasks implements TaskKind {
                         getClaimedBound(conclusion),
                         conclusion.state.incumbent().objective())
                 : Optional.empty();
-        recordBound(record.getObjective(), certificate.map(BoundCertificate::getBound).orElse(0), state, conclusion);
-        certificate.ifPresent(value -> conclusion.hints.setProof(RootProof.newBuilder()
-                .setCertificate(value.toBuilder().addAllItemClasses(record.getItemClassesList()))
-                .setWork((double) record.getRepair().getWork())));
+        RootProof.Builder proposal = RootProof.newBuilder().setWork((double) record.getRepair().getWork());
+        certificate.ifPresent(value -> proposal.setCertificate(value.toBuilder().addAllItemClasses(record.getItemClassesList())));
+        recordBound(record.getObjective(), proposal.build(), state, conclusion);
     }
 
-    /** @param bound what a repair of an LP with {@code objective} has reached, or 0 */
-    private static void recordBound(double objective, int bound, ClassBoundRecord.Builder state, Conclusion conclusion) {
-        state.setRepairLoss(objective - Math.max(bound, getClaimedBound(conclusion)));
-        if (bound > getClaimedBound(conclusion)) {
-            state.clearStalledRepairCount().clearStalledRefinementCount();
+    /** @param proposal what a repair of an LP with {@code objective} has reached; it may lack a certificate */
+    private static void recordBound(double objective, RootProof proposal, ClassBoundRecord.Builder state, Conclusion conclusion) {
+        if (proposal.getCertificate().getBound() > getClaimedBound(conclusion)) {
+            state.setProposal(proposal).clearStalledRepairCount().clearStalledRefinementCount();
         } else {
             state.setStalledRepairCount(state.getStalledRepairCount() + 1);
         }
+        state.setRepairLoss(objective - getClaimedBound(conclusion));
     }
 
     private static int getClaimedBound(Conclusion conclusion) {
-        return Math.max(
-                conclusion.state.lowerBound(),
-                conclusion.hints.getProof().getCertificate().getBound());
+        return ClassBoundPlan.getClaimedBound(conclusion.state.lowerBound(), conclusion.hints);
     }
 }
