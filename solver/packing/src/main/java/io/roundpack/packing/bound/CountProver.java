@@ -94,7 +94,8 @@ public final class CountProver extends PriceProver {
     }
 
     /** Divides the slack above {@code target - 1}, and lowers {@code prices} for the known columns. */
-    private static SubtreeRepair.Goal prepareRepair(PriceVector prices, ColumnGeneration lp, int target, WorkBudget budget) {
+    private static SubtreeRepair.Goal prepareRepair(
+            PriceVector prices, ColumnGeneration lp, int target, WorkBudget budget) {
         double slack = (double) (prices.computeTotal() - (target - 1L) * HOST_DUAL_VALUE);
         long threshold = HOST_DUAL_VALUE + (long) (THRESHOLD_SHARE * slack / (target - 1));
         List<WarmStart.Column> columns = lp.createSnapshot(2).getColumns();

@@ -42,7 +42,8 @@ public final class DividedRepair {
     private static final Comparator<CountNodePath> DEPTH_FIRST_ORDER = Comparator.comparingInt(
                     CountNodePath::getClaimIndex)
             .thenComparing(
-                    CountNodePath::getChildIndexesList, Comparators.lexicographical(Comparator.<Integer>naturalOrder()));
+                    CountNodePath::getChildIndexesList,
+                    Comparators.lexicographical(Comparator.<Integer>naturalOrder()));
 
     private final PackingNode root;
     private final DividedRepairRecord record;
@@ -66,7 +67,10 @@ public final class DividedRepair {
         List<CountNodePath> nodes =
                 record.getOpenNodesList().stream().sorted(DEPTH_FIRST_ORDER).toList();
         WorkBudget splitBudget = budget.createSlice((long) (MAX_SPLIT_SHARE * (double) budget.getRemaining()));
-        while (partCount > 1 && !nodes.isEmpty() && nodes.size() < NODES_PER_PART * partCount && !splitBudget.isExhausted()) {
+        while (partCount > 1
+                && !nodes.isEmpty()
+                && nodes.size() < NODES_PER_PART * partCount
+                && !splitBudget.isExhausted()) {
             nodes = repairNodes(nodes, SPLIT_DESCENT, splitBudget);
         }
         List<CountNodePath> ownNodes = new ArrayList<>();
@@ -103,7 +107,8 @@ public final class DividedRepair {
                     .toList();
             for (List<Step> openPath : claim.repair.repairSubtree(path, maxDescent, budget, claim.violatedPatterns)) {
                 CountNodePath.Builder openNode = CountNodePath.newBuilder().setClaimIndex(node.getClaimIndex());
-                openPath.forEach(step -> openNode.addBranchings(step.branching()).addChildIndexes(step.childIndex()));
+                openPath.forEach(
+                        step -> openNode.addBranchings(step.branching()).addChildIndexes(step.childIndex()));
                 open.add(openNode.build());
             }
         }
@@ -123,18 +128,22 @@ public final class DividedRepair {
                         new Knapsack(prices, Ints.toArray(claim.getTree().getOrderList())),
                         claim.getTree().getCountBranching().getRowsList(),
                         new SubtreeRepair.Goal(
-                                claim.getThreshold(), record.getHostValues(claimIndex), record.getDiscounts(claimIndex)),
+                                claim.getThreshold(),
+                                record.getHostValues(claimIndex),
+                                record.getDiscounts(claimIndex)),
                         partCount),
                 PriceCuts.forwardPatterns(root, hostTypes, violatedPatterns));
     }
 
     /** Combines the results of two parts, or of two sets of them. */
     public static DividedRepairRecord combineParts(DividedRepairRecord first, DividedRepairRecord second) {
-        DividedRepairRecord.Builder combined = first.toBuilder().mergeFrom(second).setWork(first.getWork() + second.getWork());
+        DividedRepairRecord.Builder combined =
+                first.toBuilder().mergeFrom(second).setWork(first.getWork() + second.getWork());
         combined.getCutBuilder().clearPrices();
         for (int type = 0; type < first.getCut().getPricesCount(); type++) {
             combined.getCutBuilder()
-                    .addPrices(Math.min(first.getCut().getPrices(type), second.getCut().getPrices(type)));
+                    .addPrices(Math.min(
+                            first.getCut().getPrices(type), second.getCut().getPrices(type)));
         }
         return combined.build();
     }
@@ -161,7 +170,8 @@ public final class DividedRepair {
         }
         int bound = Math.min(maxBound, prices.computeBound(claims.get(0).getThreshold()));
         return bound > Math.max(1, lowerBound)
-                ? Optional.of(CountRepair.createCertificate(prices, bound, claims.get(0).getTree(), budget))
+                ? Optional.of(CountRepair.createCertificate(
+                        prices, bound, claims.get(0).getTree(), budget))
                 : Optional.empty();
     }
 }

@@ -88,10 +88,13 @@ final class ClassBoundPlan {
 
     long getMinBudget() {
         if (!state.hasLp()) {
-            return Math.min(MAX_OPENING_WORK, OPENING_WORK_PER_ITEM * context.root().countItems());
+            return Math.min(
+                    MAX_OPENING_WORK, OPENING_WORK_PER_ITEM * context.root().countItems());
         }
         // An LP that promises nothing must not slow the other kinds.
-        return objective > claimedBound ? LP_WORK_PER_CLASS * (needsRefinement() ? selectClassCount(0) : classCount) : 0;
+        return objective > claimedBound
+                ? LP_WORK_PER_CLASS * (needsRefinement() ? selectClassCount(0) : classCount)
+                : 0;
     }
 
     void addTasks(int slotCount, RoundDraft round) {
@@ -101,16 +104,21 @@ final class ClassBoundPlan {
         }
         if (needsRepair() && !state.hasRepair() && !needsRefinement() && fitsTree(round.getMaxTaskBudget())) {
             for (int index = 0; index < Math.min(slotCount, MAX_LP_TASK_COUNT); index++) {
-                addTasks(ClassBoundInput.newBuilder().setSlack(MAX_SLACK * SLACK_RATIOS[index % SLACK_RATIOS.length]), 1, round);
+                addTasks(
+                        ClassBoundInput.newBuilder().setSlack(MAX_SLACK * SLACK_RATIOS[index % SLACK_RATIOS.length]),
+                        1,
+                        round);
             }
             return;
         }
         int lpTaskCount = countLpTasks(slotCount);
         addTasks(
-                ClassBoundInput.newBuilder().setClassCount(needsRefinement() ? selectClassCount(round.getMaxTaskBudget()) : 0),
+                ClassBoundInput.newBuilder()
+                        .setClassCount(needsRefinement() ? selectClassCount(round.getMaxTaskBudget()) : 0),
                 lpTaskCount,
                 round);
-        long usefulPartCount = state.hasRepair() ? MAX_PART_COUNT : 1 + REPAIR_WORK_PER_CLASS * classCount / round.getMaxTaskBudget();
+        long usefulPartCount =
+                state.hasRepair() ? MAX_PART_COUNT : 1 + REPAIR_WORK_PER_CLASS * classCount / round.getMaxTaskBudget();
         int partCount = needsRepair() ? (int) Longs.min(slotCount - lpTaskCount, usefulPartCount, MAX_PART_COUNT) : 0;
         ClassRepairPart.Builder part = ClassRepairPart.newBuilder()
                 .setCount(partCount)
@@ -169,7 +177,8 @@ final class ClassBoundPlan {
                 Math.max(CLASSES_PER_GENERATION * (state.getLp().getGeneration() + 1L), taskBudget / LP_WORK_PER_CLASS),
                 MAX_CLASSES_PER_SLOT * (context.limits().slotCount() + 1L),
                 MAX_CLASS_COUNT,
-                (long) classCount * (state.getRefinementGain() >= FAST_GAIN_SHARE * state.getRepairLoss() ? GROWTH_FACTOR : 2),
+                (long) classCount
+                        * (state.getRefinementGain() >= FAST_GAIN_SHARE * state.getRepairLoss() ? GROWTH_FACTOR : 2),
                 taskBudget > 0 ? taskBudget / LP_WORK_PER_CLASS : MAX_CLASS_COUNT);
         return (int) Math.max(classCount, maxCount);
     }

@@ -126,7 +126,8 @@ final class ClassBoundSolver {
         ItemClasses classes;
         Optional<DividedRepairRecord> repair;
         if (state.hasRepair()) {
-            classes = ItemClasses.roundDown(instance, Ints.toArray(state.getRepair().getItemClassesList()), budget);
+            classes = ItemClasses.roundDown(
+                    instance, Ints.toArray(state.getRepair().getItemClassesList()), budget);
             repair = Optional.of(state.getRepair().getRepair());
         } else {
             ClassLp lp = readLp();
@@ -137,8 +138,9 @@ final class ClassBoundSolver {
                     .startRepair(new ColumnGeneration(node, lp.solution(), random), part.getTarget(), budget);
         }
         List<Pattern> columns = new ArrayList<>();
-        repair.ifPresent(record -> report.setRepair(new DividedRepair(classes.node, record, part.getCount(), columns::add)
-                .repairPart(part.getIndex(), budget)));
+        repair.ifPresent(
+                record -> report.setRepair(new DividedRepair(classes.node, record, part.getCount(), columns::add)
+                        .repairPart(part.getIndex(), budget)));
         int maxColumnCount = 1 + REPORTED_COLUMNS_PER_CLASS * classes.getClassCount() / part.getCount();
         report.setColumns(WarmStartRecords.toPatternList(
                 columns.subList(Math.max(0, columns.size() - maxColumnCount), columns.size())));
@@ -166,14 +168,12 @@ final class ClassBoundSolver {
             ColumnGeneration columns = new ColumnGeneration(node, lp.solution(), task.random);
             long initialWork = budget.getUsed();
             boolean isFinished = prover.attemptProof(
-                    columns,
-                    task.incumbent.getHostCount(),
-                    (int) Math.min(shortfall, slack * objective),
-                    budget);
+                    columns, task.incumbent.getHostCount(), (int) Math.min(shortfall, slack * objective), budget);
             lp = ClassLp.fromColumns(classes, columns);
             long treeWork = budget.getUsed() - initialWork;
             if (treeCount == 0) {
-                result.setTreeWork((1.0 + (double) treeWork) * (isFinished ? 1 : UNFINISHED_WORK_RATIO) / classes.getClassCount());
+                result.setTreeWork(
+                        (1.0 + (double) treeWork) * (isFinished ? 1 : UNFINISHED_WORK_RATIO) / classes.getClassCount());
             }
             if (!isFinished || prover.getBound() >= objective || budget.getRemaining() < 2 * treeWork) {
                 break;

@@ -100,7 +100,8 @@ public final class ClassBoundTasks implements TaskKind {
         results.stream()
                 .filter(ClassBoundRecord::hasProposal)
                 .map(ClassBoundRecord::getProposal)
-                .max(Comparator.comparingInt(proposal -> proposal.getCertificate().getBound()))
+                .max(Comparator.comparingInt(
+                        proposal -> proposal.getCertificate().getBound()))
                 .ifPresent(proposal -> combined.getClassBoundBuilder().setProposal(proposal));
         results.stream()
                 .mapToDouble(ClassBoundRecord::getTreeWork)
@@ -171,7 +172,8 @@ public final class ClassBoundTasks implements TaskKind {
             state.setSlopes(result.getSlopes()).setRefinementGain(result.getRefinementGain());
         }
         if (result.getLp().getGeneration() > state.getLp().getGeneration()) {
-            state.setRefinementGain(result.getLp().getObjective() - state.getLp().getObjective())
+            state.setRefinementGain(
+                            result.getLp().getObjective() - state.getLp().getObjective())
                     .clearStalledRepairCount()
                     .setStalledRefinementCount(state.getStalledRefinementCount() + 1);
         }
@@ -180,15 +182,13 @@ public final class ClassBoundTasks implements TaskKind {
         }
         if (result.getTreeWork() > 0) {
             state.setTreeWork(result.getTreeWork());
-            recordBound(
-                    result.getLp().getObjective(),
-                    result.getProposal(),
-                    state,
-                    conclusion);
+            recordBound(result.getLp().getObjective(), result.getProposal(), state, conclusion);
         }
         if (result.hasRepair() && repairedGeneration == state.getLp().getGeneration()) {
             // Columns after those with values have the value 0.
-            state.getLpBuilder().getWarmStartBuilder().mergeColumns(result.getRepair().getColumns());
+            state.getLpBuilder()
+                    .getWarmStartBuilder()
+                    .mergeColumns(result.getRepair().getColumns());
         }
     }
 
@@ -201,13 +201,15 @@ public final class ClassBoundTasks implements TaskKind {
                     .setObjective(state.getLp().getObjective());
         }
         DividedRepairRecord repair = result.getRepair().toBuilder()
-                .setWork(state.getRepair().getRepair().getWork() + result.getRepair().getWork())
+                .setWork(state.getRepair().getRepair().getWork()
+                        + result.getRepair().getWork())
                 .build();
         ClassRepairRecord record = state.getRepairBuilder().setRepair(repair).build();
         if (repair.getOpenNodesCount() == 0) {
             state.clearRepair()
                     .clearFailedRepairCount()
-                    .setTreeWork((double) repair.getWork() / Math.max(1, repair.getCut().getPricesCount()));
+                    .setTreeWork((double) repair.getWork()
+                            / Math.max(1, repair.getCut().getPricesCount()));
             proposeBound(record, state, conclusion);
         } else if (isTooLarge(repair)) {
             state.clearRepair().setFailedRepairCount(state.getFailedRepairCount() + 1);
@@ -215,7 +217,9 @@ public final class ClassBoundTasks implements TaskKind {
     }
 
     private static boolean isTooLarge(DividedRepairRecord repair) {
-        long maxWork = Math.max(MIN_REPAIR_WORK_LIMIT, MAX_REPAIR_WORK_PER_CLASS * repair.getCut().getPricesCount());
+        long maxWork = Math.max(
+                MIN_REPAIR_WORK_LIMIT,
+                MAX_REPAIR_WORK_PER_CLASS * repair.getCut().getPricesCount());
         return repair.getWork() > maxWork
                 || repair.getOpenNodesCount() > MAX_OPEN_NODE_COUNT
                 || DividedRepair.isTooDeep(repair);
@@ -233,13 +237,16 @@ public final class ClassBoundTasks implements TaskKind {
                         getClaimedBound(conclusion),
                         conclusion.state.incumbent().objective())
                 : Optional.empty();
-        RootProof.Builder proposal = RootProof.newBuilder().setWork((double) record.getRepair().getWork());
-        certificate.ifPresent(value -> proposal.setCertificate(value.toBuilder().addAllItemClasses(record.getItemClassesList())));
+        RootProof.Builder proposal =
+                RootProof.newBuilder().setWork((double) record.getRepair().getWork());
+        certificate.ifPresent(
+                value -> proposal.setCertificate(value.toBuilder().addAllItemClasses(record.getItemClassesList())));
         recordBound(record.getObjective(), proposal.build(), state, conclusion);
     }
 
     /** @param proposal what a repair of an LP with {@code objective} has reached; it may lack a certificate */
-    private static void recordBound(double objective, RootProof proposal, ClassBoundRecord.Builder state, Conclusion conclusion) {
+    private static void recordBound(
+            double objective, RootProof proposal, ClassBoundRecord.Builder state, Conclusion conclusion) {
         if (proposal.getCertificate().getBound() > getClaimedBound(conclusion)) {
             state.setProposal(proposal).clearStalledRepairCount().clearStalledRefinementCount();
         } else {

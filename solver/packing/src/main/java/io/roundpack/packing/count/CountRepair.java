@@ -78,7 +78,8 @@ public final class CountRepair {
     }
 
     /** Returns the claim that {@code prices} prove {@code bound}, with the order and rows of {@code tree} if they still apply. */
-    public static BoundCertificate createCertificate(PriceVector prices, int bound, PriceArgument tree, WorkBudget budget) {
+    public static BoundCertificate createCertificate(
+            PriceVector prices, int bound, PriceArgument tree, WorkBudget budget) {
         return tree.getOrderList().stream().allMatch(type -> prices.getPrice(type) > 0)
                 ? toCertificate(prices, bound, tree.toBuilder())
                 : createCertificate(prices, bound, budget);

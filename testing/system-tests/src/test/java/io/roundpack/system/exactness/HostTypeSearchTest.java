@@ -149,7 +149,7 @@ class HostTypeSearchTest {
      * Host type t holds t + 1 large items and no more, with room to spare. The planted hosts are all those of the higher
      * types and some of the lowest, so fewer cannot hold the large items. Small items fill part of the spare room.
      */
-    private static Instance plantOptimum(int hostCount, Random random) {
+    static Instance plantOptimum(int hostCount, Random random) {
         int countPerType = hostCount / PLANTED_TYPE_COUNT;
         List<long[]> demands = new ArrayList<>();
         ImmutableIntArray.Builder restrictionByItem = ImmutableIntArray.builder();

@@ -1,0 +1,147 @@
+package io.roundpack.system.exactness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roundpack.engine.RoundReport;
+import io.roundpack.model.Instance;
+import io.roundpack.model.PackingRecords;
+import io.roundpack.packing.PackingProblem;
+import io.roundpack.records.packing.SolverParameters;
+import io.roundpack.system.harness.ProcessHarness;
+import io.roundpack.system.harness.RunOutput;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Treats small instances as regions, and has the verifier prove each bound from their item classes. */
+class ClassBoundTest {
+    private static final long CAPACITY = 100_000;
+
+    @Test
+    void neverProvesMoreThanBruteForce() throws Exception {
+        int raisedCount = 0;
+        for (int seed = 0; seed < 200; seed++) {
+            Random random = createRandom(seed);
+            Instance identical =
+                    InstanceFamily.values()[seed % InstanceFamily.values().length].generateInstance(random);
+            Instance instance = random.nextBoolean() ? identical : RandomSupplies.addHostSupply(identical, random);
+
+            RoundReport last = solveAndVerify(instance, 4, 3_000_000);
+
+            assertThat(BruteForce.computeOptimum(instance))
+                    .as("seed %d", seed)
+                    .isBetween(last.lowerBound(), last.incumbentObjective());
+            raisedCount += last.lowerBound() > computeInitialBound(instance) ? 1 : 0;
+        }
+        assertThat(raisedCount).isGreaterThan(5);
+    }
+
+    @Test
+    void provesAPlantedOptimumOfDistinctItems() throws Exception {
+        int hostCount = 400;
+        Instance instance = plantPairs(hostCount, createRandom(1));
+
+        assertThat(computeInitialBound(instance)).isLessThan(hostCount);
+        assertThat(solveAndVerify(instance, 6, 100_000_000).lowerBound()).isEqualTo(hostCount);
+    }
+
+    /** With this budget, the opening has 100 classes. */
+    @Test
+    void laterRoundsRefineTheClassesAndRaiseTheBound() throws Exception {
+        Random random = createRandom(3);
+        Instance instance = new Instance(
+                new long[] {CAPACITY, CAPACITY},
+                IntStream.range(0, 2000)
+                        .mapToObj(item -> random.longs(2, 10_000, 70_000).toArray())
+                        .toArray(long[][]::new));
+
+        assertThat(solveAndVerify(instance, 12, 100_000_000).lowerBound())
+                .isGreaterThan(solveAndVerify(instance, 2, 100_000_000).lowerBound());
+    }
+
+    @Test
+    void provesAPlantedOptimumOnHostTypesWithRestrictions() throws Exception {
+        int hostCount = 150;
+        Instance instance = HostTypeSearchTest.plantOptimum(hostCount, createRandom(2));
+
+        assertThat(computeInitialBound(instance)).isLessThan(hostCount);
+        assertThat(solveAndVerify(instance, 8, 100_000_000).lowerBound()).isEqualTo(hostCount);
+    }
+
+    /** A host of 100 holds two of these VMs, and one of 130 holds three. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void bothCheckersAcceptTheFilesOfAClassBound(boolean hasHostTypes, @TempDir Path directory) throws IOException {
+        Path vms = Files.writeString(
+                directory.resolve("vms.csv"),
+                IntStream.range(0, 60)
+                        .mapToObj(vm -> "vm" + vm + "," + (35 + vm / 10.0) + ",g" + vm % 30 + "\n")
+                        .collect(Collectors.joining("", "name,cpu,anti_affinity_group\n", "")));
+        Path hosts = Files.writeString(
+                directory.resolve("hosts.csv"),
+                IntStream.range(0, 40)
+                        .mapToObj(host -> "host" + host + "," + (hasHostTypes && host < 10 ? 130 : 100) + "\n")
+                        .collect(Collectors.joining("", "name,cpu\n", "")));
+        Path output = directory.resolve("run");
+        int optimum = hasHostTypes ? 25 : 30;
+        try (ProcessHarness harness = new ProcessHarness(directory)) {
+            harness.runCommand(
+                    "solve",
+                    List.of(vms, "--hosts", hosts, "--output", output, "--workers=2", "--max-rounds=6"),
+                    "--solver-parameter=min_region_item_count=1");
+
+            assertThat(new RunOutput(output).readResult().get("lower_bound").asInt())
+                    .isEqualTo(optimum);
+            harness.runCommand("verify", "--full", output);
+            assertThat(harness.startStandaloneChecker(output).expectExit(0).readStdout())
+                    .contains("At least " + optimum + " hosts are needed");
+        }
+    }
+
+    /**
+     * In two of three planted hosts, a large item and a small one nearly fill the first dimension. The others hold two medium
+     * items, which fit beside no large one. No host holds three items, so the planted placement is optimal.
+     */
+    private static Instance plantPairs(int hostCount, Random random) {
+        List<long[]> demands = new ArrayList<>();
+        for (int host = 0; host < hostCount; host++) {
+            long large = host % 3 == 0 ? random.nextLong(45_000, 47_000) : random.nextLong(56_000, 66_000);
+            demands.add(new long[] {large, random.nextLong(CAPACITY / 2)});
+            demands.add(new long[] {
+                host % 3 == 0 ? large : CAPACITY - large - random.nextLong(100), random.nextLong(CAPACITY / 2)
+            });
+        }
+        return new Instance(new long[] {CAPACITY, CAPACITY}, demands.toArray(long[][]::new));
+    }
+
+    private static Random createRandom(int seed) {
+        return new Random(new SplittableRandom(seed).nextLong());
+    }
+
+    private static int computeInitialBound(Instance instance) {
+        return new PackingProblem(PackingRecords.toRecord(instance))
+                .createInitialState()
+                .state()
+                .lowerBound();
+    }
+
+    private static RoundReport solveAndVerify(Instance instance, int maxRound, long budget) throws Exception {
+        return HostTypeSearchTest.solveAndVerify(
+                PackingRecords.toRecord(instance).toBuilder()
+                        .setParameters(SolverParameters.newBuilder().setMinRegionItemCount(1)),
+                UnaryOperator.identity(),
+                maxRound,
+                budget);
+    }
+}
