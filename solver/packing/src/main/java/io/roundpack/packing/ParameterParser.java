@@ -1,9 +1,11 @@
 package io.roundpack.packing;
 
 import com.google.protobuf.TextFormat;
+import io.roundpack.packing.classes.ClassBoundTasks;
 import io.roundpack.packing.tasks.Escalation;
 import io.roundpack.records.packing.SolverParameters;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Reads the solver's parameters from a command line. */
 public final class ParameterParser {
@@ -35,7 +37,8 @@ public final class ParameterParser {
                         field.getName() + " (" + value + ") must be finite and not negative.");
             }
         });
-        List<String> names = Escalation.getKindNames();
+        List<String> names = Stream.concat(Escalation.getKindNames().stream(), Stream.of(ClassBoundTasks.NAME))
+                .toList();
         if (!names.containsAll(parameters.getDisabledKindsList())) {
             throw new IllegalArgumentException(
                     "disabled_kinds (" + parameters.getDisabledKindsList() + ") must be among " + names + ".");

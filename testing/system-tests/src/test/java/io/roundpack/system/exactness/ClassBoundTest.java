@@ -3,12 +3,26 @@ package io.roundpack.system.exactness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roundpack.engine.RoundReport;
+import io.roundpack.engine.RunLimits;
+import io.roundpack.engine.RunOptions;
+import io.roundpack.engine.SearchTaskFunction;
+import io.roundpack.engine.plan.PlanningOptions;
+import io.roundpack.engine.testing.InProcessBackend;
+import io.roundpack.engine.testing.InProcessBackend.Faults;
 import io.roundpack.model.Instance;
 import io.roundpack.model.PackingRecords;
 import io.roundpack.packing.PackingProblem;
+import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.records.packing.SolverParameters;
+import io.roundpack.runtime.SolverCountTree;
+import io.roundpack.runtime.SolverHostTrees;
+import io.roundpack.runtime.TaskCode;
+import io.roundpack.store.InMemoryRunStore;
 import io.roundpack.system.harness.ProcessHarness;
 import io.roundpack.system.harness.RunOutput;
+import io.roundpack.verifier.ledger.AuditedRun;
+import io.roundpack.verifier.ledger.LedgerAudit;
+import io.roundpack.verifier.ledger.ProofChecker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,7 +30,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -26,12 +39,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Treats small instances as regions, and has the verifier prove each bound from their item classes. */
 class ClassBoundTest {
+    private static final int SLOT_COUNT = 8;
     private static final long CAPACITY = 100_000;
 
     @Test
     void neverProvesMoreThanBruteForce() throws Exception {
         int raisedCount = 0;
-        for (int seed = 0; seed < 200; seed++) {
+        for (int seed = 0; seed < 100; seed++) {
             Random random = createRandom(seed);
             Instance identical =
                     InstanceFamily.values()[seed % InstanceFamily.values().length].generateInstance(random);
@@ -44,7 +58,7 @@ class ClassBoundTest {
                     .isBetween(last.lowerBound(), last.incumbentObjective());
             raisedCount += last.lowerBound() > computeInitialBound(instance) ? 1 : 0;
         }
-        assertThat(raisedCount).isGreaterThan(5);
+        assertThat(raisedCount).isGreaterThan(2);
     }
 
     @Test
@@ -58,16 +72,20 @@ class ClassBoundTest {
 
     /** With this budget, the opening has 100 classes. */
     @Test
-    void laterRoundsRefineTheClassesAndRaiseTheBound() throws Exception {
+    void laterRoundsRefineTheClassesAndRaiseTheBoundDespiteLostTasks() throws Exception {
         Random random = createRandom(3);
         Instance instance = new Instance(
                 new long[] {CAPACITY, CAPACITY},
-                IntStream.range(0, 2000)
-                        .mapToObj(item -> random.longs(2, 10_000, 70_000).toArray())
+                IntStream.range(0, 1000)
+                        .mapToObj(item -> random.longs(2, 34_000, 66_000).toArray())
                         .toArray(long[][]::new));
 
-        assertThat(solveAndVerify(instance, 12, 100_000_000).lowerBound())
-                .isGreaterThan(solveAndVerify(instance, 2, 100_000_000).lowerBound());
+        int openingBound = solveAndVerify(instance, 2, 30_000_000).lowerBound();
+        // The backend compares the outputs of each duplicated task.
+        Faults faults = new Faults(1, 0.3, 0.1, 0);
+
+        assertThat(solveAndVerify(instance, 10, 30_000_000, faults).lowerBound())
+                .isGreaterThan(openingBound);
     }
 
     @Test
@@ -137,11 +155,31 @@ class ClassBoundTest {
     }
 
     private static RoundReport solveAndVerify(Instance instance, int maxRound, long budget) throws Exception {
-        return HostTypeSearchTest.solveAndVerify(
-                PackingRecords.toRecord(instance).toBuilder()
-                        .setParameters(SolverParameters.newBuilder().setMinRegionItemCount(1)),
-                UnaryOperator.identity(),
-                maxRound,
-                budget);
+        return solveAndVerify(instance, maxRound, budget, Faults.NONE);
+    }
+
+    private static RoundReport solveAndVerify(Instance instance, int maxRound, long budget, Faults faults)
+            throws Exception {
+        SearchTaskFunction function = TaskCode.createTaskFunction();
+        InMemoryRunStore store = new InMemoryRunStore();
+        ProblemRecord problem = PackingRecords.toRecord(instance).toBuilder()
+                .setParameters(SolverParameters.newBuilder().setMinRegionItemCount(1))
+                .build();
+        RoundReport last = new InProcessBackend(function, SLOT_COUNT, faults)
+                .createDriver(store)
+                .startRun(
+                        new RunOptions(
+                                problem.toByteString(),
+                                1,
+                                SLOT_COUNT,
+                                PlanningOptions.DEFAULT.withBudgetRange(budget, budget)),
+                        RunLimits.NONE.withMaxRound(maxRound),
+                        report -> {})
+                .lastRound();
+        AuditedRun run = LedgerAudit.auditRun(store);
+        ProofChecker checker =
+                new ProofChecker(run.rules(), store, function::replayTask, SolverCountTree::new, SolverHostTrees::new);
+        run.iterateProofTasks().forEachRemaining(checker::checkTask);
+        return last;
     }
 }

@@ -11,6 +11,7 @@ import io.roundpack.engine.testing.InProcessBackend;
 import io.roundpack.engine.testing.InProcessBackend.Faults;
 import io.roundpack.model.Instance;
 import io.roundpack.model.PackingRecords;
+import io.roundpack.packing.classes.ClassBoundTasks;
 import io.roundpack.records.packing.SolverParameters;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.store.InMemoryRunStore;
@@ -96,6 +97,7 @@ class RegionSearchTest {
                                 PackingRecords.toRecord(instance).toBuilder()
                                         .setParameters(SolverParameters.newBuilder()
                                                 .setMinRegionItemCount(1)
+                                                .addDisabledKinds(ClassBoundTasks.NAME)
                                                 .setMinShardItemCount(shardItemCount))
                                         .build()
                                         .toByteString(),
