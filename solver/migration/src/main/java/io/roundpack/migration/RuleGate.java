@@ -63,17 +63,31 @@ final class RuleGate {
 
     /** Derives valid plans from {@code relaxed}, a plan of the relaxation, on as many hosts or on those of the incumbent. */
     void repairPlan(PlanRecord relaxed, WorkBudget budget) {
+        var unused = repairPlan(relaxed, MAX_STALLED_ATTEMPT_COUNT, budget);
+    }
+
+    /** Like {@link #repairPlan}, but ends at the first valid plan, and takes further hosts if it finds none. */
+    void admitPlan(PlanRecord relaxed, WorkBudget budget) {
+        if (!repairPlan(relaxed, 0, budget)) {
+            int[] hostByItem = Arrays.copyOf(Ints.toArray(relaxed.getHostsList()), fleet.getItemCount());
+            orderMoves(GreedyCompletion.completeAssignment(model, hostByItem, random, budget), budget);
+        }
+    }
+
+    private boolean repairPlan(PlanRecord relaxed, int maxStalledCount, WorkBudget budget) {
         int[] hosts = Ints.toArray(relaxed.getHostsList());
         int[] hostByItem = Arrays.copyOf(hosts, fleet.getItemCount());
         int objective = Math.max(relaxed.getHostCount(), incumbentObjective);
-        repairPlacement(hostByItem, fleet.getHosts().listActiveHosts(hosts), objective, budget)
-                .ifPresent(assignment -> {
-                    if (Arrays.equals(assignment.copyHosts(), hostByItem)) {
-                        addPlan(relaxed.toBuilder().clearHosts().addAllHosts(Ints.asList(hostByItem)), assignment);
-                    } else {
-                        orderMoves(assignment, budget);
-                    }
-                });
+        Optional<HostAssignment> repaired = repairPlacement(
+                hostByItem, fleet.getHosts().listActiveHosts(hosts), objective, maxStalledCount, budget);
+        repaired.ifPresent(assignment -> {
+            if (Arrays.equals(assignment.copyHosts(), hostByItem)) {
+                addPlan(relaxed.toBuilder().clearHosts().addAllHosts(Ints.asList(hostByItem)), assignment);
+            } else {
+                orderMoves(assignment, budget);
+            }
+        });
+        return repaired.isPresent();
     }
 
     /** A tiny fleet can afford to try its placements on the hosts of the incumbent, and on more while that saves moves. */
@@ -93,7 +107,9 @@ final class RuleGate {
 
     /** While the plan to deliver has an obstacle or too many moves or hosts, repairs the current placement on other host counts. */
     void repairBlockedPlan(WorkBudget budget) {
-        ensurePlan(budget);
+        if (plans.plans().isEmpty()) {
+            ensurePlan(budget);
+        }
         long attemptWork = budget.getRemaining() / BLOCKED_ATTEMPT_COUNT;
         int existingCost = IntStream.range(0, getRules().getListedCount())
                 .filter(getRules()::acceptsItems)
@@ -115,12 +131,18 @@ final class RuleGate {
 
     private void repairCurrentPlacement(int objective, WorkBudget budget) {
         int[] origins = fleet.copyOrigins();
-        repairPlacement(origins, fleet.getHosts().listActiveHosts(origins), objective, budget)
+        repairPlacement(
+                        origins,
+                        fleet.getHosts().listActiveHosts(origins),
+                        objective,
+                        MAX_STALLED_ATTEMPT_COUNT,
+                        budget)
                 .ifPresent(assignment -> orderMoves(assignment, budget));
     }
 
     /** Returns the repair with the fewest moves. Once one on {@code hosts} has failed, the next may exchange some of them. */
-    private Optional<HostAssignment> repairPlacement(int[] hostByItem, int[] hosts, int objective, WorkBudget budget) {
+    private Optional<HostAssignment> repairPlacement(
+            int[] hostByItem, int[] hosts, int objective, int maxStalledCount, WorkBudget budget) {
         HostAssignment start = new HostAssignment(hostByItem, new int[0]);
         HostAssignment current = new HostAssignment(fleet.copyOrigins(), new int[0]);
         boolean isSmall = hostByItem.length <= MAX_SMALL_ITEM_COUNT;
@@ -132,7 +154,8 @@ final class RuleGate {
                 attempt == 0
                         || (!budget.isExhausted()
                                 && bestMoveCount > minMoveCount
-                                && stalledCount < MAX_STALLED_ATTEMPT_COUNT * (isSmall ? SMALL_FLEET_FACTOR : 1));
+                                && (best.isEmpty()
+                                        || stalledCount < maxStalledCount * (isSmall ? SMALL_FLEET_FACTOR : 1)));
                 attempt++) {
             int[] selected = best.isPresent() && attempt % 2 == 0
                     ? best.get().listActiveHosts(getRules())

@@ -52,6 +52,7 @@ final class RuleMigration implements MigrationPhase {
     private static final int REPAIR_DIVISOR = 3;
 
     private static final long MERGE_WORK = WorkBudget.UNITS_PER_SECOND / 5;
+    private static final long MERGE_WORK_PER_ITEM = 20_000;
     private static final long FALLBACK_WORK_PER_ITEM = 100_000;
 
     /**
@@ -128,7 +129,7 @@ final class RuleMigration implements MigrationPhase {
                         relaxState(state, parsed),
                         new RoundLimits(round, limits.slotCount(), limits.minBudget(), limits.suggestedBudget()))
                 .heuristics());
-        if (needsRepairs(parsed, state.incumbent())) {
+        if (tasks.stream().noneMatch(HeuristicTask::isStandalone) && needsRepairs(parsed, state.incumbent())) {
             long budget = Math.max(limits.minBudget(), Budgets.scaleBudget(fleet.getItemCount(), REPAIR_TASK_BUDGET));
             tasks.addAll(
                     Collections.nCopies(REPAIR_TASK_COUNT, new HeuristicTask("migration_rules", REPAIR_INPUT, budget)));
@@ -201,12 +202,16 @@ final class RuleMigration implements MigrationPhase {
         MigrationState.Builder next = parsed.toBuilder();
         PlanSet plans = readPlans(parsed);
         List<ByteString> relaxedResults = new ArrayList<>();
+        List<PlanRecord> repairedPlans =
+                new ArrayList<>(parsed.getRelaxedState().getPlansList());
         for (ByteString bytes : results) {
             MigrationResult result = PackingRecords.parseMessage(MigrationResult.parser(), bytes);
             plans = plans.addPlans(result.getValidPlansList());
             // A follow-up may have had another incumbent.
-            if (result.hasTask() && result.getReserveDigest() == parsed.getReserveDigest()) {
+            if (result.hasTask()
+                    && (!result.hasReserveDigest() || result.getReserveDigest() == parsed.getReserveDigest())) {
                 relaxedResults.add(bytes);
+                repairedPlans.addAll(result.getPlansList());
             }
         }
         if (!relaxedResults.isEmpty()) {
@@ -215,8 +220,14 @@ final class RuleMigration implements MigrationPhase {
                     .mergeResults(relaxState(state, parsed), relaxedResults)
                     .content()));
         }
-        MigrationState merged = completeState(
-                createGate(state.incumbent(), plans.writePlans(next).build(), 0), next);
+        RuleGate gate = createGate(state.incumbent(), plans.writePlans(next).build(), 0);
+        // A plan that the merge has joined from parts may be the last before the deadline.
+        for (PlanRecord plan : next.getRelaxedState().getPlansList()) {
+            if (!repairedPlans.contains(plan)) {
+                gate.admitPlan(plan, new WorkBudget(MERGE_WORK + MERGE_WORK_PER_ITEM * fleet.getItemCount()));
+            }
+        }
+        MigrationState merged = completeState(gate, next);
         PlanRecord selected = readPlans(merged).selectPlan();
         boolean isStalled = relaxedResults.isEmpty()
                 && !isMuchBetter(selected, readPlans(parsed).selectPlan());
@@ -235,7 +246,12 @@ final class RuleMigration implements MigrationPhase {
 
     /** Gives {@code state} the plans of {@code gate}, of which there is then at least one, and the bounds of its relaxed state. */
     private MigrationState completeState(RuleGate gate, MigrationState.Builder state) {
-        gate.ensurePlan(new WorkBudget(MERGE_WORK));
+        // The shards of a large fleet reach the incumbent's host count only in their last pass.
+        if (gate.getPlans().plans().isEmpty()
+                || !state.getRelaxedState().hasShardSearch()
+                || state.getRelaxedState().getShardSearch().getIsFinished()) {
+            gate.ensurePlan(new WorkBudget(MERGE_WORK));
+        }
         gate.offerCurrentPlacement(new WorkBudget(MERGE_WORK));
         List<MoveCertificate> certificates = state.getRelaxedState().getCertificatesList().stream()
                 .map(this::removeVirtualItems)
@@ -283,6 +299,9 @@ final class RuleMigration implements MigrationPhase {
                 .setRelaxedState(parseState(getPhase(incumbent)
                         .problem
                         .computeFallback(relaxed.incumbent(), relaxed.hints(), maxBudget, isTimedOut)));
+        if (parsed.getPlansCount() > 0 && next.getRelaxedState().equals(parsed.getRelaxedState())) {
+            return content;
+        }
         RuleGate gate = createGate(incumbent, parsed, 0);
         long work = Math.min(maxBudget, FALLBACK_WORK_PER_ITEM * fleet.getItemCount());
         repairPlans(gate, readPlans(next.getRelaxedState()), new WorkBudget(work, isTimedOut));

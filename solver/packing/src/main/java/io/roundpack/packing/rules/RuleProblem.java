@@ -1,10 +1,11 @@
 package io.roundpack.packing.rules;
 
 import com.google.common.base.Suppliers;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
+import io.roundpack.model.HostAssignment;
 import io.roundpack.model.Instance;
 import io.roundpack.model.PackingRecords;
-import io.roundpack.model.Placement;
 import io.roundpack.model.RuleRelaxation;
 import io.roundpack.packing.hints.RelaxedSolution;
 import io.roundpack.packing.hints.RuleHints;
@@ -49,7 +50,8 @@ public final class RuleProblem implements SearchProblem {
     /** While the relaxation has a gap, its search may still supply a higher bound or a better start. */
     private static final int OPEN_RELAXATION_FACTOR = 4;
 
-    private static final long INITIAL_WORK_PER_ITEM = 30_000;
+    private static final long DRIVER_WORK_PER_ITEM = 30_000;
+    private static final long MAX_DRIVER_WORK = WorkBudget.UNITS_PER_SECOND;
 
     private final Instance instance;
     private final SearchProblem relaxation;
@@ -78,21 +80,16 @@ public final class RuleProblem implements SearchProblem {
     public InitialState createInitialState() {
         InitialState relaxed = relaxation.createInitialState();
         Solution relaxedSolution = relaxed.state().incumbent();
-        Placement placement = PackingRecords.toPlacement(relaxedSolution.content());
         SeededRandom random = new SeededRandom(0);
-        WorkBudget budget = new WorkBudget(INITIAL_WORK_PER_ITEM * instance.getItemCount());
-        RuleSearch search = new RuleSearch(
-                model.get(),
-                selection.get(),
-                GreedyCompletion.completeAssignment(model.get(), origins, random, new WorkBudget(0)),
-                random);
-        search.reduceHosts(placement, relaxedSolution.objective(), budget);
+        HostAssignment current = GreedyCompletion.completeAssignment(model.get(), origins, random, new WorkBudget(0));
+        Solution incumbent =
+                repairBriefly(new RuleSearch(model.get(), selection.get(), current, random), relaxedSolution);
         RuleHints hints = RuleHints.newBuilder()
                 .setRelaxedHints(relaxed.state().hints())
                 .setRelaxedSolution(toRecord(relaxedSolution))
                 .build();
         return new InitialState(
-                new SearchState(search.toSolution(), relaxed.state().lowerBound(), hints.toByteString()),
+                new SearchState(incumbent, relaxed.state().lowerBound(), hints.toByteString()),
                 relaxed.boundCertificate());
     }
 
@@ -109,7 +106,10 @@ public final class RuleProblem implements SearchProblem {
         if (!isSolved && (limits.round() == 1 || !hasRuleGap(state, relaxed))) {
             return relaxation.planRound(relaxed, frontier, limits);
         }
-        int taskCount = Math.max(1, Math.min(MAX_TASK_COUNT, limits.slotCount() / (isSolved ? 1 : 2)));
+        // One task usually suffices for a new placement of the relaxation.
+        int slotCount =
+                isSolved ? limits.slotCount() : Math.min(limits.slotCount() / 2, 1 + hints.getStalledRoundCount());
+        int taskCount = Ints.constrainToRange(slotCount, 1, MAX_TASK_COUNT);
         RoundRequest request = isSolved
                 ? new RoundRequest(1, List.of(), 0, 0)
                 : relaxation.planRound(
@@ -161,13 +161,20 @@ public final class RuleProblem implements SearchProblem {
                 Suppliers.memoize(() -> relaxation.createTask(relaxed, seed)),
                 relaxed.incumbent(),
                 state.incumbent(),
-                () -> new RuleSearch(
-                        model.get(),
-                        selection.get(),
-                        PackingRecords.toPlacement(state.incumbent().content())
-                                .getAssignment()
-                                .orElseThrow(),
-                        new SeededRandom(~seed)));
+                () -> createSearch(state.incumbent(), ~seed));
+    }
+
+    private RuleSearch createSearch(Solution incumbent, long seed) {
+        HostAssignment start =
+                PackingRecords.toPlacement(incumbent.content()).getAssignment().orElseThrow();
+        return new RuleSearch(model.get(), selection.get(), start, new SeededRandom(seed));
+    }
+
+    /** Returns the best solution of {@code search} after as much work as the driver can afford. */
+    private Solution repairBriefly(RuleSearch search, Solution relaxed) {
+        search.reduceHosts(
+                relaxed, new WorkBudget(Math.min(MAX_DRIVER_WORK, DRIVER_WORK_PER_ITEM * instance.getItemCount())));
+        return search.toSolution();
     }
 
     @Override
@@ -192,12 +199,14 @@ public final class RuleProblem implements SearchProblem {
         SearchState relaxed = toRelaxedState(state, hints);
         SearchState merged = relaxation.mergeStandaloneOutputs(relaxed, outputs);
         RuleHints.Builder next = hints.toBuilder().setRelaxedHints(merged.hints());
+        Solution incumbent = state.incumbent();
         if (merged.incumbent().objective() < relaxed.incumbent().objective()) {
             // Without an objective, the round counts as a change.
             next.setRelaxedSolution(toRecord(merged.incumbent())).clearObjective();
+            // No task has seen the joined placement, and this round may be the last.
+            incumbent = repairBriefly(createSearch(incumbent, 0), merged.incumbent());
         }
-        return new SearchState(
-                state.incumbent(), state.lowerBound(), next.build().toByteString());
+        return new SearchState(incumbent, state.lowerBound(), next.build().toByteString());
     }
 
     @Override

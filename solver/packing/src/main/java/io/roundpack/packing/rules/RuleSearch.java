@@ -53,12 +53,12 @@ final class RuleSearch {
     }
 
     /**
-     * Searches until the objective is at most {@code target}. The first attempt aims at that, and later ones at an objective that is
-     * nearer to the best after each failure.
-     *
-     * @param relaxed a placement of the relaxation, whose objective is {@code target}
+     * Searches until the objective is at most that of {@code relaxedSolution}. The first attempt aims at that, and later ones at an
+     * objective that is nearer to the best after each failure.
      */
-    void reduceHosts(Placement relaxed, int target, WorkBudget budget) {
+    void reduceHosts(Solution relaxedSolution, WorkBudget budget) {
+        Placement relaxed = PackingRecords.toPlacement(relaxedSolution.content());
+        int target = relaxedSolution.objective();
         double attemptWork = Math.max(MIN_ATTEMPT_WORK, FIRST_ATTEMPT_WORK_PER_ITEM * model.itemCount);
         if (objective - target > model.instance.getHostSupply().getCost(HostSupply.UNLIMITED_TYPE)) {
             completePlacement(relaxed, budget.createSlice((long) attemptWork));

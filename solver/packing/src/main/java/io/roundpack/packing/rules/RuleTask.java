@@ -1,7 +1,6 @@
 package io.roundpack.packing.rules;
 
 import com.google.protobuf.ByteString;
-import io.roundpack.model.PackingRecords;
 import io.roundpack.packing.hints.RuleSummary;
 import io.roundpack.search.BoundTree;
 import io.roundpack.search.BoundTreeResult;
@@ -76,7 +75,7 @@ final class RuleTask implements SearchTask {
         if (search == null) {
             search = searchFactory.get();
         }
-        search.reduceHosts(PackingRecords.toPlacement(relaxedSolution.content()), relaxedSolution.objective(), budget);
+        search.reduceHosts(relaxedSolution, budget);
     }
 
     private int getObjective() {
