@@ -25,3 +25,9 @@ These were decided by argument, and only the chosen ones were built.
 
 - The audit of `unplanned.csv` on random witnesses found that the cache of hosts without room for a stopped VM was keyed by its groups, but not by its spread groups. One
   member without a target then denied a target to VMs of no group.
+- The certificates refer to a relaxation that the solver and the verifier first derived with the same code, so one defect would have proved a false bound in both. The
+  verifier and `check_run.py` now take it as a witness. A test forges random relaxations, and enumerates each one that the audit accepts.
+- An enumeration of 750 random clusters of up to 6 VMs and 5 hosts, solved through the command, found no unsafe plan, false bound or false refusal. The first search
+  missed the optimum of one of them, and 8% of its plans had more moves than the minimum.
+- With stopped VMs on 25 hosts, the restarts changed no exit status in six pairs of runs: four had room and ended with 0, and two lacked storage even without restarts. So the
+  search still ignores that storage.

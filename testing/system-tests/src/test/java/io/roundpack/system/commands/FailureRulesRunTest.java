@@ -2,6 +2,7 @@ package io.roundpack.system.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.roundpack.system.harness.ExpectedFailure;
 import io.roundpack.system.harness.RoundpackProcess;
 import io.roundpack.system.harness.RunOutput;
 import io.roundpack.system.harness.TestCluster;
@@ -74,6 +75,17 @@ class FailureRulesRunTest extends CommandTestBase {
                 .doesNotContain("db1");
         harness.runCommand("verify", output, "--full");
         harness.startStandaloneChecker(output).expectExit(0);
+    }
+
+    @Test
+    @ExpectedFailure("but was: 9")
+    void restartsLeaveAStoppedVmItsStorage() throws IOException {
+        List<String> solve = writeInput(
+                "name,disk,current_host,state/a,40,h1,running/b,40,h2,running/old,30,h2,stopped",
+                "name,disk/h1,100/h2,100/h3,100");
+
+        harness.startCommand(solve, "--tolerate-failures=1", "--workers=1", "--output", output)
+                .expectExit(0);
     }
 
     /** The hosts have two sizes in four racks, and every third VM is in a spread group of two. */
