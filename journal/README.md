@@ -114,6 +114,7 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [Master recovery](master-recovery.md)
 - [Restarting without the third master](master-exclusion.md)
 - [Five masters](five-masters.md)
+- [Identities](identities.md)
 - [Cluster clock](cluster-clock.md)
 - [A suspension ends no run](suspension-and-deadlines.md)
 - [Backup, restore and the identity of a data directory](backup-and-restore.md)

@@ -5,7 +5,7 @@ import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
-import io.roundpack.rpc.Credentials;
+import io.roundpack.rpc.CertificateAuthority;
 import io.roundpack.store.AtomicFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -38,7 +38,7 @@ public final class StateHome {
     }
 
     public static void createMissingCredentials() throws IOException {
-        Credentials.generateMissingFiles(getCredentialsDirectory());
+        var unused = new CertificateAuthority(getCredentialsDirectory()).createIfMissing();
     }
 
     /** Returns the directory of the cluster that {@code cluster start} runs. */

@@ -38,6 +38,7 @@ public final class Logging {
         rootLogger.addAppender(appender);
         rootLogger.setLevel(Level.WARN);
         context.getLogger("io.roundpack").setLevel(Level.toLevel(System.getenv("ROUNDPACK_LOG_LEVEL"), Level.INFO));
+        context.getLogger("io.roundpack.audit").setLevel(Level.INFO);
         // These log a stack trace for every heartbeat to a master that is down.
         context.getLogger("org.apache.ratis.server.leader").setLevel(Level.ERROR);
         context.getLogger("org.apache.ratis.server.impl.LeaderElection").setLevel(Level.ERROR);

@@ -70,6 +70,35 @@ class RpcTest {
     }
 
     @Test
+    void serverNeedsAnUnrevokedCertificateOfTheExpectedRole() throws IOException {
+        Credentials credentials = Credentials.generateFiles(directory.resolve("authority"));
+        CertificateAuthority authority = new CertificateAuthority(directory.resolve("authority"));
+        for (Role role : List.of(Role.MASTER, Role.WORKER, Role.CLIENT, Role.ADMIN)) {
+            Path serverDirectory = directory.resolve(role.formatName());
+            Caller holder = authority.issueIdentity(serverDirectory, "server", role, "team");
+            HostAndPort address = startEchoServer(Credentials.readFiles(serverDirectory));
+
+            for (Role expectedRole : List.of(Role.MASTER, Role.WORKER)) {
+                assertThat(callEcho(Rpc.openChannel(address, credentials, expectedRole), 1))
+                        .as("%s as %s", role, expectedRole)
+                        .isEqualTo(role == expectedRole ? Status.Code.OK : Status.Code.UNAVAILABLE);
+            }
+            assertThat(authority.revokeCertificate(holder.serial())).isEqualTo(holder);
+            assertThat(callEcho(
+                            Rpc.openChannel(address, Credentials.readFiles(directory.resolve("authority")), role), 1))
+                    .isEqualTo(Status.Code.UNAVAILABLE);
+        }
+    }
+
+    @Test
+    void tokenOfAnEarlierReleaseIsRefusedUntilAnAuthorityIsCreatedBesideIt() throws IOException {
+        Files.writeString(directory.resolve("token"), "0".repeat(64));
+
+        assertThatThrownBy(() -> Credentials.readFiles(directory)).hasMessageContaining("roundpack credentials");
+        assertThat(Credentials.generateFiles(directory).getHolder().role()).isEqualTo(Role.AUTHORITY);
+    }
+
+    @Test
     void loopbackCallsRequireTheToken() throws IOException {
         Credentials credentials = Credentials.createEphemeral();
         HostAndPort address = startEchoServer(credentials);
@@ -112,26 +141,26 @@ class RpcTest {
     @Test
     void credentialsAreOwnerOnlyAndNeverOverwritten() throws IOException {
         Path credentialsDirectory = directory.resolve("credentials");
-        String token = Credentials.generateFiles(credentialsDirectory).getToken();
+        Caller holder = Credentials.generateFiles(credentialsDirectory).getHolder();
 
         try (Stream<Path> paths = Files.walk(credentialsDirectory)) {
             assertThat(paths)
-                    .hasSize(4)
+                    .hasSize(6)
                     .allSatisfy(path -> assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
                             .endsWith("------"));
         }
         assertThatThrownBy(() -> Credentials.generateFiles(credentialsDirectory))
                 .hasMessageContaining("already holds");
-        assertThat(Credentials.readFiles(credentialsDirectory).getToken()).isEqualTo(token);
+        assertThat(Credentials.readFiles(credentialsDirectory).getHolder()).isEqualTo(holder);
     }
 
     @Test
-    void aTruncatedOrWorldReadableTokenIsRefused() throws IOException {
+    void aTruncatedOrWorldReadableKeyIsRefused() throws IOException {
         Credentials.generateFiles(directory);
-        Path tokenFile = Files.writeString(directory.resolve("token"), "");
-        assertThatThrownBy(() -> Credentials.readFiles(directory)).hasMessageContaining("has 0 characters");
+        Path identityFile = Files.writeString(directory.resolve("identity.pem"), "");
+        assertThatThrownBy(() -> Credentials.readFiles(directory)).hasMessageContaining("no complete private key");
 
-        Files.setPosixFilePermissions(tokenFile, PosixFilePermissions.fromString("rw-r--r--"));
+        Files.setPosixFilePermissions(identityFile, PosixFilePermissions.fromString("rw-r--r--"));
         assertThatThrownBy(() -> Credentials.readFiles(directory)).hasMessageContaining("chmod 600");
     }
 
@@ -140,30 +169,32 @@ class RpcTest {
         ExecutorService executor = Executors.newCachedThreadPool();
         Callable<Optional<String>> generation = () -> {
             try {
-                return Optional.of(Credentials.generateFiles(directory).getToken());
+                return Optional.of(
+                        Credentials.generateFiles(directory).getHolder().serial());
             } catch (IOException e) {
                 assertThat(e).hasMessageContaining("already holds");
                 return Optional.empty();
             }
         };
-        List<String> tokens = new ArrayList<>();
+        List<String> serials = new ArrayList<>();
 
         for (Future<Optional<String>> future : executor.invokeAll(Collections.nCopies(8, generation))) {
-            future.get().ifPresent(tokens::add);
+            future.get().ifPresent(serials::add);
         }
         executor.shutdown();
 
-        assertThat(tokens).containsExactly(Credentials.readFiles(directory).getToken());
+        assertThat(serials)
+                .containsExactly(Credentials.readFiles(directory).getHolder().serial());
     }
 
     @Test
     void aCertificateThatOthersCanReplaceIsRefused() throws IOException {
         Credentials.generateFiles(directory);
-        Path certificateFile = directory.resolve("certificate.pem");
+        Path certificateFile = directory.resolve("authority.pem");
         for (String permissions : List.of("rw-rw-r--", "rw-r--rw-")) {
             Files.setPosixFilePermissions(certificateFile, PosixFilePermissions.fromString(permissions));
             assertThatThrownBy(() -> Credentials.readFiles(directory))
-                    .hasMessageContainingAll("certificate.pem", "chmod go-w");
+                    .hasMessageContainingAll("authority.pem", "chmod go-w");
         }
 
         Files.setPosixFilePermissions(certificateFile, PosixFilePermissions.fromString("rw-r--r--"));
@@ -173,7 +204,7 @@ class RpcTest {
         // A container's volume of secrets has the sticky bit.
         for (int mode : List.of(01777, 0755)) {
             Files.setAttribute(directory, "unix:mode", mode);
-            assertThat(Credentials.readFiles(directory).getTlsIdentity()).isPresent();
+            assertThat(Credentials.readFiles(directory).getTlsSource()).isPresent();
         }
     }
 
@@ -181,11 +212,11 @@ class RpcTest {
     void aCertificateOfAnotherUserIsRefused() throws IOException {
         assumeTrue(Files.getAttribute(directory, "unix:uid").equals(0), "Only root can change a file's owner.");
         Credentials.generateFiles(directory);
-        Files.setAttribute(directory.resolve("certificate.pem"), "unix:uid", 12_345);
-        assertThatThrownBy(() -> Credentials.readFiles(directory)).hasMessageContaining("the owner of the token");
+        Files.setAttribute(directory.resolve("authority.pem"), "unix:uid", 12_345);
+        assertThatThrownBy(() -> Credentials.readFiles(directory)).hasMessageContaining("the owner of identity.pem");
 
-        Files.setAttribute(directory.resolve("token"), "unix:uid", 12_345);
-        assertThat(Credentials.readFiles(directory).getTlsIdentity()).isPresent();
+        Files.setAttribute(directory.resolve("identity.pem"), "unix:uid", 12_345);
+        assertThat(Credentials.readFiles(directory).getTlsSource()).isPresent();
     }
 
     @Test

@@ -12,7 +12,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "credentials",
-        description = "Generate a cluster's token and TLS key. Existing credentials are never overwritten.",
+        description = "Create a cluster's certificate authority. Existing credentials are never overwritten.",
+        subcommands = {CredentialsIssueCommand.class, CredentialsListCommand.class, CredentialsRevokeCommand.class},
         footer = "  roundpack credentials /etc/roundpack/credentials")
 public final class CredentialsCommand implements Callable<Integer> {
     @Parameters(paramLabel = "DIR", arity = "0..1", description = StateHome.CREDENTIALS_DESCRIPTION)
@@ -22,7 +23,8 @@ public final class CredentialsCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         Credentials.generateFiles(directory);
         Console.printLine(
-                "Created " + directory + ". Copy it, with its permissions, to every master, worker and client.");
+                "Created " + directory
+                        + ". Keep it private, and give each master, worker and client its own credentials with roundpack credentials issue.");
         return ExitCode.OK;
     }
 }

@@ -9,6 +9,7 @@ import io.roundpack.batch.cluster.worker.WorkerOptions.PeerAddress;
 import io.roundpack.cli.ClusterOptions;
 import io.roundpack.model.BadInputException;
 import io.roundpack.rpc.Credentials;
+import io.roundpack.rpc.Role;
 import io.roundpack.runtime.IdleWarmUp;
 import io.roundpack.runtime.WorkerHeap;
 import io.roundpack.runtime.WorkerTaskFunction;
@@ -94,6 +95,7 @@ public final class WorkerCommand implements Callable<Integer> {
         NodeLifecycle lifecycle = new NodeLifecycle();
         metrics.startEndpoint();
         Credentials credentials = Credentials.readFiles(cluster.credentialsDirectory());
+        credentials.checkRole(Role.WORKER);
         try (Worker worker = Worker.start(options, credentials, IdleWarmUp.start(function), Worker::haltProcess);
                 MasterDiscovery unused = new MasterDiscovery(worker, options.masters(), credentials)) {
             lifecycle.awaitStopRequest();

@@ -45,6 +45,7 @@ final class LeaderConnection implements AutoCloseable {
             Status.Code.FAILED_PRECONDITION,
             Status.Code.RESOURCE_EXHAUSTED,
             Status.Code.UNAUTHENTICATED,
+            Status.Code.PERMISSION_DENIED,
             Status.Code.UNIMPLEMENTED);
 
     final LeaderMonitor monitor;

@@ -28,7 +28,6 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +54,7 @@ final class LeaderMonitor {
     private static final Cache<Key, List<HostAndPort>> LAST_MASTERS =
             CacheBuilder.newBuilder().maximumSize(64).build();
 
-    private record Key(List<HostAndPort> masters, String token, Optional<?> tlsIdentity) {}
+    private record Key(List<HostAndPort> masters, String credentialsKey) {}
 
     /** @param calls is cancelled when another master takes over */
     record Leader(HostAndPort address, long term, ManagedChannel channel, Context.CancellableContext calls) {}
@@ -99,7 +98,7 @@ final class LeaderMonitor {
     static LeaderMonitor acquireMonitor(List<HostAndPort> masters, Credentials credentials) {
         synchronized (MONITORS) {
             LeaderMonitor monitor = MONITORS.computeIfAbsent(
-                    new Key(List.copyOf(masters), credentials.getToken(), credentials.getTlsIdentity()),
+                    new Key(List.copyOf(masters), credentials.getSharingKey()),
                     key -> new LeaderMonitor(key, credentials));
             if (monitor.userCount++ == 0) {
                 var unused = monitor.timer.scheduleWithFixedDelay(monitor::probeMasters, 0, TICK_MILLIS, MILLISECONDS);

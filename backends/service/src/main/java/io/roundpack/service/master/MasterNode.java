@@ -9,11 +9,15 @@ import io.grpc.Server;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.roundpack.batch.cluster.master.BatchMaster;
 import io.roundpack.batch.cluster.master.BatchMetrics;
+import io.roundpack.batch.cluster.protocol.BlobTransferGrpc;
+import io.roundpack.batch.cluster.protocol.WorkerSessionsGrpc;
 import io.roundpack.batch.cluster.scheduler.SchedulerOptions;
 import io.roundpack.engine.SearchTaskFunction;
+import io.roundpack.rpc.AccessRules;
 import io.roundpack.rpc.Credentials;
 import io.roundpack.rpc.DaemonThreads;
 import io.roundpack.rpc.InboundBudget;
+import io.roundpack.rpc.Role;
 import io.roundpack.rpc.Rpc;
 import io.roundpack.service.proto.RunServiceGrpc;
 import io.roundpack.store.CrashPoints;
@@ -21,6 +25,9 @@ import io.roundpack.store.replicated.MasterList;
 import io.roundpack.store.replicated.Replica;
 import io.roundpack.store.replicated.ReplicaOptions;
 import io.roundpack.store.replicated.RunCatalog;
+import io.roundpack.store.replicated.proto.BackupGrpc;
+import io.roundpack.store.replicated.proto.MemberAdminGrpc;
+import io.roundpack.store.replicated.proto.ReplicationGrpc;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -36,6 +43,19 @@ public final class MasterNode implements Closeable {
     private static final int DRIVER_THREAD_COUNT = 128;
 
     private static final long ANNOUNCEMENT_INTERVAL_MILLIS = 200;
+
+    /** docs/security.md has the same table. */
+    private static final AccessRules ACCESS_RULES = AccessRules.AUTHORITY_ONLY
+            .allowCalls(RunServiceGrpc.SERVICE_NAME, Role.CLIENT)
+            .allowCalls(RunServiceGrpc.getGetMasterStatusMethod().getFullMethodName(), Role.MASTER, Role.WORKER)
+            .allowCalls(WorkerSessionsGrpc.SERVICE_NAME, Role.WORKER)
+            .allowCalls(BlobTransferGrpc.SERVICE_NAME, Role.WORKER)
+            .allowCalls(ReplicationGrpc.SERVICE_NAME, Role.MASTER)
+            .allowCalls(BackupGrpc.SERVICE_NAME, Role.ADMIN)
+            .allowCalls(MemberAdminGrpc.SERVICE_NAME, Role.ADMIN);
+
+    private static final Set<String> AUDITED_SERVICE_NAMES =
+            Set.of(RunServiceGrpc.SERVICE_NAME, BackupGrpc.SERVICE_NAME, MemberAdminGrpc.SERVICE_NAME);
 
     private final Closer resources;
 
@@ -62,6 +82,7 @@ public final class MasterNode implements Closeable {
             MeterRegistry registry,
             CrashPoints crashPoints)
             throws IOException {
+        credentials.checkRole(Role.MASTER);
         Closer resources = Closer.create();
         try {
             Replica replica = resources.register(Replica.open(options.replica(), credentials));
@@ -108,8 +129,10 @@ public final class MasterNode implements Closeable {
                             RunServiceGrpc.getSubmitRunMethod().getFullMethodName(),
                             RunServiceGrpc.getRunJobMethod().getFullMethodName()),
                     options.runs().getMaxInboundBytes());
-            Server server =
-                    Rpc.startServer(options.bindAddress(), credentials, services, inboundBudget::configureServer);
+            Server server = Rpc.startServer(options.bindAddress(), credentials, services, ACCESS_RULES, builder -> {
+                inboundBudget.configureServer(builder);
+                builder.intercept(new AuditInterceptor(AUDITED_SERVICE_NAMES));
+            });
             resources.register(replica::fetchPacksOfLog);
             resources.register(server::shutdownNow);
             resources.register(supervisor);

@@ -2,10 +2,13 @@ package io.roundpack.service.master;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import io.grpc.Status;
 import io.roundpack.engine.CommittedRun;
 import io.roundpack.engine.RunStop;
 import io.roundpack.engine.SearchTaskFunction;
 import io.roundpack.records.ledger.Manifest;
+import io.roundpack.rpc.Caller;
+import io.roundpack.rpc.Role;
 import io.roundpack.service.proto.BlobList;
 import io.roundpack.service.proto.ListRunsRequest;
 import io.roundpack.service.proto.ReadBlobsRequest;
@@ -54,6 +57,28 @@ final class RunQueries {
         return RunDefinition.parseFrom(store.readBlob(run.attachmentIds().get(0)));
     }
 
+    /** Fails the calling RPC if the run exists and belongs to a team that {@code caller} may not reach. */
+    void checkAccess(String runId, Caller caller) throws IOException {
+        if (caller.role().includes(Role.ADMIN)) {
+            return;
+        }
+        // A run's team never changes, so only its absence needs a linearizable read.
+        Optional<RunInfo> run = catalog.peekRun(runId);
+        if (run.isEmpty()) {
+            run = catalog.findRun(runId);
+        }
+        if (run.isPresent() && !caller.canAccessTeam(getTeam(run.get()))) {
+            throw Status.PERMISSION_DENIED
+                    .withDescription("Run " + runId + " does not belong to the team " + caller.team() + ".")
+                    .asRuntimeException();
+        }
+    }
+
+    private static String getTeam(RunInfo run) throws IOException {
+        String team = RunMetadata.parseFrom(run.metadata()).getTeam();
+        return team.isEmpty() ? Caller.DEFAULT_TEAM : team;
+    }
+
     RunDefinition getDefinition(String runId) throws IOException {
         return readDefinition(supervisor.getRun(runId), catalog.openStore(runId));
     }
@@ -70,13 +95,15 @@ final class RunQueries {
         return describeRun(supervisor.getRun(runId), catalog.openStore(runId));
     }
 
-    RunList listRuns(ListRunsRequest request) throws IOException {
+    RunList listRuns(ListRunsRequest request, Caller caller) throws IOException {
         RunCatalog.RunPage page = catalog.listRuns(
                 request.getPageToken(), request.getPageSize() > 0 ? request.getPageSize() : Integer.MAX_VALUE);
         RunList.Builder list = RunList.newBuilder().setNextPageToken(page.nextPageToken());
         for (RunInfo run : page.runs()) {
             try {
-                list.addRuns(describeRun(run, catalog.openStore(run.runId())));
+                if (caller.canAccessTeam(getTeam(run))) {
+                    list.addRuns(describeRun(run, catalog.openStore(run.runId())));
+                }
             } catch (WriteRejectedException e) {
                 // The run has been deleted since. Under retention, a repeated call would meet the next such run.
             }

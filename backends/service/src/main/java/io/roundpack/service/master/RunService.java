@@ -12,6 +12,7 @@ import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.roundpack.engine.CodeVersionException;
+import io.roundpack.rpc.Caller;
 import io.roundpack.rpc.DaemonThreads;
 import io.roundpack.rpc.Rpc;
 import io.roundpack.service.proto.BlobList;
@@ -134,33 +135,47 @@ final class RunService extends RunServiceGrpc.RunServiceImplBase implements Rpc.
 
     @Override
     public void submitRun(SubmitRunRequest request, StreamObserver<Empty> response) {
+        String team = Caller.getCurrent().team();
         Deadline deadline =
                 statusReporter.clock().resolveDeadline(request.getRemainingMillis(), request.getLatestDeadline());
         serveCall(
                 submissionBudget,
                 request,
                 response,
-                () -> writeAsLeader(() -> supervisor.submitRun(request, deadline)));
+                () -> writeAsLeader(() -> supervisor.submitRun(request, team, deadline)));
     }
 
     @Override
     public void resumeRun(ResumeRunRequest request, StreamObserver<Empty> response) {
         Deadline deadline =
                 statusReporter.clock().resolveDeadline(request.getRemainingMillis(), request.getLatestDeadline());
-        serveCall(writeBudget, request, response, () -> writeAsLeader(() -> supervisor.resumeRun(request, deadline)));
+        Action accessCheck = createAccessCheck(request.getRunId());
+        serveCall(
+                writeBudget,
+                request,
+                response,
+                () -> writeAsLeader(() -> {
+                    accessCheck.run();
+                    supervisor.resumeRun(request, deadline);
+                }));
     }
 
     @Override
     public void cancelRun(CancelRunRequest request, StreamObserver<RunStatus> response) {
         String runId = request.getRunId();
+        Action accessCheck = createAccessCheck(runId);
         // Round 0 gives even a run that is cancelled at once a result.
         serveCall(
                 writeBudget,
                 request,
                 response,
-                () -> writeAsLeader(() -> supervisor.getDrivers().requestInitialRound(runId))
+                () -> writeAsLeader(() -> {
+                            accessCheck.run();
+                            supervisor.getDrivers().requestInitialRound(runId);
+                        })
                         .thenCompose(unused -> watchRound(runId, 0, CANCEL_TIMEOUT_MILLIS, 0))
                         .thenCompose(unused -> callAsLeader(writeThreads, () -> {
+                            accessCheck.run();
                             supervisor.cancelRun(request);
                             return queries.getStatus(runId);
                         })));
@@ -174,14 +189,21 @@ final class RunService extends RunServiceGrpc.RunServiceImplBase implements Rpc.
                 response,
                 () -> callAsLeader(
                         writeThreads,
-                        () -> DeleteRunResponse.newBuilder()
-                                .setKept(!supervisor.deleteRun(request))
-                                .build()));
+                        restrictToTeam(
+                                request.getRunId(),
+                                () -> DeleteRunResponse.newBuilder()
+                                        .setKept(!supervisor.deleteRun(request))
+                                        .build())));
     }
 
     @Override
     public void listRuns(ListRunsRequest request, StreamObserver<RunList> response) {
-        serveCall(readBudget, request, response, () -> callAsLeader(readThreads, () -> queries.listRuns(request)));
+        Caller caller = Caller.getCurrent();
+        serveCall(
+                readBudget,
+                request,
+                response,
+                () -> callAsLeader(readThreads, () -> queries.listRuns(request, caller)));
     }
 
     @Override
@@ -190,7 +212,8 @@ final class RunService extends RunServiceGrpc.RunServiceImplBase implements Rpc.
                 readBudget,
                 request,
                 response,
-                () -> callAsLeader(readThreads, () -> queries.getStatus(request.getRunId())));
+                () -> callAsLeader(
+                        readThreads, restrictToTeam(request.getRunId(), () -> queries.getStatus(request.getRunId()))));
     }
 
     @Override
@@ -230,6 +253,20 @@ final class RunService extends RunServiceGrpc.RunServiceImplBase implements Rpc.
                         .thenCompose(job -> job));
     }
 
+    /** Returns an action that fails unless the caller of this thread's RPC may reach the run. Any thread may run it. */
+    private Action createAccessCheck(String runId) {
+        Caller caller = Caller.getCurrent();
+        return () -> queries.checkAccess(runId, caller);
+    }
+
+    private <T> Callable<T> restrictToTeam(String runId, Callable<T> handler) {
+        Action accessCheck = createAccessCheck(runId);
+        return () -> {
+            accessCheck.run();
+            return handler.call();
+        };
+    }
+
     private static <T> void serveCall(
             CallBudget budget, MessageLite request, StreamObserver<T> response, Supplier<CompletableFuture<T>> call) {
         sendResponse(response, budget.startCall(request, call));
@@ -245,12 +282,13 @@ final class RunService extends RunServiceGrpc.RunServiceImplBase implements Rpc.
         Context call = Context.current();
         CompletableFuture<T> result = new CompletableFuture<>();
         sendResponse(response, result);
+        Callable<T> restrictedHandler = restrictToTeam(runId, handler);
         Callable<Boolean> read = () -> {
             int byteCount = Math.min(
                     maxReadBytes, queries.findDefinitionBytes(runId).orElse(maxReadBytes / UNSIZED_READ_COUNT));
             readPermits.acquire(byteCount);
             try {
-                return call.isCancelled() ? result.cancel(false) : result.complete(handler.call());
+                return call.isCancelled() ? result.cancel(false) : result.complete(restrictedHandler.call());
             } finally {
                 readPermits.release(byteCount);
             }

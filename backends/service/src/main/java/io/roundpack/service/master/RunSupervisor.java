@@ -127,7 +127,7 @@ final class RunSupervisor implements LeadershipListener, Closeable {
         return run.get();
     }
 
-    void submitRun(SubmitRunRequest request, Deadline deadline) throws IOException {
+    void submitRun(SubmitRunRequest request, String team, Deadline deadline) throws IOException {
         RunDefinition definition = request.getDefinition();
         String clientVersion = request.getClientCodeVersion().isEmpty()
                 ? definition.getSpec().getCodeVersion()
@@ -158,7 +158,7 @@ final class RunSupervisor implements LeadershipListener, Closeable {
             }
             RunInfo run = catalog.createRun(
                     definition.getRunId(),
-                    createMetadata(request).toByteString(),
+                    createMetadata(request).toBuilder().setTeam(team).build().toByteString(),
                     List.of(Blob.of(definition.toByteString())),
                     getRemainingTime(deadline));
             getDrivers().addRun(run, /* suspected= */ false);

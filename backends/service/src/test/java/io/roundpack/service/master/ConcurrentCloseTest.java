@@ -75,6 +75,7 @@ class ConcurrentCloseTest {
                 SubmitRunRequest.newBuilder()
                         .setDefinition(MasterFixture.createDefinition("run"))
                         .build(),
+                "default",
                 Deadline.after(1, TimeUnit.HOURS));
         assertThat(closeStarted.await(1, TimeUnit.MINUTES)).isTrue();
         FutureTask<RunInfo> call = new FutureTask<>(() -> {

@@ -14,6 +14,7 @@ import io.roundpack.batch.cluster.protocol.BlobChunk;
 import io.roundpack.batch.cluster.protocol.BlobSource;
 import io.roundpack.batch.cluster.protocol.BlobTransferGrpc;
 import io.roundpack.rpc.Credentials;
+import io.roundpack.rpc.Role;
 import io.roundpack.rpc.Rpc;
 import io.roundpack.store.Blob;
 import io.roundpack.store.BlobId;
@@ -52,7 +53,8 @@ final class BlobFetcher implements AutoCloseable {
                 .maximumSize(MAX_PEER_CHANNEL_COUNT)
                 .removalListener((RemovalNotification<String, ManagedChannel> removal) ->
                         Objects.requireNonNull(removal.getValue()).shutdown())
-                .build(CacheLoader.from(address -> Rpc.openChannel(HostAndPort.fromString(address), credentials)));
+                .build(CacheLoader.from(
+                        address -> Rpc.openChannel(HostAndPort.fromString(address), credentials, Role.WORKER)));
     }
 
     /** Passes the chunks to {@code download} and returns the verified content, or null if every source failed. */

@@ -4,9 +4,12 @@ import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.grpc.Server;
 import io.roundpack.batch.TaskFunction;
+import io.roundpack.batch.cluster.protocol.BlobTransferGrpc;
 import io.roundpack.batch.cluster.protocol.Protocol;
 import io.roundpack.batch.cluster.protocol.Registration;
+import io.roundpack.rpc.AccessRules;
 import io.roundpack.rpc.Credentials;
+import io.roundpack.rpc.Role;
 import io.roundpack.rpc.Rpc;
 import java.io.IOException;
 import java.util.Collection;
@@ -70,7 +73,12 @@ public final class Worker implements AutoCloseable {
         Server peerServer = null;
         if (options.peerAddress().isPresent()) {
             WorkerOptions.PeerAddress peerAddress = options.peerAddress().get();
-            peerServer = Rpc.startServer(peerAddress.bindAddress(), credentials, List.of(cache));
+            peerServer = Rpc.startServer(
+                    peerAddress.bindAddress(),
+                    credentials,
+                    List.of(cache),
+                    AccessRules.AUTHORITY_ONLY.allowCalls(BlobTransferGrpc.SERVICE_NAME, Role.WORKER),
+                    builder -> {});
             registration.setPeerAddress(HostAndPort.fromParts(peerAddress.advertisedHost(), peerServer.getPort())
                     .toString());
         }
