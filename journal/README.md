@@ -53,6 +53,7 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [A faster pool tree, and one that fills a cluster](pool-tree-speed.md)
 - [Rounds of a pool tree, planned from its estimates](pool-tree-rounds.md)
 - [The search and the bound for host types](host-types.md)
+- [Minimizing the cost](cost.md)
 
 ## The solver's strategy
 
