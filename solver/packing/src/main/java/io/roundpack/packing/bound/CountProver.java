@@ -58,7 +58,7 @@ public final class CountProver extends PriceProver {
         SubtreeRepair.Goal goal = prepareRepair(prices, lp, target, budget);
         CountRepair repair = new CountRepair(prices, random, pass);
         hasCatalogue = repair.hasCatalogue();
-        boolean isFinished = repair.repairPrices(goal.threshold(), goal.maxDiscount(), pass, lp::addColumn);
+        boolean isFinished = repair.repairPrices(goal.threshold(), goal.maxDiscount(), pass, lp::addViolatedPattern);
         int provenBound = prices.computeBound(goal.threshold());
         if (!isFinished) {
             // The frontier has no limit on the depth of its paths, so it must not get a tree that is known to be too

@@ -21,6 +21,7 @@ public abstract sealed class PriceProver permits CountProver, HostTypeProver {
     final PackingNode root;
     final SeededRandom random;
     int bound;
+    private int lastTarget;
 
     PriceProver(PackingNode root, int lowerBound, SeededRandom random) {
         this.root = root;
@@ -39,12 +40,18 @@ public abstract sealed class PriceProver permits CountProver, HostTypeProver {
         return bound;
     }
 
+    /** Returns whether the last attempt proved less than its prices promised. */
+    public final boolean hasLostSlack() {
+        return bound < lastTarget;
+    }
+
     /**
      * Aims at the rounded-up objective of {@code lp}, at most {@code maxBound}, and adds the patterns that its prices
      * violate to it. Returns false if {@code budget} ran out in a tree.
      */
     public final boolean attemptProof(ColumnGeneration lp, int maxBound, WorkBudget budget) {
         int target = Math.min(maxBound, estimateBound(lp));
+        lastTarget = target;
         if (target <= bound) {
             return true;
         }

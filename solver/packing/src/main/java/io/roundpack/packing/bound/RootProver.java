@@ -99,7 +99,7 @@ public final class RootProver {
                 new Goal(getBound() + 1, Math.min(promisedBound, prices.computeBound(HOST_DUAL_VALUE)), goal.maxWork());
         if (remaining.minBound() <= remaining.maxBound()) {
             new CertificateTuner(prices, shares, random)
-                    .tuneCertificate(remaining, budget, violatedPatterns.andThen(lp::addColumn))
+                    .tuneCertificate(remaining, budget, violatedPatterns.andThen(lp::addViolatedPattern))
                     .filter(proposal -> proposal.certificate().getBound() > getBound())
                     .ifPresent(proposal -> best = proposal);
         }

@@ -6,6 +6,9 @@ import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class ColumnGeneration {
     private static final int MAX_COLUMNS_PER_TYPE = 12;
     private static final int KEPT_COLUMNS_PER_TYPE = 8;
+    private static final int MAX_VIOLATED_PATTERNS_PER_TYPE = 2;
     private static final double MIN_COLUMN_DUAL_VALUE = 0.99;
     private static final int CENTER_UPDATE_COUNT = 12;
     private static final int MAX_MOVE_COUNT = 10;
@@ -31,6 +35,7 @@ public final class ColumnGeneration {
     private final PackingNode node;
     private final SeededRandom random;
     private final MasterColumns columns = new MasterColumns();
+    private final Set<Pattern> violatedPatterns = new LinkedHashSet<>();
     private final double[] prices;
     private final double[] thresholds;
 
@@ -62,6 +67,19 @@ public final class ColumnGeneration {
     /** Adds a feasible pattern and returns whether it is new. */
     public boolean addColumn(Pattern pattern) {
         return columns.add(pattern, 0);
+    }
+
+    /** Adds a feasible pattern that exact pricing found. Walks would hardly find it again, so the master never drops it. */
+    public void addViolatedPattern(Pattern pattern) {
+        addColumn(pattern);
+        if (violatedPatterns.size() < MAX_VIOLATED_PATTERNS_PER_TYPE * rowCount) {
+            violatedPatterns.add(pattern);
+        }
+    }
+
+    /** Returns the patterns of {@link #addViolatedPattern}, oldest first. */
+    public List<Pattern> getViolatedPatterns() {
+        return List.copyOf(violatedPatterns);
     }
 
     /**
@@ -165,6 +183,7 @@ public final class ColumnGeneration {
         if (columns.size() > MAX_COLUMNS_PER_TYPE * rowCount) {
             budget.charge((long) COLUMN_COPY_WORK * columns.size());
             columns.replaceColumns(columns.selectBest(prices, thresholds, KEPT_COLUMNS_PER_TYPE * rowCount));
+            violatedPatterns.forEach(this::addColumn);
         }
     }
 

@@ -5,6 +5,7 @@ import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -46,6 +47,13 @@ public final class WarmStart {
     /** Returns a snapshot with the same prices and thresholds. */
     public WarmStart withColumns(List<Column> newColumns) {
         return new WarmStart(newColumns, prices, thresholds);
+    }
+
+    /** Returns a snapshot that also has {@code patterns}, as columns of value 0. */
+    public WarmStart addPatterns(Collection<Pattern> patterns) {
+        List<Column> extended = new ArrayList<>(columns);
+        patterns.forEach(pattern -> extended.add(new Column(pattern, 0)));
+        return withColumns(extended);
     }
 
     public double[] copyThresholds() {

@@ -1,5 +1,6 @@
 package io.roundpack.packing.tasks;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Doubles;
 import io.roundpack.packing.bound.PriceProver;
 import io.roundpack.packing.bound.Proposal;
@@ -26,6 +27,9 @@ final class RootLpSolver {
 
     /** Each LP of a proof gets this many times the work of the one before. */
     private static final double LP_GROWTH = 1.3;
+
+    /** The budget of the LP between two passes whose repairs cost more than the slack. */
+    private static final double CYCLE_LP_BUDGET = 0.25;
 
     private final ColumnGeneration lp;
     private final TaskContext task;
@@ -69,16 +73,18 @@ final class RootLpSolver {
      */
     PriceProver proveBound(int minBound, double firstLpWork, double proofWorkRatio, WorkBudget budget) {
         PriceProver prover = PriceProver.createProver(task.root, minBound - 1, task.random);
-        boolean isFinished;
+        boolean isFinished = false;
         boolean hasUseForWork;
         boolean lacksCatalogue;
         double lpWork = firstLpWork;
         do {
             double previousObjective = iterationCount == 0 ? 0 : lp.getObjective();
-            improveSolution(budget.createSlice((long) Math.min(lpWork, 0.6 * budget.getRemaining())));
+            // A pass that finished was short of columns, not of work. Only further passes find those.
+            double maxLpWork = isFinished && prover.hasLostSlack() ? task.scaleLpBudget(CYCLE_LP_BUDGET) : lpWork;
+            improveSolution(budget.createSlice((long) Doubles.min(lpWork, maxLpWork, 0.6 * budget.getRemaining())));
             roundSolution(budget);
             long proofWork = (long) (proofWorkRatio * lpWork);
-            lpWork *= LP_GROWTH;
+            lpWork *= maxLpWork < lpWork ? 1 : LP_GROWTH;
             boolean isLast = budget.getRemaining() < proofWork + 1.5 * lpWork;
             isFinished = prover.attemptProof(
                     lp, task.incumbent.getHostCount(), isLast ? budget : budget.createSlice(proofWork));
@@ -96,7 +102,7 @@ final class RootLpSolver {
             roundSolution(budget);
             RootProver.Goal goal = new RootProver.Goal(
                     prover.getBound() + 1, task.incumbent.getHostCount(), (double) budget.getRemaining());
-            RootProver pricingProver = new RootProver(task.root, goal, task.random, lp::addColumn);
+            RootProver pricingProver = new RootProver(task.root, goal, task.random, pattern -> {});
             pricingProver.attemptProof(lp, budget);
             proposal = pricingProver.getProposal().isPresent() ? pricingProver.getProposal() : proposal;
         }
@@ -112,6 +118,7 @@ final class RootLpSolver {
 
     /** Adds the solution to the task's summary. */
     void reportSolution() {
+        Lists.reverse(lp.getViolatedPatterns()).forEach(task::addRootColumn);
         task.summary
                 .setRootLp(RootLpRecord.newBuilder()
                         .setWarmStart(WarmStartRecords.toRecord(lp.createSnapshot(REPORTED_COLUMNS_PER_TYPE)))

@@ -5,7 +5,6 @@ import io.roundpack.packing.hints.RootLpRecord;
 import io.roundpack.packing.hints.TaskInput;
 import io.roundpack.packing.hints.TaskSummary;
 import io.roundpack.packing.hints.WarmStartRecord;
-import io.roundpack.packing.lp.WarmStart;
 import io.roundpack.packing.lp.WarmStartRecords;
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.strategy.Conclusion;
@@ -93,18 +92,15 @@ final class RootLpTasks implements TaskKind {
             conclusion.hints.setRootLp(summary.getRootLp().toBuilder()
                     .setPreviousObjective(conclusion.hints.getRootLp().getObjective()));
         }
-        RootLpRecord lp = conclusion.hints.getRootLp();
-        if (summary.getColumns().getSizesCount() > 0 && lp.hasWarmStart()) {
-            WarmStart start = WarmStartRecords.toWarmStart(lp.getWarmStart())
-                    .limitColumns(SHARED_COLUMNS_PER_TYPE * conclusion.root.getTypeCount());
-            conclusion
-                    .hints
-                    .getRootLpBuilder()
-                    .setWarmStart(WarmStartRecords.toRecord(start.withColumns(Stream.concat(
-                                    start.getColumns().stream(),
-                                    WarmStartRecords.toPatterns(summary.getColumns()).stream()
-                                            .map(pattern -> new WarmStart.Column(pattern, 0)))
-                            .toList())));
+        if (summary.getColumns().getSizesCount() > 0) {
+            // The warm start would soon drop them for the many patterns of equal dual value, and the prices would then
+            // violate them again.
+            conclusion.hints.setViolatedPatterns(WarmStartRecords.toPatternList(
+                    Stream.of(summary.getColumns(), conclusion.hints.getViolatedPatterns())
+                            .flatMap(patterns -> WarmStartRecords.toPatterns(patterns).stream())
+                            .distinct()
+                            .limit(TaskContext.MAX_REPORTED_COLUMN_COUNT)
+                            .toList()));
         }
     }
 }

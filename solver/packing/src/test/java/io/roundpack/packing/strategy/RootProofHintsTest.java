@@ -9,6 +9,8 @@ import io.roundpack.packing.count.CountTree;
 import io.roundpack.packing.hints.RootProof;
 import io.roundpack.packing.hints.SearchHints;
 import io.roundpack.packing.hints.TaskSummary;
+import io.roundpack.packing.lp.WarmStartRecords;
+import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.node.RootTypes;
 import io.roundpack.packing.tasks.Escalation;
 import io.roundpack.records.packing.SolverParameters;
@@ -108,6 +110,18 @@ class RootProofHintsTest {
         RootProof proof = SearchHints.parseFrom(conclusion.hints()).getProof();
         assertThat(proof.getCertificate().getBound()).isEqualTo(expectedBound);
         assertThat(proof.getWork()).isEqualTo(expectedWork);
+    }
+
+    @Test
+    void violatedPatternsStayInTheHintsNewestFirst() throws IOException {
+        RoundConclusion conclusion = concludeRound(
+                "violated_patterns {sizes: [1, 2] types: [0, 0, 1]}",
+                "columns {sizes: 1 types: 1}",
+                "columns {sizes: 2 types: [0, 1]}");
+
+        assertThat(WarmStartRecords.toPatterns(
+                        SearchHints.parseFrom(conclusion.hints()).getViolatedPatterns()))
+                .containsExactly(Pattern.of(1), Pattern.of(0, 1), Pattern.of(0));
     }
 
     private RoundConclusion concludeRound(String hintsText, String firstSummary, String secondSummary)
