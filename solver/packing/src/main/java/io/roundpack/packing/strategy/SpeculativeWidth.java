@@ -8,14 +8,16 @@ import io.roundpack.search.WorkBudget;
  * run has done, and not the size of its cluster. See journal/slow-proofs.md.
  */
 final class SpeculativeWidth {
-    /** A run on up to this many slots always uses them all. */
-    private static final int MIN_SLOT_COUNT = 8;
+    /** The width of a search that has done little work so far, and of a promising one that has stalled. */
+    private static final int BASE_SLOT_COUNT = 8;
+
+    private static final int MIN_SLOT_COUNT = 2;
     /** A round may take this many times the work of all rounds before it. */
     private static final double WORK_GROWTH = 1.5;
-    /** With the LP estimate this many hosts below a better placement, long searches often find one. */
-    private static final double PROMISING_SLACK = 0.25;
-    /** The share of the stalled work that a search without such slack may take, at 1,000 VMs. */
-    private static final double MIN_STALLED_WORK_SHARE = 0.125;
+    /** With the LP estimate this many hosts from a better placement, long searches often decide the instance. */
+    private static final double PROMISING_DISTANCE = 0.25;
+    /** The share of the stalled work that a search without such a distance may take, at 1,000 VMs. */
+    private static final double MIN_STALLED_WORK_SHARE = 1.0 / 32;
 
     private SpeculativeWidth() {}
 
@@ -32,7 +34,7 @@ final class SpeculativeWidth {
             return slotCount;
         }
         double earnedCount = WORK_GROWTH * context.hints().getTotalWork() / context.getRoundBudget();
-        return (int) Math.min(slotCount, Math.max(MIN_SLOT_COUNT, earnedCount));
+        return (int) Math.min(slotCount, Math.max(BASE_SLOT_COUNT, earnedCount));
     }
 
     /** Returns whether the stalled work has cost the search some of the run's slots. */
@@ -42,20 +44,21 @@ final class SpeculativeWidth {
 
     /**
      * The longer a search has failed, the less likely its next work unit succeeds. So its width falls with the square of its
-     * stalled work, and reaches the minimum when that equals the work of as many slots for the horizon, or a share of it.
+     * stalled work. It is the base width when that equals the work of as many slots for the horizon, or a share of it.
      */
     private static int countNarrowedSlots(PlanningContext context) {
-        double maxStalledWork = computeStalledWorkShare(context)
-                * MIN_SLOT_COUNT
-                * context.parameters().getHorizonSeconds()
-                * WorkBudget.UNITS_PER_SECOND;
-        double ratio = Math.max(1, maxStalledWork / (1 + context.hints().getStalledWork()));
-        return (int) Math.min(context.limits().slotCount(), MIN_SLOT_COUNT * ratio * ratio);
+        double share = computeStalledWorkShare(context);
+        double baseWork = BASE_SLOT_COUNT * context.parameters().getHorizonSeconds() * WorkBudget.UNITS_PER_SECOND;
+        double ratio = share * baseWork / (1 + context.hints().getStalledWork());
+        double slotCount = Math.max(MIN_SLOT_COUNT, BASE_SLOT_COUNT * Math.max(share, ratio * ratio));
+        return (int) Math.min(context.limits().slotCount(), Math.round(slotCount));
     }
 
+    /** Next to an integer, placements are rare below it and proofs are large above it. */
     private static double computeStalledWorkShare(PlanningContext context) {
-        double slack = (context.getHostCount() - 1 - context.getLpEstimate()) / context.getMeanCost();
+        double distance = Math.abs(context.getHostCount() - 1 - context.getLpEstimate()) / context.getMeanCost();
+        double ratio = distance / PROMISING_DISTANCE;
         double size = Math.max(1, (double) context.scaleBudget(1) / WorkBudget.UNITS_PER_SECOND);
-        return Doubles.constrainToRange(slack / PROMISING_SLACK, Math.min(1, size * MIN_STALLED_WORK_SHARE), 1);
+        return Doubles.constrainToRange(ratio * ratio, Math.min(1, size * MIN_STALLED_WORK_SHARE), 1);
     }
 }

@@ -54,7 +54,8 @@ public final class TaskContext {
             RootLpRecord lp = getHints().getRootLp();
             rootStart =
                     lp.hasWarmStart() ? WarmStartRecords.toWarmStart(lp.getWarmStart()) : WarmStart.createCold(root);
-            rootStart = rootStart.addPatterns(WarmStartRecords.toPatterns(getHints().getViolatedPatterns()));
+            rootStart =
+                    rootStart.addPatterns(WarmStartRecords.toPatterns(getHints().getViolatedPatterns()));
         }
         return rootStart;
     }

@@ -116,7 +116,7 @@ class StrategyTest {
     @CsvSource(delimiter = '|', textBlock = """
             # stalled seconds | parameters | slots
             1000 | | 400
-            4000 | | 103
+            4000 | | 104
             14400 | | 8
             1000000 | | 8
             14400 | horizon_seconds: 3601 | 32
@@ -133,8 +133,8 @@ class StrategyTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"198.7, 400", "198.875, 103", "198.99, 8", "199.01, 8"})
-    void aSearchWithLittleSlackNarrowsEarlier(double lpEstimate, int expectedSlotCount) throws IOException {
+    @CsvSource({"198.7, 400", "198.875, 26", "198.99, 2", "199.01, 2", "199.3, 400"})
+    void aSearchNarrowsEarlierWithTheLpNextToAnInteger(double lpEstimate, int expectedSlotCount) throws IOException {
         RoundRequest request = planStalledRound(2000, 199, "root_lp {objective: %s}".formatted(lpEstimate));
 
         assertThat(request.countSlots()).isEqualTo(expectedSlotCount);
