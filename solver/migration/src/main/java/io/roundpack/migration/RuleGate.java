@@ -36,6 +36,7 @@ final class RuleGate {
     private static final int MAX_SMALL_ITEM_COUNT = 100;
 
     private static final int SMALL_FLEET_FACTOR = 8;
+    private static final double NEXT_PLAN_RATIO = 1.5;
     private static final int BLOCKED_ATTEMPT_COUNT = 6;
 
     private final Fleet fleet;
@@ -55,6 +56,10 @@ final class RuleGate {
         this.random = random;
         selection = new ActiveHostSelection(model);
         incumbentObjective = incumbent.computeObjective(model.getInstance());
+    }
+
+    int getIncumbentObjective() {
+        return incumbentObjective;
     }
 
     PlanSet getPlans() {
@@ -88,6 +93,20 @@ final class RuleGate {
             }
         });
         return repaired.isPresent();
+    }
+
+    /** Empties hosts of the plan that follows the one to deliver, if that has far fewer moves. */
+    void reduceNextPlan(WorkBudget budget) {
+        PlanRecord selected = plans.selectPlan();
+        int index = plans.plans().indexOf(selected) + 1;
+        if (index < plans.plans().size()
+                && NEXT_PLAN_RATIO * plans.plans().get(index).getMovesCount() < selected.getMovesCount()) {
+            repairPlan(
+                    plans.plans().get(index).toBuilder()
+                            .setHostCount(selected.getHostCount())
+                            .build(),
+                    budget);
+        }
     }
 
     /** A tiny fleet can afford to try its placements on the hosts of the incumbent, and on more while that saves moves. */
@@ -235,7 +254,8 @@ final class RuleGate {
 
     /** @param plan leads to the hosts of the valid {@code assignment}, but does not count those that only restarts need */
     private void addPlan(PlanRecord.Builder plan, HostAssignment assignment) {
-        plan.addAllRestartHosts(Ints.asList(assignment.copyRestartHosts()))
+        plan.clearRestartHosts()
+                .addAllRestartHosts(Ints.asList(assignment.copyRestartHosts()))
                 .setHostCount(assignment.computeObjective(model.getInstance()))
                 .setTemporaryHostCount(MoveOrder.countTemporaryHosts(fleet.getHosts(), plan));
         if (MoveOrder.needsMissingHost(fleet, plan)) {

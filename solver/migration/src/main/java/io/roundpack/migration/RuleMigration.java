@@ -157,7 +157,8 @@ final class RuleMigration implements MigrationPhase {
         RuleGate gate = createGate(state.incumbent(), parsed, seed);
         MigrationResult.Builder result = MigrationResult.newBuilder();
         if (input.equals(REPAIR_INPUT)) {
-            repairPlans(gate, readPlans(parsed.getRelaxedState()), budget.createSlice(budget.getRemaining() * 3 / 4));
+            repairPlans(gate, readPlans(parsed.getRelaxedState()), budget.createSlice(budget.getRemaining() * 2 / 3));
+            gate.reduceNextPlan(budget);
             gate.repairBlockedPlan(budget);
         } else {
             WorkBudget repairBudget = new WorkBudget(budget.getRemaining() / REPAIR_DIVISOR);
@@ -248,8 +249,9 @@ final class RuleMigration implements MigrationPhase {
     private MigrationState completeState(RuleGate gate, MigrationState.Builder state) {
         // The shards of a large fleet reach the incumbent's host count only in their last pass.
         if (gate.getPlans().plans().isEmpty()
-                || !state.getRelaxedState().hasShardSearch()
-                || state.getRelaxedState().getShardSearch().getIsFinished()) {
+                || readPlans(state.getRelaxedState())
+                        .findPlan(gate.getIncumbentObjective())
+                        .isPresent()) {
             gate.ensurePlan(new WorkBudget(MERGE_WORK));
         }
         gate.offerCurrentPlacement(new WorkBudget(MERGE_WORK));
