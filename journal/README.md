@@ -116,6 +116,7 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [Restarting without the third master](master-exclusion.md)
 - [Five masters](five-masters.md)
 - [Identities](identities.md)
+- [Sharing a cluster among teams](teams.md)
 - [Cluster clock](cluster-clock.md)
 - [A suspension ends no run](suspension-and-deadlines.md)
 - [Backup, restore and the identity of a data directory](backup-and-restore.md)

@@ -91,9 +91,12 @@ public final class FleetRun implements Closeable {
         SiteLimits limits = new SiteLimits(options.maxHosts, options.moveLimits.maxMoves());
         FleetRun fleet =
                 new FleetRun(FleetDirectory.createFleet(outputDirectory, FleetIndex.fromWorkloads(workloads, limits)));
+        SolveOptions fleetOptions =
+                options.copyOptions().setDeadline(options.deadline.orElse(SolveOptions.DEFAULT_DEADLINE));
+        fleetOptions.submissionId = RunFiles.generateRunId();
         try {
             fleet.setUpRuns(
-                    options.copyOptions().setDeadline(options.deadline.orElse(SolveOptions.DEFAULT_DEADLINE)),
+                    fleetOptions,
                     startNanos,
                     (cluster, runDirectory, runOptions) ->
                             Optional.of(Run.create(workloads.get(cluster), runDirectory, runOptions)));

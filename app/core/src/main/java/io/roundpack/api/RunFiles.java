@@ -1,5 +1,6 @@
 package io.roundpack.api;
 
+import com.google.common.base.Strings;
 import com.google.protobuf.ByteString;
 import io.roundpack.engine.RunOptions;
 import io.roundpack.engine.plan.PlanningOptions;
@@ -66,6 +67,16 @@ final class RunFiles {
         }
         RunDefinition.Builder definition = RunDefinition.newBuilder();
         options.maxGap.ifPresent(definition::setMaxGap);
+        if (!options.labels.isEmpty() || !options.submissionId.isEmpty()) {
+            definition
+                    .getTagsBuilder()
+                    .putAllLabels(options.labels)
+                    .setSubmissionId(options.submissionId)
+                    .setClusterName(
+                            options.submissionId.isEmpty()
+                                    ? ""
+                                    : Strings.nullToEmpty(workload.getSource().cluster()));
+        }
         return ClaimLimits.setFields(definition, problem, workload)
                 .setRunId(runId)
                 .setSpec(new RunOptions(problem.toByteString(), options.seed, workerCount, planning)

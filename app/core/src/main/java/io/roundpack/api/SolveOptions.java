@@ -1,5 +1,6 @@
 package io.roundpack.api;
 
+import com.google.common.collect.ImmutableSortedMap;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.roundpack.engine.plan.PlanningOptions;
 import io.roundpack.migration.MoveLimits;
@@ -7,8 +8,10 @@ import io.roundpack.migration.MovePolicy;
 import io.roundpack.model.BadInputException;
 import io.roundpack.packing.ParameterParser;
 import io.roundpack.records.packing.SolverParameters;
+import io.roundpack.service.client.RunLabels;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.UnaryOperator;
@@ -33,6 +36,10 @@ public final class SolveOptions implements Cloneable {
     boolean keepsReachedLimits;
     /** By how much {@link #deadline} precedes that of the run's fleet. */
     Duration fleetReserve = Duration.ZERO;
+
+    Map<String, String> labels = Map.of();
+    /** Shared by the runs of one fleet, and empty for any other. */
+    String submissionId = "";
 
     long seed;
     boolean usesAllWorkers;
@@ -98,6 +105,18 @@ public final class SolveOptions implements Cloneable {
     @CanIgnoreReturnValue
     public SolveOptions setMaxHosts(int hostCount) {
         this.maxHosts = requirePositive("max-hosts", hostCount);
+        return this;
+    }
+
+    /** Labels the run on its cluster, by which {@code list} selects it. Labels have no effect on the plan. */
+    @CanIgnoreReturnValue
+    public SolveOptions setLabels(Map<String, String> labels) {
+        try {
+            RunLabels.checkLabels(labels);
+        } catch (IllegalArgumentException e) {
+            throw new BadInputException(String.valueOf(e.getMessage()), e);
+        }
+        this.labels = ImmutableSortedMap.copyOf(labels);
         return this;
     }
 

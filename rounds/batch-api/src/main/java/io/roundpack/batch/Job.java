@@ -20,6 +20,7 @@ import java.util.List;
  * @param minWorkerCount a backend that cannot run this many tasks at once may abandon those that have not started
  * @param needsConfirmation whether a task has a result only once {@link ResultVotes#REQUIRED_MACHINE_COUNT} machines
  *     have returned it. The job is incomplete if too few machines exist
+ * @param team a cluster divides its slots among teams, and then among each team's owners
  */
 public record Job(
         String owner,
@@ -32,7 +33,8 @@ public record Job(
         Duration maxSlotWait,
         Duration stalledWork,
         int minWorkerCount,
-        boolean needsConfirmation) {
+        boolean needsConfirmation,
+        String team) {
     /** Creates a job of a new owner that trusts the first result of each task. */
     public Job(
             String owner,
@@ -53,7 +55,8 @@ public record Job(
                 Duration.ZERO,
                 Duration.ZERO,
                 0,
-                /* needsConfirmation= */ false);
+                /* needsConfirmation= */ false,
+                /* team= */ "");
     }
 
     public Job {
@@ -76,7 +79,8 @@ public record Job(
                 maxSlotWait,
                 stalledWork,
                 minWorkerCount,
-                needsConfirmation);
+                needsConfirmation,
+                team);
     }
 
     public Job withMaxSlotWait(Duration wait) {
@@ -91,7 +95,8 @@ public record Job(
                 wait,
                 stalledWork,
                 minWorkerCount,
-                needsConfirmation);
+                needsConfirmation,
+                team);
     }
 
     public Job withStalledWork(Duration work) {
@@ -106,7 +111,24 @@ public record Job(
                 maxSlotWait,
                 work,
                 minWorkerCount,
-                needsConfirmation);
+                needsConfirmation,
+                team);
+    }
+
+    public Job withTeam(String newTeam) {
+        return new Job(
+                owner,
+                epoch,
+                codeVersion,
+                tasks,
+                sharedInputs,
+                combineInput,
+                timeLimit,
+                maxSlotWait,
+                stalledWork,
+                minWorkerCount,
+                needsConfirmation,
+                newTeam);
     }
 
     public Job withOwner(String newOwner, long newEpoch) {
@@ -121,7 +143,8 @@ public record Job(
                 maxSlotWait,
                 stalledWork,
                 minWorkerCount,
-                needsConfirmation);
+                needsConfirmation,
+                team);
     }
 
     public Job withTasks(List<Task> newTasks) {
@@ -136,7 +159,8 @@ public record Job(
                 maxSlotWait,
                 stalledWork,
                 minWorkerCount,
-                needsConfirmation);
+                needsConfirmation,
+                team);
     }
 
     public Job withConfirmation(boolean isNeeded) {
@@ -151,6 +175,7 @@ public record Job(
                 maxSlotWait,
                 stalledWork,
                 minWorkerCount,
-                isNeeded);
+                isNeeded,
+                team);
     }
 }

@@ -178,7 +178,8 @@ final class RoundExecutor {
                 clock.getTimeAfter(timeLimit),
                 Duration.ofNanos(log.getLastManifest().getTimings().getStalledWorkerNanos()),
                 slotLimit.getMinWorkerCount(schedule.request().countSlots()),
-                /* needsConfirmation= */ false);
+                /* needsConfirmation= */ false,
+                /* team= */ "");
     }
 
     private void commitRound(MergedRound round, RoundTimings timings) throws IOException {

@@ -14,8 +14,10 @@ import io.roundpack.service.client.ClusterClient;
 import io.roundpack.service.client.ClusterSnapshot;
 import io.roundpack.service.proto.MasterStatus;
 import io.roundpack.service.proto.WorkerGroup;
+import io.roundpack.service.proto.WorkerList;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -32,6 +34,9 @@ final class ClusterStatusCommand implements Callable<Integer> {
     @Mixin
     private ClusterOptions clusterOptions;
 
+    @Option(names = "--workers", description = "List every worker process, instead of their totals.")
+    private boolean listsWorkers;
+
     @Option(names = "--json", description = "Print one JSON object.")
     private boolean json;
 
@@ -39,8 +44,16 @@ final class ClusterStatusCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         Backend.Cluster cluster = clusterOptions.getCluster();
         ClusterSnapshot snapshot;
+        List<Map<String, Object>> workers;
         try (ClusterClient client = cluster.openClient()) {
             snapshot = client.getSnapshot(Timeouts.addStartUpTime(ClusterClient.SNAPSHOT_TIMEOUT));
+            // Without a leader there are no groups, and no call would be answered.
+            workers = listsWorkers && !snapshot.getWorkerGroups().isEmpty()
+                    ? client.listWorkers().getWorkersList().stream()
+                            .sorted(Comparator.comparing(WorkerList.Worker::getName))
+                            .map(ClusterStatusCommand::describeWorker)
+                            .toList()
+                    : Lists.transform(snapshot.getWorkerGroups(), ClusterStatusCommand::describeWorkers);
         }
         boolean canCommit = switch (snapshot.getHealth()) {
             case HEALTHY, DEGRADED -> true;
@@ -52,8 +65,6 @@ final class ClusterStatusCommand implements Callable<Integer> {
                 : Ascii.toLowerCase(snapshot.getHealth().name());
         List<Map<String, Object>> masters = new ArrayList<>();
         snapshot.masters().forEach((address, status) -> masters.add(describeMaster(address, status)));
-        List<Map<String, Object>> workers =
-                Lists.transform(snapshot.getWorkerGroups(), ClusterStatusCommand::describeWorkers);
         if (json) {
             Console.printText(
                     Json.formatDocument(ImmutableMap.of("health", health, "masters", masters, "workers", workers)));
@@ -112,6 +123,15 @@ final class ClusterStatusCommand implements Callable<Integer> {
                 status.getDiskFreeBytes() >> 20,
                 "problem",
                 status.getProblem());
+    }
+
+    private static Map<String, Object> describeWorker(WorkerList.Worker worker) {
+        return ImmutableMap.of(
+                "name", worker.getName(),
+                "health", worker.getHealth(),
+                "code_version", worker.getCodeVersion(),
+                "slots", worker.getSlotCount(),
+                "running_tasks", worker.getAttemptCount());
     }
 
     private static Map<String, Object> describeWorkers(WorkerGroup group) {

@@ -12,6 +12,7 @@ import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.planning.InputSummary;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +73,12 @@ public final class SolveCommand implements Callable<Integer> {
     @Option(names = "--seed", paramLabel = "S", description = "Equal input, options and seed give equal rounds.")
     private long seed;
 
+    @Option(
+            names = "--label",
+            paramLabel = "KEY=VALUE",
+            description = "Label the run on its cluster, for list --label.")
+    private List<String> labels = new ArrayList<>();
+
     @Mixin
     private RunPresenter presenter;
 
@@ -97,6 +104,7 @@ public final class SolveCommand implements Callable<Integer> {
                 .setBackend(backend)
                 .setClusterRequired(detach)
                 .setSeed(seed)
+                .setLabels(LabelOption.parseLabels(labels))
                 .setUseAllWorkers(usesAllWorkers)
                 .setHeuristicsDisabled(planning.heuristicsDisabled)
                 .setSolverParameters(planning.solverParameters)

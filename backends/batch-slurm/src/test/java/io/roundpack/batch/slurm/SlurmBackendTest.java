@@ -109,7 +109,8 @@ class SlurmBackendTest {
                 Duration.ZERO,
                 Duration.ZERO,
                 minWorkerCount,
-                /* needsConfirmation= */ false);
+                /* needsConfirmation= */ false,
+                /* team= */ "");
     }
 
     private static Future<JobResult> startJob(SlurmBackend backend, String... inputs) {

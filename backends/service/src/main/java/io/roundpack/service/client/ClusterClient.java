@@ -33,6 +33,7 @@ import io.roundpack.service.proto.RunStatus;
 import io.roundpack.service.proto.RunUpdate;
 import io.roundpack.service.proto.SubmitRunRequest;
 import io.roundpack.service.proto.WatchRunRequest;
+import io.roundpack.service.proto.WorkerList;
 import io.roundpack.store.Blob;
 import io.roundpack.store.BlobId;
 import io.roundpack.store.BlobReader;
@@ -207,7 +208,11 @@ public final class ClusterClient implements AutoCloseable {
         return !callLeader(stub -> stub.deleteRun(request)).getKept();
     }
 
-    /** Returns the runs, oldest first. One that is created or deleted during the call may be absent. */
+    public WorkerList listWorkers() throws IOException {
+        return callLeader(stub -> stub.listWorkers(Empty.getDefaultInstance()));
+    }
+
+    /** Returns the runs that the credentials reach, oldest first. One that is created or deleted during the call may be absent. */
     public List<RunStatus> listRuns() throws IOException {
         List<RunStatus> runs = new ArrayList<>();
         ListRunsRequest.Builder request = ListRunsRequest.newBuilder().setPageSize(LIST_PAGE_SIZE);

@@ -7,14 +7,17 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeSet;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which open runs have a driver in memory. A run's level counts its committed rounds in steps, and runs are
+ * Decides which open runs have a driver in memory. The team with the least memory goes first. Within a team, a run's level counts its committed rounds in steps, and runs are
  * admitted by level and then by deadline, so a new run passes the long ones. Not thread-safe. See journal/admission.md.
  *
  * @param <T> the driver of a run
@@ -33,27 +36,60 @@ final class AdmissionQueue<T> {
     private static final long EXPIRY_LEAD_NANOS_PER_RUN = Duration.ofMillis(2).toNanos();
 
     private record Entry<T>(
-            T driver, int level, long byteCount, long deadlineNanos, long expiryNanos, long sequenceNumber) {}
+            T driver, int commitCount, long byteCount, long deadlineNanos, long expiryNanos, long sequenceNumber) {
+        int getLevel() {
+            return commitCount / COMMITS_PER_LEVEL;
+        }
+    }
 
-    private record Admission(int level, long deadlineNanos, long byteCount, boolean loading) {}
+    /** @param entry that with which the driver was admitted */
+    private record Admission<T>(Entry<T> entry, int commitCount, long byteCount, boolean loading) {}
+
+    private final class Team {
+        final NavigableSet<Entry<T>> byPriority = new TreeSet<>(Comparator.<Entry<T>>comparingInt(Entry::getLevel)
+                .thenComparingLong(Entry::deadlineNanos)
+                .thenComparingLong(Entry::sequenceNumber));
+        /** The deadlines of the admitted runs of level 0. */
+        final SortedMultiset<Long> newRunDeadlines = TreeMultiset.create();
+
+        long byteCount;
+        long lastAdmissionNumber;
+
+        /** While new runs wait for their limit, the older ones pass them. Runs with later deadlines do not count toward it. */
+        @Nullable
+        Entry<T> findNextEntry(int workerCount) {
+            if (byPriority.isEmpty()) {
+                return null;
+            }
+            Entry<T> first = byPriority.first();
+            return newRunDeadlines
+                                    .headMultiset(first.deadlineNanos(), BoundType.CLOSED)
+                                    .size()
+                            < MIN_NEW_RUN_COUNT + workerCount
+                    ? first
+                    : byPriority.ceiling(
+                            new Entry<>(first.driver(), COMMITS_PER_LEVEL, 0, Long.MIN_VALUE, 0, Long.MIN_VALUE));
+        }
+    }
 
     private final long maxByteCount;
     private final Map<T, Entry<T>> entries = new HashMap<>();
-    private final NavigableSet<Entry<T>> byPriority = new TreeSet<>(Comparator.<Entry<T>>comparingInt(Entry::level)
-            .thenComparingLong(Entry::deadlineNanos)
-            .thenComparingLong(Entry::sequenceNumber));
+    private final Function<T, String> teamNameFunction;
+    /** Teams are as few as certificates, so none is removed. */
+    private final Map<String, Team> teams = new LinkedHashMap<>();
+
     private final NavigableSet<Entry<T>> byExpiry = new TreeSet<>(
             Comparator.<Entry<T>>comparingLong(Entry::expiryNanos).thenComparingLong(Entry::sequenceNumber));
-    private final Map<T, Admission> admissions = new HashMap<>();
-    /** The deadlines of the admitted runs of level 0. */
-    private final SortedMultiset<Long> newRunDeadlines = TreeMultiset.create();
+    private final Map<T, Admission<T>> admissions = new HashMap<>();
 
     private long nextSequenceNumber;
+    private long admissionCount;
     private long byteCount;
     private int loadingCount;
 
     /** @param maxByteCount no run is admitted while the admitted ones have this much memory */
-    AdmissionQueue(long maxByteCount) {
+    AdmissionQueue(long maxByteCount, Function<T, String> teamNameFunction) {
+        this.teamNameFunction = teamNameFunction;
         this.maxByteCount = maxByteCount;
     }
 
@@ -68,23 +104,23 @@ final class AdmissionQueue<T> {
                 MIN_EXPIRY_LEAD_NANOS + EXPIRY_LEAD_NANOS_PER_RUN * entries.size(), (deadlineNanos - nowNanos) / 2);
         Entry<T> entry = new Entry<>(
                 driver,
-                commitCount / COMMITS_PER_LEVEL,
+                commitCount,
                 driverByteCount == 0 ? maxByteCount : driverByteCount,
                 deadlineNanos,
                 deadlineNanos - leadNanos,
                 nextSequenceNumber++);
         entries.put(driver, entry);
-        byPriority.add(entry);
+        getTeam(driver).byPriority.add(entry);
         byExpiry.add(entry);
     }
 
     void removeDriver(T driver) {
         Entry<T> entry = entries.remove(driver);
         if (entry != null) {
-            byPriority.remove(entry);
+            getTeam(driver).byPriority.remove(entry);
             byExpiry.remove(entry);
         }
-        Admission admission = admissions.remove(driver);
+        Admission<T> admission = admissions.remove(driver);
         if (admission != null) {
             countAdmission(admission, -1);
         }
@@ -98,9 +134,8 @@ final class AdmissionQueue<T> {
             if (next == null) {
                 break;
             }
-            setAdmission(
-                    next.driver(),
-                    new Admission(next.level(), next.deadlineNanos(), next.byteCount(), /* loading= */ true));
+            setAdmission(new Admission<>(next, next.commitCount(), next.byteCount(), /* loading= */ true));
+            getTeam(next.driver()).lastAdmissionNumber = ++admissionCount;
             drivers.add(next.driver());
         }
         return drivers;
@@ -119,39 +154,48 @@ final class AdmissionQueue<T> {
 
     /** Returns false if {@code driver} must be queued again, because others have taken the memory since its admission. */
     boolean reserveMemory(T driver, long driverByteCount) {
-        Admission admission = admissions.get(driver);
+        Admission<T> admission = admissions.get(driver);
         if (admission == null || admission.byteCount() >= driverByteCount) {
             return true;
         } else if (byteCount - admission.byteCount() >= maxByteCount) {
             return false;
         }
-        setAdmission(
-                driver,
-                new Admission(admission.level(), admission.deadlineNanos(), driverByteCount, /* loading= */ true));
+        setAdmission(new Admission<>(admission.entry(), admission.commitCount(), driverByteCount, /* loading= */ true));
         return true;
     }
 
     /** Records the progress and the memory of {@code driver}, if it is admitted. */
     void updateDriver(T driver, int commitCount, long driverByteCount) {
-        Admission admission = admissions.get(driver);
+        Admission<T> admission = admissions.get(driver);
         if (admission != null) {
-            setAdmission(
-                    driver,
-                    new Admission(
-                            commitCount / COMMITS_PER_LEVEL,
-                            admission.deadlineNanos(),
-                            driverByteCount,
-                            /* loading= */ false));
+            setAdmission(new Admission<>(admission.entry(), commitCount, driverByteCount, /* loading= */ false));
         }
     }
 
-    /** Returns whether a run that precedes one with {@code commitCount} and {@code deadlineNanos} waits for its memory. */
-    boolean shouldYield(int commitCount, long deadlineNanos, int workerCount) {
-        Entry<T> next = findNextEntry(workerCount);
+    /**
+     * Returns whether a queued run waits for the memory of the admitted {@code driver}: one of its team that precedes it, or
+     * one of a team with no more memory than its own would then have. For the latter it must first search one round, or two
+     * teams could displace each other forever.
+     */
+    boolean shouldYield(T driver, int commitCount, int workerCount) {
+        Admission<T> admission = admissions.get(driver);
+        if (admission == null || byteCount < maxByteCount) {
+            return false;
+        }
+        Team ownTeam = getTeam(driver);
+        Entry<T> next = ownTeam.findNextEntry(workerCount);
         int level = commitCount / COMMITS_PER_LEVEL;
-        return byteCount >= maxByteCount
-                && next != null
-                && (next.level() < level || (next.level() == level && next.deadlineNanos() < deadlineNanos));
+        if (next != null
+                && (next.getLevel() < level
+                        || (next.getLevel() == level
+                                && next.deadlineNanos() < admission.entry().deadlineNanos()))) {
+            return true;
+        }
+        return commitCount > Math.max(1, admission.entry().commitCount())
+                && teams.values().stream()
+                        .anyMatch(team -> !team.equals(ownTeam)
+                                && team.byteCount <= ownTeam.byteCount - admission.byteCount()
+                                && team.findNextEntry(workerCount) != null);
     }
 
     boolean isAdmitted(T driver) {
@@ -166,31 +210,33 @@ final class AdmissionQueue<T> {
         return entries.size();
     }
 
-    /** While new runs wait for their limit, the older ones pass them. Runs with later deadlines do not count toward it. */
-    private @Nullable Entry<T> findNextEntry(int workerCount) {
-        if (byPriority.isEmpty()) {
-            return null;
-        }
-        Entry<T> first = byPriority.first();
-        return newRunDeadlines
-                                .headMultiset(first.deadlineNanos(), BoundType.CLOSED)
-                                .size()
-                        < MIN_NEW_RUN_COUNT + workerCount
-                ? first
-                : byPriority.ceiling(new Entry<>(first.driver(), 1, 0, Long.MIN_VALUE, 0, Long.MIN_VALUE));
+    private Team getTeam(T driver) {
+        return teams.computeIfAbsent(teamNameFunction.apply(driver), unused -> new Team());
     }
 
-    private void setAdmission(T driver, Admission admission) {
-        removeDriver(driver);
-        admissions.put(driver, admission);
+    private @Nullable Entry<T> findNextEntry(int workerCount) {
+        return teams.values().stream()
+                .sorted(Comparator.<Team>comparingLong(team -> team.byteCount)
+                        .thenComparingLong(team -> team.lastAdmissionNumber))
+                .map(team -> team.findNextEntry(workerCount))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+    }
+
+    private void setAdmission(Admission<T> admission) {
+        removeDriver(admission.entry().driver());
+        admissions.put(admission.entry().driver(), admission);
         countAdmission(admission, 1);
     }
 
-    private void countAdmission(Admission admission, int sign) {
+    private void countAdmission(Admission<T> admission, int sign) {
+        Team team = getTeam(admission.entry().driver());
         byteCount += sign * admission.byteCount();
-        if (admission.level() == 0) {
-            newRunDeadlines.setCount(
-                    admission.deadlineNanos(), newRunDeadlines.count(admission.deadlineNanos()) + sign);
+        team.byteCount += sign * admission.byteCount();
+        if (admission.commitCount() < COMMITS_PER_LEVEL) {
+            long deadlineNanos = admission.entry().deadlineNanos();
+            team.newRunDeadlines.setCount(deadlineNanos, team.newRunDeadlines.count(deadlineNanos) + sign);
         }
         loadingCount += admission.loading() ? sign : 0;
     }

@@ -28,6 +28,7 @@ final class AuditInterceptor implements ServerInterceptor {
             RunServiceGrpc.getGetMasterStatusMethod().getFullMethodName(),
             RunServiceGrpc.getGetLeaderStatusMethod().getFullMethodName(),
             RunServiceGrpc.getGetRunStatusMethod().getFullMethodName(),
+            RunServiceGrpc.getListWorkersMethod().getFullMethodName(),
             RunServiceGrpc.getListRunsMethod().getFullMethodName(),
             RunServiceGrpc.getWatchRunMethod().getFullMethodName());
 

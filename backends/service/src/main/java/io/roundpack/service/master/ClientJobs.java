@@ -21,8 +21,9 @@ public record ClientJobs(BatchMaster batchMaster) {
     private static final Duration EXPECTED_TASK_DURATION = Duration.ofSeconds(10);
 
     /** Starts a job with the fair share of one run. The job is cancelled if {@code call} is. */
-    CompletableFuture<JobResponse> startJob(JobRequest request, Context call) throws IOException {
-        CompletableFuture<JobResult> result = batchMaster.submitJob(createJob(request));
+    CompletableFuture<JobResponse> startJob(JobRequest request, String team, Context call) throws IOException {
+        CompletableFuture<JobResult> result =
+                batchMaster.submitJob(createJob(request).withTeam(team));
         call.addListener(cancelled -> result.cancel(false), Runnable::run);
         return result.thenApply(ClientJobs::describeResult);
     }

@@ -25,7 +25,7 @@ final class DriverPool {
     /** @param maxByteCount the memory for the admitted drivers. The runs that are about to be closed get half as much again */
     DriverPool(DriverContext context, long maxByteCount) {
         this.context = context;
-        queue = new AdmissionQueue<>(maxByteCount);
+        queue = new AdmissionQueue<>(maxByteCount, HostedDriver::getTeam);
         closingQueue = new ClosingQueue<>(maxByteCount / 2);
     }
 
@@ -109,9 +109,7 @@ final class DriverPool {
     synchronized boolean shouldYield(HostedDriver driver) {
         return !queue.isAdmitted(driver)
                 || queue.shouldYield(
-                        driver.getCommitCount(),
-                        driver.getDeadlineNanos(),
-                        context.host().getWorkerCount());
+                        driver, driver.getCommitCount(), context.host().getWorkerCount());
     }
 
     /** Takes the admission of {@code driver}, which holds no state, and queues it again after {@code delay}. */

@@ -100,6 +100,10 @@ final class HostedDriver {
         specBytes = metadata.getSpecBytes();
     }
 
+    String getTeam() {
+        return RunQueries.getTeam(metadata);
+    }
+
     String getRunId() {
         return run.runId();
     }
@@ -304,7 +308,7 @@ final class HostedDriver {
     /** Returns null without submitting {@code job} if a queued run needs this driver's memory. */
     private @Nullable CompletableFuture<JobResult> submitOrYield(Job job) throws IOException {
         pool.recordStep(this, getByteCount());
-        return pool.shouldYield(this) ? null : context.host().submitJob(job);
+        return pool.shouldYield(this) ? null : context.host().submitJob(job.withTeam(getTeam()));
     }
 
     private void continueAfter(CompletableFuture<?> result, Step step) {

@@ -118,6 +118,7 @@ public final class MasterNode implements Closeable {
                     new StatusReporter(
                             replica,
                             StatusReporter.cacheWorkerGroups(batchMaster),
+                            batchMaster::getStatus,
                             supervisor,
                             function.getCodeVersion(),
                             new LeaderClock(),

@@ -75,8 +75,11 @@ final class RunQueries {
     }
 
     private static String getTeam(RunInfo run) throws IOException {
-        String team = RunMetadata.parseFrom(run.metadata()).getTeam();
-        return team.isEmpty() ? Caller.DEFAULT_TEAM : team;
+        return getTeam(RunMetadata.parseFrom(run.metadata()));
+    }
+
+    static String getTeam(RunMetadata metadata) {
+        return metadata.getTeam().isEmpty() ? Caller.DEFAULT_TEAM : metadata.getTeam();
     }
 
     RunDefinition getDefinition(String runId) throws IOException {
@@ -176,6 +179,8 @@ final class RunQueries {
                 .setRemainingMillis(run.remainingTime().toMillis())
                 .setHostsDiffer(metadata.getHostsDiffer())
                 .setCostUnit(metadata.getCostUnit())
+                .setTeam(getTeam(metadata))
+                .setTags(metadata.getTags())
                 .setMovesLimited(metadata.getMovesLimited())
                 .setMaxRound(metadata.getMaxRound())
                 .setMaxWorkerSeconds(metadata.getMaxWorkerSeconds())

@@ -34,6 +34,7 @@ import io.roundpack.service.proto.RunStatus;
 import io.roundpack.service.proto.RunUpdate;
 import io.roundpack.service.proto.SubmitRunRequest;
 import io.roundpack.service.proto.WatchRunRequest;
+import io.roundpack.service.proto.WorkerList;
 import io.roundpack.store.BlobUnavailableException;
 import io.roundpack.store.WriteRejectedException;
 import io.roundpack.store.replicated.DiskFullException;
@@ -131,6 +132,11 @@ final class RunService extends RunServiceGrpc.RunServiceImplBase implements Rpc.
     @Override
     public void getLeaderStatus(Empty request, StreamObserver<LeaderStatus> response) {
         serveCall(probeBudget, request, response, () -> callAsLeader(statusThreads, statusReporter::getLeaderStatus));
+    }
+
+    @Override
+    public void listWorkers(Empty request, StreamObserver<WorkerList> response) {
+        serveCall(readBudget, request, response, () -> callAsLeader(readThreads, statusReporter::listWorkers));
     }
 
     @Override
@@ -244,12 +250,13 @@ final class RunService extends RunServiceGrpc.RunServiceImplBase implements Rpc.
 
     @Override
     public void runJob(JobRequest request, StreamObserver<JobResponse> response) {
+        String team = Caller.getCurrent().team();
         Context call = Context.current();
         serveCall(
                 jobBudget,
                 request,
                 response,
-                () -> callAsLeader(readThreads, () -> clientJobs.startJob(request, call))
+                () -> callAsLeader(readThreads, () -> clientJobs.startJob(request, team, call))
                         .thenCompose(job -> job));
     }
 

@@ -9,6 +9,7 @@ import io.grpc.Status;
 import io.roundpack.engine.StopReason;
 import io.roundpack.rpc.DaemonThreads;
 import io.roundpack.service.client.RunDefinitions;
+import io.roundpack.service.client.RunLabels;
 import io.roundpack.service.proto.CancelRunRequest;
 import io.roundpack.service.proto.DeleteRunRequest;
 import io.roundpack.service.proto.ResumeRunRequest;
@@ -137,6 +138,7 @@ final class RunSupervisor implements LeadershipListener, Closeable {
                 && catalog.findRun(definition.getRunId()).isEmpty()) {
             context.function().checkCodeVersion(definition.getSpec());
         }
+        RunLabels.checkLabels(definition.getTags().getLabelsMap());
         checkArgument(
                 definition.getSerializedSize() <= policy.getMaxDefinitionBytes(),
                 "The run has %s bytes, but the cluster accepts at most %s.",
@@ -300,6 +302,9 @@ final class RunSupervisor implements LeadershipListener, Closeable {
                 .setHostsDiffer(definition.getHostsDiffer())
                 .setCostUnit(definition.getCostUnit())
                 .setMovesLimited(definition.getMovesLimited());
+        if (definition.hasTags()) {
+            metadata.setTags(definition.getTags());
+        }
         if (definition.hasBoundLimit()) {
             metadata.setBoundLimit(definition.getBoundLimit());
         }

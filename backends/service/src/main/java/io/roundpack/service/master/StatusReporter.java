@@ -5,10 +5,12 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
 import io.roundpack.batch.cluster.master.BatchMaster;
+import io.roundpack.batch.cluster.scheduler.ClusterStatus;
 import io.roundpack.batch.cluster.scheduler.ClusterStatus.WorkerStatus;
 import io.roundpack.service.proto.LeaderStatus;
 import io.roundpack.service.proto.MasterStatus;
 import io.roundpack.service.proto.WorkerGroup;
+import io.roundpack.service.proto.WorkerList;
 import io.roundpack.store.replicated.MasterList;
 import io.roundpack.store.replicated.Replica;
 import io.roundpack.store.replicated.ReplicaStatus;
@@ -22,6 +24,7 @@ import java.util.function.Supplier;
 record StatusReporter(
         Replica replica,
         Supplier<List<WorkerGroup>> workerGroups,
+        Supplier<ClusterStatus> schedulerStatus,
         RunSupervisor supervisor,
         String codeVersion,
         LeaderClock clock,
@@ -66,6 +69,19 @@ record StatusReporter(
                 .setQueuedRunCount(supervisor.countQueuedRuns())
                 .addAllWorkerGroups(workerGroups.get())
                 .build();
+    }
+
+    WorkerList listWorkers() {
+        WorkerList.Builder list = WorkerList.newBuilder();
+        for (WorkerStatus worker : schedulerStatus.get().workers()) {
+            list.addWorkersBuilder()
+                    .setName(worker.name())
+                    .setCodeVersion(worker.codeVersion())
+                    .setHealth(Ascii.toLowerCase(worker.health().name()))
+                    .setSlotCount(worker.slotCount())
+                    .setAttemptCount(worker.attemptCount());
+        }
+        return list.build();
     }
 
     LeaderStatus getLeaderStatus() {

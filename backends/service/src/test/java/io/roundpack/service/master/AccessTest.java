@@ -72,7 +72,7 @@ class AccessTest {
     private static final Set<String> TEAM_CALLS =
             Set.of("ResumeRun", "CancelRun", "DeleteRun", "GetRunStatus", "GetRunDefinition", "WatchRun", "ReadBlobs");
     private static final Set<String> CLIENT_CALLS =
-            Set.of("GetMasterStatus", "GetLeaderStatus", "SubmitRun", "ListRuns", "RunJob");
+            Set.of("GetMasterStatus", "GetLeaderStatus", "SubmitRun", "ListRuns", "ListWorkers", "RunJob");
 
     @AutoClose
     private final Socket portReservation = new Socket();

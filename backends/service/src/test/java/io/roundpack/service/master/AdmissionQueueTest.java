@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 class AdmissionQueueTest {
     private static final long DEADLINE_NANOS = 1L << 50;
 
-    private final AdmissionQueue<String> queue = new AdmissionQueue<>(1000);
+    private final AdmissionQueue<String> queue = new AdmissionQueue<>(1000, driver -> "team");
 
     @Test
     void anOlderRunIsAdmittedWhileNewRunsWaitForTheirLimit() {

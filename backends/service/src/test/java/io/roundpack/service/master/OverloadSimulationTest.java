@@ -1,6 +1,7 @@
 package io.roundpack.service.master;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -21,7 +22,9 @@ import io.roundpack.service.proto.RunDefinition;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -122,6 +125,42 @@ class OverloadSimulationTest {
         cluster.advanceTime(driverHeapBytes == 1 ? LONG_BUDGET.multipliedBy(3).dividedBy(2) : Duration.ofSeconds(2));
 
         assertThat(leader.runs.get("urgent").closeReason).isEqualTo(new CloseReason(StopReason.MAX_ROUNDS, ""));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {AMPLE_HEAP_BYTES, 1})
+    void aRunPassesAnotherTeamsBacklogWithEarlierDeadlines(long driverHeapBytes) {
+        startCluster(driverHeapBytes, 1);
+        for (int index = 0; index < 5000; index++) {
+            leader.submitRun(createDefinition("run-" + index, LONG_BUDGET), "large", SHORT_MAX_ROUND, DEADLINE);
+        }
+        cluster.advanceTime(Duration.ofSeconds(2));
+        leader.submitRun(createDefinition("small", SHORT_BUDGET), "small", SHORT_MAX_ROUND, Duration.ofMinutes(30));
+
+        // Without memory, the teams take turns of one round.
+        cluster.advanceTime(driverHeapBytes == 1 ? LONG_BUDGET.multipliedBy(5) : Duration.ofSeconds(2));
+
+        assertThat(leader.runs.get("small").closeReason).isEqualTo(new CloseReason(StopReason.MAX_ROUNDS, ""));
+    }
+
+    @Test
+    void teamsGetEqualSlotsWhateverTheirRunCounts() {
+        startCluster(AMPLE_HEAP_BYTES, 1);
+        for (int index = 0; index < 1000; index++) {
+            String team = index % 20 == 0 ? "small" : "large";
+            leader.submitRun(createDefinition(team + index, Duration.ofSeconds(1)), team, 1000, DEADLINE);
+        }
+
+        cluster.advanceTime(Duration.ofSeconds(60));
+
+        Map<Boolean, Long> searchRoundCounts = leader.runs.entrySet().stream()
+                .collect(Collectors.partitioningBy(
+                        entry -> entry.getKey().startsWith("small"),
+                        Collectors.summingLong(
+                                entry -> Math.max(0, entry.getValue().store.countCommits() - 1))));
+        assertThat(searchRoundCounts.get(true))
+                .isGreaterThan(100)
+                .isCloseTo(searchRoundCounts.get(false), withinPercentage(25));
     }
 
     @Test

@@ -79,6 +79,10 @@ final class SimulatedLeader implements DriverHost, AutoCloseable {
     }
 
     void submitRun(RunDefinition definition, int maxRound, Duration timeLimit) {
+        submitRun(definition, "default", maxRound, timeLimit);
+    }
+
+    void submitRun(RunDefinition definition, String team, int maxRound, Duration timeLimit) {
         long nowNanos = cluster.getTicker().read();
         runs.put(
                 definition.getRunId(),
@@ -89,6 +93,9 @@ final class SimulatedLeader implements DriverHost, AutoCloseable {
                                         .setDefinition(definition)
                                         .setMaxRound(maxRound)
                                         .build())
+                                .toBuilder()
+                                .setTeam(team)
+                                .build()
                                 .toByteString(),
                         nowNanos,
                         nowNanos + timeLimit.toNanos()));

@@ -12,8 +12,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 
-/** Divides the slots of one {@link WorkerGroup} among owners by weighted max-min fairness. See journal/many-runs.md. */
+/** Divides the slots of one team among its owners by weighted max-min fairness. See journal/many-runs.md. */
 final class FairDispatcher {
     /**
      * How long an owner waits with no slots before it preempts; with half its share, twice as long.
@@ -117,7 +118,7 @@ final class FairDispatcher {
         this.group = group;
     }
 
-    void addJob(JobState job) {
+    void addJob(JobState job, double teamSlotCount) {
         Owner owner = owners.computeIfAbsent(job.job.owner(), unused -> new Owner());
         owner.jobs.add(job);
         // The job's own work counts as stalled, so that a very wide round yields at once.
@@ -129,7 +130,7 @@ final class FairDispatcher {
                 ? Math.max(MIN_WEIGHT, 1 / (1 + ratio * ratio))
                 : 1;
         // The next tick computes the exact shares.
-        job.selector.setSlotShare((double) group.getAvailableSlotCount() / owners.size());
+        job.selector.setSlotShare(teamSlotCount / owners.size());
     }
 
     void removeJob(JobState job) {
@@ -139,23 +140,46 @@ final class FairDispatcher {
         });
     }
 
-    /** Fills idle slots, each with a task of the owner that has the fewest for its weight, and then is due first. */
-    void dispatchTasks() {
-        if (!group.hasIdleWorker()) {
-            return;
-        }
+    boolean isEmpty() {
+        return owners.isEmpty();
+    }
+
+    int countAttempts() {
+        return owners.values().stream().mapToInt(Owner::countAttempts).sum();
+    }
+
+    int countDemand() {
+        return owners.values().stream().mapToInt(Owner::countDemand).sum();
+    }
+
+    List<AttemptState> listAttempts() {
+        return owners.values().stream()
+                .flatMap(owner -> owner.jobs.stream())
+                .flatMap(job -> job.attempts.active.stream())
+                .toList();
+    }
+
+    /**
+     * Returns an action that fills one idle slot, and returns false if it cannot. The task is of the owner that has the
+     * fewest for its weight, and then is due first. Any other change of the jobs or attempts invalidates the action.
+     */
+    BooleanSupplier startDispatch() {
         PriorityQueue<Candidate> candidates = new PriorityQueue<>();
         for (Owner owner : owners.values()) {
             if (owner.hasCandidates()) {
                 candidates.add(new Candidate(owner, candidates.size()));
             }
         }
-        while (!candidates.isEmpty() && group.hasIdleWorker()) {
-            Candidate next = candidates.remove();
-            if (dispatchTask(next.owner())) {
-                candidates.add(new Candidate(next.owner(), next.arrivalIndex()));
+        return () -> {
+            while (!candidates.isEmpty()) {
+                Candidate next = candidates.remove();
+                if (dispatchTask(next.owner())) {
+                    candidates.add(new Candidate(next.owner(), next.arrivalIndex()));
+                    return true;
+                }
             }
-        }
+            return false;
+        };
     }
 
     private boolean dispatchTask(Owner owner) {
@@ -182,8 +206,8 @@ final class FairDispatcher {
     }
 
     /** Recomputes the shares, and preempts for the owners that have been below theirs for too long. */
-    void enforceShares() {
-        computeShares();
+    void enforceShares(double teamSlotCount) {
+        computeShares(teamSlotCount);
 
         int claimedCount = 0;
         List<Owner> passingOwners = new ArrayList<>();
@@ -226,10 +250,7 @@ final class FairDispatcher {
         if (next == null || !waitingOwners.contains(next) || group.hasIdleWorker()) {
             return;
         }
-        List<AttemptState> attempts = owners.values().stream()
-                .flatMap(owner -> owner.jobs.stream())
-                .flatMap(job -> job.attempts.active.stream())
-                .toList();
+        List<AttemptState> attempts = listAttempts();
         if (attempts.stream().anyMatch(this::endsSoon)) {
             return;
         }
@@ -242,10 +263,10 @@ final class FairDispatcher {
                 .ifPresent(attempt -> attempt.job.preemptAttempt(attempt));
     }
 
-    private void computeShares() {
+    private void computeShares(double teamSlotCount) {
         List<Owner> sortedOwners = new ArrayList<>(owners.values());
         sortedOwners.sort(Comparator.comparingDouble(owner -> owner.countDemand() / owner.weight));
-        double remainingSlotCount = group.getAvailableSlotCount();
+        double remainingSlotCount = teamSlotCount;
         double remainingWeight =
                 sortedOwners.stream().mapToDouble(owner -> owner.weight).sum();
 
@@ -272,7 +293,7 @@ final class FairDispatcher {
         }
     }
 
-    private boolean endsSoon(AttemptState attempt) {
+    boolean endsSoon(AttemptState attempt) {
         double elapsedNanos = (double) (context.getNowNanos() - attempt.startNanos);
         return AttemptPolicy.predictRemainingNanos(attempt.task.expectedNanos * attempt.predictedSlowdown, elapsedNanos)
                 < Math.max(MIN_AWAITED_NANOS, AWAITED_FRACTION * elapsedNanos);

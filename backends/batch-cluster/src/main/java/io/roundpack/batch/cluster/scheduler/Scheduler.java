@@ -42,7 +42,7 @@ public final class Scheduler {
     private final WorkerRegistry workers;
     private final RandomGenerator random;
     private final Set<JobState> jobs = new LinkedHashSet<>();
-    private final Map<WorkerGroup, FairDispatcher> dispatchers = new LinkedHashMap<>();
+    private final Map<WorkerGroup, TeamDispatcher> dispatchers = new LinkedHashMap<>();
     private final Map<String, Long> ownerEpochs = CacheBuilder.newBuilder()
             .concurrencyLevel(1)
             .maximumSize(MAX_OWNER_COUNT)
@@ -114,7 +114,7 @@ public final class Scheduler {
             workers.checkLeases(nowNanos).forEach(this::removeWorker);
             killWorkers(nowNanos, Math.min(intervalNanos, MASTER_PAUSE_NANOS));
         }
-        dispatchers.values().forEach(FairDispatcher::enforceShares);
+        dispatchers.values().forEach(TeamDispatcher::enforceShares);
         for (JobState job : jobs) {
             job.enforceTimeLimit();
             job.selector.findStragglers();
@@ -198,10 +198,10 @@ public final class Scheduler {
                 result.attempts().forEach(attempt -> attemptCounts.merge(attempt.outcome(), 1L, Long::sum));
             });
         }
-        dispatchers.values().forEach(FairDispatcher::dispatchTasks);
+        dispatchers.values().forEach(TeamDispatcher::dispatchTasks);
     }
 
-    private FairDispatcher getDispatcher(JobState job) {
-        return dispatchers.computeIfAbsent(job.group, group -> new FairDispatcher(context, group));
+    private TeamDispatcher getDispatcher(JobState job) {
+        return dispatchers.computeIfAbsent(job.group, group -> new TeamDispatcher(context, group));
     }
 }

@@ -1,0 +1,130 @@
+package io.roundpack.batch.cluster.scheduler;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Divides the slots of one {@link WorkerGroup} equally among teams, by max-min fairness. A {@link FairDispatcher} then
+ * divides each team's share among its owners. See journal/teams.md.
+ */
+final class TeamDispatcher {
+    /** How long a team stays below its share before it preempts. A night has several rounds, and each waits this long. */
+    private static final long PREEMPTION_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+
+    private static final class Team {
+        final FairDispatcher owners;
+        double slotShare;
+        /** The time since the team last had its share, or last preempted. */
+        long waitNanos;
+        /** The number of the team's last dispatch among those of all teams. */
+        long lastDispatchIndex;
+
+        Team(FairDispatcher owners) {
+            this.owners = owners;
+        }
+    }
+
+    private record Candidate(Team team, BooleanSupplier dispatch, int attemptCount, long lastDispatchIndex) {}
+
+    private final SchedulerContext context;
+    private final WorkerGroup group;
+    private final Map<String, Team> teams = new LinkedHashMap<>();
+    private long dispatchCount;
+
+    TeamDispatcher(SchedulerContext context, WorkerGroup group) {
+        this.context = context;
+        this.group = group;
+    }
+
+    void addJob(JobState job) {
+        Team team = teams.computeIfAbsent(job.job.team(), unused -> new Team(new FairDispatcher(context, group)));
+        // The next tick computes the exact shares.
+        team.owners.addJob(job, (double) group.getAvailableSlotCount() / teams.size());
+    }
+
+    void removeJob(JobState job) {
+        teams.computeIfPresent(job.job.team(), (name, team) -> {
+            team.owners.removeJob(job);
+            return team.owners.isEmpty() ? null : team;
+        });
+    }
+
+    /** Fills idle slots, each with a task of the team that has the fewest, and then has waited longest for one. */
+    void dispatchTasks() {
+        if (!group.hasIdleWorker()) {
+            return;
+        }
+        PriorityQueue<Candidate> candidates = new PriorityQueue<>(
+                Comparator.comparingInt(Candidate::attemptCount).thenComparingLong(Candidate::lastDispatchIndex));
+        for (Team team : teams.values()) {
+            candidates.add(new Candidate(
+                    team,
+                    team.owners.startDispatch(),
+                    teams.size() == 1 ? 0 : team.owners.countAttempts(),
+                    team.lastDispatchIndex));
+        }
+        while (!candidates.isEmpty() && group.hasIdleWorker()) {
+            Candidate next = candidates.remove();
+            if (next.dispatch().getAsBoolean()) {
+                next.team().lastDispatchIndex = ++dispatchCount;
+                candidates.add(new Candidate(next.team(), next.dispatch(), next.attemptCount() + 1, dispatchCount));
+            }
+        }
+    }
+
+    /** Recomputes the shares, and preempts for the teams and the owners that have been below theirs for too long. */
+    void enforceShares() {
+        List<Team> sortedTeams = new ArrayList<>(teams.values());
+        sortedTeams.sort(Comparator.comparingInt(team -> team.owners.countDemand()));
+        double remainingSlotCount = group.getAvailableSlotCount();
+        int claimedCount = 0;
+        for (int index = 0; index < sortedTeams.size(); index++) {
+            Team team = sortedTeams.get(index);
+            int demand = team.owners.countDemand();
+            team.slotShare = remainingSlotCount / (sortedTeams.size() - index);
+            remainingSlotCount -= Math.min(demand, team.slotShare);
+            int missingCount = Math.min(demand, (int) team.slotShare) - team.owners.countAttempts();
+            team.waitNanos = missingCount > 0 ? team.waitNanos + Scheduler.TICK_INTERVAL.toNanos() : 0;
+            if (team.waitNanos >= PREEMPTION_DELAY_NANOS) {
+                team.waitNanos = 0;
+                claimedCount += missingCount;
+            }
+        }
+        // A team that leaves a slot idle waits for something else, such as another machine.
+        if (claimedCount > 0 && !group.hasIdleWorker() && context.options.isEnabled(Feature.PREEMPTION)) {
+            preemptAttempts(sortedTeams, claimedCount);
+        }
+        sortedTeams.forEach(team -> team.owners.enforceShares(team.slotShare));
+    }
+
+    /** Frees {@code count} slots of the teams above their share. An attempt that is about to end counts as a free slot. */
+    private static void preemptAttempts(List<Team> teams, int count) {
+        int missingCount = count;
+        List<AttemptState> victims = new ArrayList<>();
+        for (Team team : teams) {
+            List<AttemptState> attempts = team.owners.listAttempts();
+            int excessCount = attempts.size() - (int) Math.ceil(team.slotShare);
+            if (excessCount > 0) {
+                int endingCount = (int) Math.min(
+                        excessCount,
+                        attempts.stream().filter(team.owners::endsSoon).count());
+                missingCount -= endingCount;
+                attempts.stream()
+                        .filter(attempt -> !attempt.task.isCombination() && !team.owners.endsSoon(attempt))
+                        .sorted(Comparator.comparingLong(attempt -> -attempt.startNanos))
+                        .limit(excessCount - endingCount)
+                        .forEach(victims::add);
+            }
+        }
+        victims.stream()
+                .sorted(Comparator.comparingLong(attempt -> -attempt.startNanos))
+                .limit(Math.max(0, missingCount))
+                .forEach(attempt -> attempt.job.preemptAttempt(attempt));
+    }
+}
