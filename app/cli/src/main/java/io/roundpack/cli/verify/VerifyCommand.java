@@ -134,7 +134,7 @@ public final class VerifyCommand implements Callable<Integer> {
         if (total.containsKey("cost")) {
             printFormatted(
                     "Verified the total cost of %s, and its lower bound %s.",
-                    total.get("cost"), total.get("cost_lower_bound"));
+                    String.valueOf(total.get("cost")), String.valueOf(total.get("cost_lower_bound")));
         }
     }
 
