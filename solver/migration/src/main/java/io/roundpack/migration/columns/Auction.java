@@ -1,5 +1,6 @@
 package io.roundpack.migration.columns;
 
+import com.google.common.primitives.Doubles;
 import io.roundpack.migration.fleet.Fleet;
 import io.roundpack.migration.fleet.HostTable;
 import io.roundpack.migration.fleet.Indexes;
@@ -16,22 +17,32 @@ import java.util.stream.IntStream;
  * price follows that, and a penalty on both errors grows until the patterns are a placement. See journal/move-auction.md.
  */
 public final class Auction {
-    /** These three are in moves for an item of the mean size: at the start, at {@link #FREEZE_PROGRESS} and at the end. */
-    private static final double FIRST_PENALTY = 0.09;
+    /** Until this share of the budget, the target of the errors falls from a share of the items to a few. */
+    private static final double FREEZE_PROGRESS = 0.55;
 
-    private static final double FREEZE_PENALTY = 0.28;
-    private static final double LAST_PENALTY = 1.6;
-    private static final double FIRST_STEP_SIZE = 0.15;
-    private static final double FREEZE_STEP_SIZE = 0.08;
-    private static final double LAST_STEP_SIZE = 0.3;
-    /** From about this share of the budget on, few items are held by none or by several. */
-    private static final double FREEZE_PROGRESS = 0.65;
-    /** After that, the penalty and the step rise this many times from their values at that point to their last ones. */
-    private static final int CYCLE_COUNT = 3;
-    /** The gain of the scale of the prices, before and after that point. */
+    private static final double FIRST_ERROR_SHARE = 0.12;
+    private static final double LAST_ERROR_COUNT = 5;
+    private static final double ERROR_EXPONENT = 1.5;
+    /** In moves for an item of the mean size, like the steps of its price. */
+    private static final double MIN_PENALTY = 0.08;
+
+    private static final double MAX_PENALTY = 20;
+    /** The change of the penalty's logarithm in the whole budget, while the errors are e times their target. */
+    private static final double PENALTY_GAIN = 40;
+
+    private static final double MAX_PENALTY_CHANGE = 0.2;
+    private static final double FIRST_STEP_SIZE = 0.17;
+    private static final double FREEZE_STEP_SIZE = 0.1;
+    /** A step is at least this share of the penalty, or no host would react to it in time. */
+    private static final double MIN_STEP_SHARE = 0.2;
+    /** The gain of the scale of the prices, before and after the freeze. */
     private static final double FIRST_SCALE_GAIN = 8;
 
-    private static final double LAST_SCALE_GAIN = 1.6;
+    private static final double LAST_SCALE_GAIN = 2;
+    /** The change of the reserve's logarithm in the whole budget: up until a draft is complete, and then down. */
+    private static final double RESERVE_GROWTH = 5;
+
+    private static final double RESERVE_DECAY = 5;
     /** An item's penalty and step grow with its size to this power, so that the small items settle last. */
     private static final double SIZE_EXPONENT = 0.45;
 
@@ -43,7 +54,7 @@ public final class Auction {
 
     private static final int PRICING_STEP_COUNT = 36;
     private static final double PRICING_TOLERANCE = 0.1;
-    private static final int MAX_COLUMN_COUNT = 14;
+    private static final int MAX_COLUMN_COUNT = 18;
     /** A pattern that its host has held within this many sweeps counts one move more against being dropped. */
     private static final int RECENT_SWEEP_COUNT = 30;
 
@@ -58,8 +69,8 @@ public final class Auction {
     /** The completion of patterns that leave more items out rarely succeeds. */
     private static final int MAX_COMPLETED_COUNT = 8;
 
-    private static final double COMPLETION_SHARE = 0.1;
-    private static final double MAX_RESERVE = 0.4;
+    private static final double COMPLETION_SHARE = 0.07;
+    private static final double MAX_RESERVE = 0.5;
 
     /**
      * How hard the auction tries to place every item.
@@ -88,7 +99,7 @@ public final class Auction {
     private final double[] offers;
 
     private final double[] sizeFactors;
-    private double penalty;
+    private double penalty = MIN_PENALTY;
     private int sweep;
     private long completionWork;
     private Draft best;
@@ -140,32 +151,49 @@ public final class Auction {
     /** Returns the best draft, which is the start unless it finds a better one. It ends early at {@code moveBound} moved VMs. */
     public Draft findDraft(Pressure pressure, int moveBound) {
         double totalWork = (double) budget.getRemaining();
+        double reserveCost = pressure.reserveCost();
+        double progress = 0;
         while (!budget.isExhausted() && !(best.isComplete() && best.movedCount <= moveBound)) {
-            double progress = (double) budget.getUsed() / totalWork;
             double opening = Math.min(1, progress / FREEZE_PROGRESS);
-            double closing = Math.max(0, (progress - FREEZE_PROGRESS) / (1 - FREEZE_PROGRESS));
-            penalty = FIRST_PENALTY
-                    * StrictMath.pow(FREEZE_PENALTY / FIRST_PENALTY, opening * opening)
-                    * StrictMath.pow(LAST_PENALTY / FREEZE_PENALTY, closing * CYCLE_COUNT % 1);
-            double stepSize = FIRST_STEP_SIZE
-                    * StrictMath.pow(FREEZE_STEP_SIZE / FIRST_STEP_SIZE, opening)
-                    * StrictMath.pow(LAST_STEP_SIZE / FREEZE_STEP_SIZE, closing * CYCLE_COUNT % 1);
             runSweep(opening);
+            double stepSize = Math.max(
+                    MIN_STEP_SHARE * penalty,
+                    FIRST_STEP_SIZE * StrictMath.pow(FREEZE_STEP_SIZE / FIRST_STEP_SIZE, opening));
             double totalPrice = priceUpdate.computeMeanPrice() * coverCounts.length;
-            double surplusShare = Math.min(MAX_RESERVE / relaxation.hostLimit, pressure.reserveCost() / totalPrice);
             budget.charge(priceUpdate.updatePrices(
                     coverCounts,
                     stepSize,
-                    closing > 0 ? LAST_SCALE_GAIN : FIRST_SCALE_GAIN,
-                    surplusShare,
+                    opening < 1 ? FIRST_SCALE_GAIN : LAST_SCALE_GAIN,
+                    Math.min(MAX_RESERVE / relaxation.hostLimit, reserveCost / totalPrice),
                     pressure.maxMeanPrice()));
-            offerPatterns(closing > 0);
+            offerPatterns(opening == 1);
+            double elapsed = (double) budget.getUsed() / totalWork - progress;
+            progress += elapsed;
+            adaptPenalty(opening, elapsed);
+            if (opening == 1) {
+                reserveCost *= StrictMath.exp(elapsed * (best.isComplete() ? -RESERVE_DECAY : RESERVE_GROWTH));
+            }
         }
         if (!best.isComplete()) {
             offerDraft(completeDraft(createPlacement(), listActiveHosts()));
             offerDraft(completeDraft(best.hostByItem.clone(), best.activeHosts));
         }
         return best;
+    }
+
+    /** The penalty at which the errors end differs tenfold between fleets, so it follows a target for their number. */
+    private void adaptPenalty(double opening, double elapsed) {
+        int errorCount = 0;
+        for (int count : coverCounts) {
+            errorCount += Math.abs(count - 1);
+        }
+        double firstCount = Math.max(LAST_ERROR_COUNT, FIRST_ERROR_SHARE * coverCounts.length);
+        double target = firstCount * StrictMath.pow(LAST_ERROR_COUNT / firstCount, StrictMath.pow(opening, ERROR_EXPONENT));
+        double change = PENALTY_GAIN * elapsed * StrictMath.log((errorCount + 1) / (target + 1));
+        penalty = Doubles.constrainToRange(
+                penalty * StrictMath.exp(Doubles.constrainToRange(change, -MAX_PENALTY_CHANGE, MAX_PENALTY_CHANGE)),
+                MIN_PENALTY,
+                MIN_PENALTY * StrictMath.pow(MAX_PENALTY / MIN_PENALTY, opening));
     }
 
     private void runSweep(double opening) {

@@ -19,7 +19,7 @@ final class BundleIndex {
     /** The chance of an item that no column moves to be paired, relative to one that moves for certain. */
     private static final double BASE_MOBILITY = 0.03;
 
-    private static final double COLUMN_MOBILITY = 0.05;
+    private static final double COLUMN_MOBILITY = 0.06;
     private static final double UNPLACED_MOBILITY = 20;
 
     private static final int LEVEL_COUNT = 64;

@@ -14,11 +14,12 @@ import java.util.List;
 final class BundlePricer {
     private static final int NONE = BundleIndex.NONE;
     private static final int STEPS_PER_START = 40;
+    private static final double FORCED_START_SHARE = 0.1;
     private static final int MAX_NEW_COLUMN_COUNT = 3;
     /** A start is at most this many moves below the host's best column. */
     private static final double START_RANGE = 0.5;
     /** The shares of the steps that force in an own item, and a mobile one. */
-    private static final double OWN_ITEM_SHARE = 0.25;
+    private static final double OWN_ITEM_SHARE = 0.27;
 
     private static final double MOBILE_ITEM_SHARE = 0.2;
     private static final int MOBILE_RANGE_COUNT = 6;
@@ -26,7 +27,7 @@ final class BundlePricer {
     /** With dense conflicts or many dimensions, most bundles pass the index and fail the exact test. */
     private static final int MAX_REJECTED_COUNT = 8;
     /** In moves: how much worse an accepted step may be, and how that grows with the price of a host. */
-    private static final double NOISE = 0.1;
+    private static final double NOISE = 0.12;
 
     private static final double NOISE_PER_HOST_PRICE = 0.001;
 
@@ -91,7 +92,9 @@ final class BundlePricer {
         work = 300 + 10L * columns.size();
         for (int step = 0; step < stepCount; step++) {
             if (step % STEPS_PER_START == 0) {
-                loadStart(starts.isEmpty() ? fixedItems : starts.get(random.nextInt(starts.size())).items);
+                loadStart(
+                        starts.isEmpty() ? fixedItems : starts.get(random.nextInt(starts.size())).items,
+                        random.nextDouble() < FORCED_START_SHARE ? drawMobileItem() : NONE);
             } else if (!tryExchange(noise)) {
                 continue;
             }
@@ -133,18 +136,40 @@ final class BundlePricer {
         newColumns.clear();
     }
 
-    /** The fixed items come first, and no step removes them. */
-    private void loadStart(int[] items) {
+    /** Prefers the items that are left out: every number of the first ones is equally likely to be the range, on a logarithmic scale. */
+    private int drawMobileItem() {
+        long bits = random.nextLong();
+        int range = 1 + ((index.mobileItems.length - 1) >> scaleBits(bits, MOBILE_RANGE_COUNT));
+        return range == 0 ? NONE : index.mobileItems[scaleBits(bits >>> 16, range)];
+    }
+
+    /**
+     * The fixed items come first, and no step removes them.
+     *
+     * @param forced an item to hold instead of as many of {@code items} as that takes, which may be more than a step removes
+     */
+    private void loadStart(int[] items, int forced) {
         column.clear(currentHost);
         for (int item : fixedItems) {
             column.addItem(item);
         }
-        for (int item : items) {
-            if (!column.contains(item) && profits[item] > 0) {
+        boolean isForced = forced != NONE && isAllowed(forced) && column.canAdd(forced);
+        if (isForced) {
+            column.addItem(forced);
+            addItems(ownItems, true);
+        }
+        addItems(items, isForced);
+        work += 30 + (6L + model.dimensionCount) * column.size * (isForced ? 3 : 1);
+    }
+
+    private void addItems(int[] items, boolean testsFit) {
+        for (int count = 0, position = random.nextInt(items.length); count < items.length; count++) {
+            int item = items[position];
+            if (profits[item] > 0 && (testsFit ? column.canAdd(item) : !column.contains(item))) {
                 column.addItem(item);
             }
+            position = position + 1 == items.length ? 0 : position + 1;
         }
-        work += 30 + (6L + model.dimensionCount) * column.size;
     }
 
     /** Adds own items and then bundles while any fit, and updates the fields that describe the column. */
@@ -184,10 +209,8 @@ final class BundlePricer {
         int forced = NONE;
         if (draw < OWN_ITEM_SHARE && missingOwnCount > 0) {
             forced = missingOwnItems[scaleBits(bits >>> 12, missingOwnCount)];
-        } else if (draw > 1 - MOBILE_ITEM_SHARE && index.mobileItems.length > 0) {
-            // Every number of the first items is equally likely to be the range, on a logarithmic scale.
-            int range = 1 + (index.mobileItems.length - 1 >> random.nextInt(MOBILE_RANGE_COUNT));
-            forced = index.mobileItems[scaleBits(bits >>> 12, range)];
+        } else if (draw > 1 - MOBILE_ITEM_SHARE) {
+            forced = drawMobileItem();
         }
         long forcedDemand = forced == NONE ? 0 : model.packed.demands[forced];
         int minRemovedCount = 1 + scaleBits(bits >>> 28, MAX_REMOVED_COUNT - 1);

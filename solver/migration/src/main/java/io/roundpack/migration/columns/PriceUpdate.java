@@ -9,7 +9,7 @@ final class PriceUpdate {
     /** The most by which the scale changes in one step. */
     private static final double MAX_GROWTH = 0.03;
     /** The step toward the resources, in steps of one item. */
-    private static final double RESOURCE_GAIN = 2;
+    private static final double RESOURCE_GAIN = 2.5;
 
     private static final int REGRESSION_PASS_COUNT = 10;
     /** An item's step grows by this fraction for each consecutive one in the same direction. */
@@ -117,7 +117,7 @@ final class PriceUpdate {
                     + RESOURCE_GAIN * sumWeightedShares(item, weights);
             prices[item] = Math.max(model.minPrices[item], Math.min(MAX_PRICE, scale * prices[item] + stepSize * step));
         }
-        return (12L + dimensionCount) * relaxation.items.length
+        return (20L + dimensionCount) * relaxation.items.length
                 + (10L + dimensionCount) * REGRESSION_PASS_COUNT * dimensionCount;
     }
 
