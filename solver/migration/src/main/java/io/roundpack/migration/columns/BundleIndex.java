@@ -14,7 +14,7 @@ import java.util.Arrays;
 final class BundleIndex {
     static final int NONE = -1;
 
-    private static final double PAIRS_PER_ITEM = 9;
+    private static final double PAIRS_PER_ITEM = 5;
     private static final double MAX_PAIR_COUNT = 60_000;
     /** The chance of an item that no column moves to be paired, relative to one that moves for certain. */
     private static final double BASE_MOBILITY = 0.03;

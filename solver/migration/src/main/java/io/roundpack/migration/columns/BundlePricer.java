@@ -14,14 +14,14 @@ import java.util.List;
 final class BundlePricer {
     private static final int NONE = BundleIndex.NONE;
     private static final int STEPS_PER_START = 40;
-    private static final double FORCED_START_SHARE = 0.1;
+    private static final double FORCED_START_SHARE = 0.08;
     private static final int MAX_NEW_COLUMN_COUNT = 3;
     /** A start is at most this many moves below the host's best column. */
     private static final double START_RANGE = 0.5;
     /** The shares of the steps that force in an own item, and a mobile one. */
-    private static final double OWN_ITEM_SHARE = 0.27;
+    private static final double OWN_ITEM_SHARE = 0.33;
 
-    private static final double MOBILE_ITEM_SHARE = 0.2;
+    private static final double MOBILE_ITEM_SHARE = 0.18;
     private static final int MOBILE_RANGE_COUNT = 6;
     private static final int MAX_REMOVED_COUNT = 4;
     /** With dense conflicts or many dimensions, most bundles pass the index and fail the exact test. */

@@ -12,7 +12,7 @@ import java.util.PriorityQueue;
  * a host has. The search is best-first, by the price of the ejected item plus the moves of the chain.
  */
 final class EjectionChains {
-    private static final int MAX_EXPANSION_COUNT = 30;
+    private static final int MAX_EXPANSION_COUNT = 25;
     /** What a move counts in the priority, relative to a price. */
     private static final float MOVE_WEIGHT = 1.5f;
 

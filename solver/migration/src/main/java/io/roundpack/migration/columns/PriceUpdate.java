@@ -9,11 +9,11 @@ final class PriceUpdate {
     /** The most by which the scale changes in one step. */
     private static final double MAX_GROWTH = 0.03;
     /** The step toward the resources, in steps of one item. */
-    private static final double RESOURCE_GAIN = 2.5;
+    private static final double RESOURCE_GAIN = 4;
 
     private static final int REGRESSION_PASS_COUNT = 10;
     /** An item's step grows by this fraction for each consecutive one in the same direction. */
-    private static final double ACCELERATION = 0.1;
+    private static final double ACCELERATION = 0.08;
     /** The first prices are those of the resources, each by its load to this power. */
     private static final double LOAD_EXPONENT = 20;
 

@@ -147,6 +147,21 @@ public final class Relaxation {
         hostPrice *= scale;
     }
 
+    /** Also rates the columns anew, and sets the price of a host to the value of the last one within the limit. */
+    void replacePrices(double[] newPrices) {
+        System.arraycopy(newPrices, 0, prices, 0, prices.length);
+        for (Column column : listColumns()) {
+            column.value = computeValue(column);
+            column.age = 0;
+        }
+        double[] values = Arrays.stream(hosts)
+                .mapToDouble(host -> restrictions.isRequired(host) ? Double.POSITIVE_INFINITY : findBestValue(host))
+                .sorted()
+                .toArray();
+        double value = values[Math.max(0, hosts.length - hostLimit)];
+        hostPrice = Double.isFinite(value) ? value : 0;
+    }
+
     /** Returns the live list, which is empty for a host that does not take part. */
     public List<Column> getColumns(int host) {
         return Objects.requireNonNullElse(findColumns(host), List.of());
