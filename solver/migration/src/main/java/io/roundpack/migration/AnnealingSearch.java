@@ -1,8 +1,6 @@
 package io.roundpack.migration;
 
-import com.google.common.primitives.Ints;
 import io.roundpack.migration.fleet.Fleet;
-import io.roundpack.migration.proto.DraftRecord;
 import io.roundpack.migration.proto.MigrationResult;
 import io.roundpack.migration.proto.MigrationTask;
 import io.roundpack.migration.search.BlockSearch;
@@ -54,14 +52,10 @@ record AnnealingSearch(Findings findings) {
                 .ifPresent(placement -> findings.offerPlacement(placement, budget));
     }
 
-    /** Finds hosts for the items that a dive has left out, at the cost of some moves. */
-    void completeDraft(DraftRecord draft, WorkBudget budget) {
+    /** Finds hosts for the items that an auction has left out, at the cost of some moves. */
+    void completeDraft(int[] draft, int hostCount, WorkBudget budget) {
         PlacementRepair.completePlacement(
-                        findings.fleet,
-                        Ints.toArray(draft.getHostsList()),
-                        findings.computeBound(draft.getHostCount()),
-                        findings.random,
-                        sliceSearch(budget))
+                        findings.fleet, draft, findings.computeBound(hostCount), findings.random, sliceSearch(budget))
                 .ifPresent(hosts -> findings.offerPlacement(hosts, budget));
     }
 

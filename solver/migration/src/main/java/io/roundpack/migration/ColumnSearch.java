@@ -3,20 +3,15 @@ package io.roundpack.migration;
 import io.roundpack.migration.bound.BranchAndPrice;
 import io.roundpack.migration.bound.ExactPricing;
 import io.roundpack.migration.columns.ColumnGeneration;
-import io.roundpack.migration.columns.DiveSearch;
+import io.roundpack.migration.columns.PriceAveraging;
 import io.roundpack.migration.columns.Relaxation;
-import io.roundpack.migration.proto.DraftRecord;
+import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.records.moves.MoveCertificate;
 import io.roundpack.search.WorkBudget;
-import java.util.Optional;
 import java.util.function.DoubleFunction;
 
-/** The steps that use the relaxation of one host count: for plans, and for their bound. */
+/** The steps that use the relaxation of one host count: for its prices, and for the bound that they prove. */
 final class ColumnSearch {
-    /** The hosts of one step of the neighborhood search. */
-    private static final int PART_SIZE = 18;
-    /** The neighborhood search does not see the order, so it offers several of its equally good placements. */
-    private static final int OFFER_COUNT = 4;
     /** In moves. */
     private static final double MIN_TOTAL_MARGIN = 0.03;
     /** The share of a bound that the margins may cost. */
@@ -25,16 +20,18 @@ final class ColumnSearch {
     /** The shares of the budget of {@link #closeGap} for one call of each step. */
     private static final double FIRST_COLUMN_SHARE = 0.25;
 
-    private static final double COLUMN_SHARE = 0.1;
-    private static final double DIVE_SHARE = 0.12;
-    private static final double COMPLETION_SHARE = 0.1;
-    private static final double ANNEALING_SHARE = 0.05;
-    private static final double FALLBACK_ANNEALING_SHARE = 0.25;
+    private static final double COLUMN_SHARE = 0.08;
+    private static final double AUCTION_SHARE = 0.25;
     private static final double PROOF_SHARE = 0.3;
-    /** The part of a dive's budget that is not for improving its result. */
-    private static final double ROOT_DIVE_SHARE = 0.6;
+    /** The part of the work for the first prices that is not for refining them by column generation. */
+    private static final double AVERAGING_SHARE = 0.8;
     /** In moves: how far an estimate must be above a bound for a proof to be likely to raise it. */
     private static final double MIN_SURPLUS = 0.1;
+
+    /** Above this estimate, no short auction brings a plan that is this many times as high near it. */
+    private static final double FAR_ESTIMATE = 100;
+
+    private static final double FAR_RATIO = 1.05;
 
     private static final int MAX_STALLED_COUNT = 2;
     private static final int NODES_PER_BUDGET = 30;
@@ -42,61 +39,46 @@ final class ColumnSearch {
     private final Findings findings;
     private final Relaxation relaxation;
     private final int hostCount;
-    /** The last dive on all hosts, while it has items left out. */
-    private Optional<DraftRecord> draft = Optional.empty();
 
     ColumnSearch(Findings findings, Relaxation relaxation) {
         this.findings = findings;
         this.relaxation = relaxation;
-        hostCount = relaxation.getObjective();
-        // Without columns that cover every item, the first prices would grow without limit.
+        hostCount = relaxation.hostLimit;
+        // Without columns that cover every item, column generation would raise the prices without limit.
         relaxation.addPlacement(findings.findPlacement(hostCount));
     }
 
-    /**
-     * Repeats all steps until the plan meets its bound, or they stall.
-     *
-     * @param prefersProof whether to raise the bound of a plan that is near the estimate. Otherwise the plan need only meet
-     *     the estimate
-     */
-    void closeGap(boolean prefersProof, WorkBudget budget) {
+    /** Finds prices and a plan that is near their estimate, and then repeats the proof until the plan meets its bound or that stalls. */
+    void closeGap(WorkBudget budget) {
         double work = (double) budget.getRemaining();
-        boolean proves = prefersProof && !new Effort(findings.fleet).isLarge();
         DoubleFunction<WorkBudget> slices = share -> budget.createSlice((long) (share * work));
+        generateColumns(findings.random, slices.apply(FIRST_COLUMN_SHARE));
         for (int cycle = 0, stalledCount = 0;
                 stalledCount < MAX_STALLED_COUNT
-                        && budget.getRemaining() > (COLUMN_SHARE + DIVE_SHARE / 2) * work
-                        && !findings.isOptimal(hostCount)
-                        && (proves || cycle == 0 || !isProvable());
+                        && budget.getRemaining() > COLUMN_SHARE * work
+                        && !findings.isOptimal(hostCount);
                 cycle++) {
             int initialGap = computeGap();
-            generateColumns(slices.apply(cycle == 0 ? FIRST_COLUMN_SHARE : COLUMN_SHARE));
-            if (!isProvable() && (cycle == 0 || !proves || !canRaiseBound())) {
-                WorkBudget slice = slices.apply(DIVE_SHARE);
-                draft.ifPresentOrElse(last -> completeDraft(last, slice), () -> diveFromRoot(slice));
-                annealPlan(slices);
+            if (cycle > 0 && isNear()) {
+                generateColumns(findings.random, slices.apply(COLUMN_SHARE));
             }
-            if (proves && canRaiseBound() && isNear()) {
+            if (!isProvable() && (cycle == 0 || !canRaiseBound() || !isNear())) {
+                boolean isFar = findings.computeCost(hostCount) > FAR_RATIO * relaxation.estimateBound()
+                        && !isNear()
+                        && relaxation.estimateBound() > FAR_ESTIMATE;
+                new AuctionSearch(findings, relaxation.model)
+                        .searchPlan(
+                                hostCount,
+                                1 + cycle,
+                                Math.max(findings.computeBound(hostCount), (int)
+                                        Math.ceil(relaxation.estimateBound() - MIN_SURPLUS)),
+                                slices.apply(isFar ? 1 : AUCTION_SHARE));
+            }
+            if (canRaiseBound() && isNear()) {
                 proveBound(slices.apply(PROOF_SHARE));
             }
             stalledCount = computeGap() < initialGap ? 0 : stalledCount + 1;
         }
-    }
-
-    /** Annealing completes most drafts. Where it does not, it is the only way to a plan, and gets more work. */
-    private void annealPlan(DoubleFunction<WorkBudget> slices) {
-        AnnealingSearch annealing = new AnnealingSearch(findings);
-        if (draft.isPresent() && draft.get().getMovedCount() < findings.computeCost(hostCount)) {
-            annealing.completeDraft(draft.get(), slices.apply(COMPLETION_SHARE));
-        }
-        if (!isProvable()) {
-            boolean isStuck = draft.isPresent() && !isNear();
-            annealing.improvePlan(hostCount, slices.apply(isStuck ? FALLBACK_ANNEALING_SHARE : ANNEALING_SHARE));
-        }
-    }
-
-    Optional<DraftRecord> getDraft() {
-        return draft;
     }
 
     private boolean isNear() {
@@ -116,46 +98,15 @@ final class ColumnSearch {
         return computeGap() <= 0 || relaxation.estimateBound() > findings.computeCost(hostCount) - 1 + MIN_SURPLUS;
     }
 
-    void generateColumns(WorkBudget budget) {
-        ColumnGeneration.improveRelaxation(relaxation, findings.random, budget);
-    }
-
-    /** Dives on all hosts, and improves the result with the rest of {@code budget}. */
-    void diveFromRoot(WorkBudget budget) {
-        DiveSearch search = createSearch();
-        search.diveFromRoot(budget.createSlice((long) (ROOT_DIVE_SHARE * budget.getRemaining())));
-        offerPlacement(search, budget);
-        improvePlacement(search, budget);
-        draft = search.createDraft();
-    }
-
-    void completeDraft(DraftRecord start, WorkBudget budget) {
-        DiveSearch search = new DiveSearch(relaxation, start, findings.random);
-        improvePlacement(search, budget);
-        draft = search.createDraft();
-    }
-
-    void improvePlan(WorkBudget budget) {
-        improvePlacement(createSearch(), budget);
-    }
-
-    private DiveSearch createSearch() {
-        return new DiveSearch(relaxation, findings.findPlacement(hostCount), findings.random);
-    }
-
-    private void improvePlacement(DiveSearch search, WorkBudget budget) {
-        for (int count = OFFER_COUNT; count > 0 && !budget.isExhausted() && !findings.isOptimal(hostCount); count--) {
-            search.improvePlacement(
-                    PART_SIZE, findings.computeBound(hostCount), budget.createSlice(budget.getRemaining() / count));
-            offerPlacement(search, budget);
+    void generateColumns(SeededRandom random, WorkBudget budget) {
+        if (!relaxation.hasPrices()) {
+            PriceAveraging.computePrices(
+                    relaxation,
+                    findings.selectHosts(findings.fleet, hostCount, random).listHosts(),
+                    random,
+                    budget.createSlice((long) (AVERAGING_SHARE * budget.getRemaining())));
         }
-    }
-
-    /** A dive uses up its budget and leaves hosts exactly full, so balancing and ordering get their work on top. */
-    private void offerPlacement(DiveSearch search, WorkBudget budget) {
-        WorkBudget extra = new WorkBudget(Long.MAX_VALUE);
-        search.getPlacement().ifPresent(placement -> findings.offerPlacement(placement, extra));
-        budget.charge(extra.getUsed());
+        ColumnGeneration.improveRelaxation(relaxation, random, budget);
     }
 
     ExactPricing createPricing(WorkBudget budget) {

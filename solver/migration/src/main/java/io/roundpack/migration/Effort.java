@@ -1,6 +1,5 @@
 package io.roundpack.migration;
 
-import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.roundpack.migration.fleet.Fleet;
@@ -22,30 +21,25 @@ record Effort(int itemCount, boolean limitsMoves, boolean hasCosts) {
 
     private static final int FIRST_TASK_COUNT = 8;
 
-    /** Pricing takes work in proportion to the hosts times the items, so a larger fleet is only annealed. */
-    private static final int MAX_RELAXED_ITEM_COUNT = 4000;
-    /** In a larger fleet, a pass of exact pricing that a round can afford does not beat the counting bound. */
-    private static final int MAX_PROVEN_ITEM_COUNT = 2500;
-
-    private static final int MAX_UNSHARDED_ITEM_COUNT = 4000;
+    /** Above this, the opening is too long to follow a task of the search, whose result a later round usually replaces. */
+    private static final int MAX_UNSHARDED_ITEM_COUNT = 2500;
+    /** Each host's tree reads every item, so the work of a proof grows with the square of the fleet. */
+    private static final int MAX_PROVEN_ITEM_COUNT = 12_000;
 
     private static final long OPENING_WORK_PER_ITEM = 1_000_000;
-    private static final long MAX_ANNEALED_OPENING_WORK = WorkBudget.UNITS_PER_SECOND;
-    private static final long ROUND_WORK_PER_ITEM = 3_000_000;
+    private static final long ROUND_WORK_PER_ITEM = 2_000_000;
     private static final long MAX_ROUND_WORK = 6_000_000_000L;
+    /** Each further round is for a fleet on which the earlier ones have failed, and has this much more work, up to a limit. */
+    private static final int MAX_ROUND_FACTOR = 3;
+
     private static final long MIN_WORK = WorkBudget.UNITS_PER_SECOND / 50;
-    private static final long MIN_DIVE_WORK_PER_ITEM = 500_000;
-    private static final int MIN_INCOMPLETE_DIVE_ITEM_COUNT = 200;
+    private static final long MIN_PRICING_WORK_PER_ITEM = 500_000;
+    private static final int MIN_SLOW_PRICING_ITEM_COUNT = 200;
     private static final long TOTAL_WORK_PER_ITEM = 600_000_000;
     /** Where a further round would wait for a launch, the opening may take this many times longer. */
     private static final int MAX_OPENING_FACTOR = 4;
 
     private static final int MAX_LAUNCH_FACTOR = 10;
-    /** A dive needs more work the more VMs it moves. These factors limit that, relative to the work for the items. */
-    private static final long ROUND_WORK_PER_MOVE = 20_000_000;
-
-    private static final double MIN_ROUND_FACTOR = 0.6;
-    private static final double MAX_ROUND_FACTOR = 1.6;
     /** A row of the trade-off table has more room than the plan to deliver. */
     private static final int ROW_WORK_DIVISOR = 3;
 
@@ -54,9 +48,15 @@ record Effort(int itemCount, boolean limitsMoves, boolean hasCosts) {
 
     private static final double MIN_LARGE_GAP_SHARE = 0.03;
 
-    private static final float MIN_HOST_PRICE_LIMIT = 30;
+    private static final float MIN_HOST_PRICE_LIMIT = 10;
     private static final float HOST_PRICE_FACTOR = 2;
-    private static final int ITEMS_PER_PROOF_PART = 300;
+    private static final int ITEMS_PER_PROOF_PART = 250;
+    /** In moves: up to this mean price of an item, most trees are small, and prove about 80% of the converged bound. */
+    private static final float CHEAP_MEAN_PRICE = 4;
+    /** That of a part of a proof beside the shards. */
+    private static final long MIN_SHARD_PROOF_WORK = 3_000_000_000L;
+
+    private static final long SHARD_PROOF_WORK_PER_ITEM = 800_000;
 
     Effort(Fleet fleet) {
         this(
@@ -69,14 +69,14 @@ record Effort(int itemCount, boolean limitsMoves, boolean hasCosts) {
         return cost - bound >= Math.max(MIN_LARGE_GAP, MIN_LARGE_GAP_SHARE * cost);
     }
 
-    /** Returns whether a limit has left a task so little {@code work} that annealing gains more than an incomplete dive. */
-    boolean isTooShortForDives(long work) {
-        return itemCount >= MIN_INCOMPLETE_DIVE_ITEM_COUNT && work < MIN_DIVE_WORK_PER_ITEM * itemCount;
+    /** Returns whether a limit has left a task so little {@code work} that it gains more by spending all of it on the plan. */
+    boolean isTooShortForPrices(long work) {
+        return itemCount >= MIN_SLOW_PRICING_ITEM_COUNT && work < MIN_PRICING_WORK_PER_ITEM * itemCount;
     }
 
-    /** A large fleet, or one with costs, has only the counting bound. */
-    boolean isLarge() {
-        return hasCosts || itemCount > MAX_PROVEN_ITEM_COUNT;
+    /** The relaxation limits the number of hosts, not their cost. Without it there is only the counting bound. */
+    boolean canProveBound() {
+        return !hasCosts && itemCount <= MAX_PROVEN_ITEM_COUNT;
     }
 
     /** Returns whether the phase begins with a {@link ShardSearch} instead of the opening. */
@@ -84,74 +84,80 @@ record Effort(int itemCount, boolean limitsMoves, boolean hasCosts) {
         return itemCount > MAX_UNSHARDED_ITEM_COUNT;
     }
 
+    /** Returns whether the rounds pass on prices. */
     boolean usesRelaxation() {
-        return itemCount <= MAX_RELAXED_ITEM_COUNT;
+        return canProveBound() && !usesShards();
     }
 
     /** {@code minBudget} is the work that a task can do in the time of a launch. */
     private long computeOpeningBudget(long minBudget) {
         long budget = Math.max(MIN_WORK, OPENING_WORK_PER_ITEM * itemCount);
-        return usesRelaxation()
-                ? Longs.constrainToRange(minBudget / MAX_OPENING_FACTOR, budget, MAX_OPENING_FACTOR * budget)
-                : MAX_ANNEALED_OPENING_WORK;
+        return Longs.constrainToRange(minBudget / MAX_OPENING_FACTOR, budget, MAX_OPENING_FACTOR * budget);
     }
 
-    /** Returns the work of a task after the opening, where launches are cheap. */
-    long computeSearchBudget(MigrationState state) {
-        double itemWork = (double) ROUND_WORK_PER_ITEM * itemCount;
-        double moveWork = (double) ROUND_WORK_PER_MOVE * state.getRelaxation().getEstimate();
-        double work = state.hasRelaxation() && !limitsMoves
-                ? Doubles.constrainToRange(moveWork, MIN_ROUND_FACTOR * itemWork, MAX_ROUND_FACTOR * itemWork)
-                : itemWork;
-        return Longs.constrainToRange((long) work, MIN_WORK, MAX_ROUND_WORK);
+    /** Returns the work of a task in {@code round}, from 2, where launches are cheap. */
+    long computeSearchBudget(int round) {
+        int factor = limitsMoves ? 1 : Ints.constrainToRange(round - 1, 1, MAX_ROUND_FACTOR);
+        return Longs.constrainToRange(factor * ROUND_WORK_PER_ITEM * itemCount, MIN_WORK, MAX_ROUND_WORK);
     }
 
-    long computeTaskBudget(MigrationTask.Method method, MigrationState state, RoundLimits limits) {
-        if (method == MigrationTask.Method.OPENING) {
+    long computeTaskBudget(MigrationTask task, RoundLimits limits) {
+        if (task.getMethod() == MigrationTask.Method.OPENING) {
             return computeOpeningBudget(limits.minBudget());
         }
-        long budget = computeSearchBudget(state);
+        long budget = task.getMethod() == MigrationTask.Method.PROOF && usesShards()
+                ? Math.max(MIN_SHARD_PROOF_WORK, SHARD_PROOF_WORK_PER_ITEM * itemCount)
+                : computeSearchBudget(task.getRound());
         return Longs.constrainToRange(
                 limits.minBudget(),
-                method == MigrationTask.Method.ROW ? budget / ROW_WORK_DIVISOR : budget,
+                task.getMethod() == MigrationTask.Method.ROW ? budget / ROW_WORK_DIVISOR : budget,
                 MAX_LAUNCH_FACTOR * budget);
     }
 
-    /** A host is worth more than a few moves, so a search that reaches its limit leaves time only for short dives. */
+    /** A host is worth more than a few moves, so a search that reaches its limit leaves time only for short auctions. */
     long computeReservedBudget(RoundLimits limits) {
-        return computeTaskBudget(MigrationTask.Method.DIVE, MigrationState.getDefaultInstance(), limits)
-                / (usesRelaxation() ? 2 : 1);
+        long budget = computeSearchBudget(2);
+        return Longs.constrainToRange(limits.minBudget(), budget, MAX_LAUNCH_FACTOR * budget) * 3 / 4;
     }
 
     /** Returns the most tasks that a round can use. Rounds widen one by one. */
     int countTasks(RoundLimits limits) {
-        int width = FIRST_TASK_COUNT * (limits.round() - (usesRelaxation() ? 1 : 0));
+        int width = FIRST_TASK_COUNT * (limits.round() - 1);
         return Ints.constrainToRange(Math.min(width, limits.slotCount()), MIN_TASK_COUNT, MAX_TASK_COUNT);
     }
 
     /** Returns the work that the rounds after {@code state} may still take. */
     long computeRemainingWork(MigrationState state) {
-        return TOTAL_WORK_PER_ITEM * Math.min(itemCount, MAX_PROVEN_ITEM_COUNT) - state.getWorkUnits();
+        return TOTAL_WORK_PER_ITEM * Math.min(itemCount, MAX_UNSHARDED_ITEM_COUNT) - state.getWorkUnits();
     }
 
     int countProofParts() {
         return Math.max(2, itemCount / ITEMS_PER_PROOF_PART);
     }
 
+    /** Returns how many of {@code freeSlotCount} slots prove a bound beside the shards: none, unless they are likely to suffice. */
+    int countShardProofParts(int freeSlotCount) {
+        int partCount = Math.min(freeSlotCount, Math.min(MAX_TASK_COUNT, 2 * countProofParts()));
+        return canProveBound() && 3 * partCount >= countProofParts() ? partCount : 0;
+    }
+
+    /** Returns the limit on the price of one of {@code hostCount} hosts for a proof that is likely to be in time. */
+    float computeCheapHostPrice(int hostCount) {
+        return CHEAP_MEAN_PRICE * (float) itemCount / (float) hostCount;
+    }
+
     /**
-     * The trees of exact pricing grow steeply with the price of a host. So after a pass that was late at {@code hostPrice},
-     * the next one has a lower price. After one in time, the limit rises again.
+     * The trees of exact pricing grow steeply with the price of a host. So after a {@code proof} that was late at {@code
+     * hostPrice}, the next one has a lower price. After one in time, the limit rises again.
      */
-    static ProofEffort adaptProofEffort(ProofEffort effort, float hostPrice, boolean wasLate) {
+    static ProofEffort adaptProofEffort(MigrationTask proof, float hostPrice, boolean wasLate) {
+        ProofEffort.Builder effort = ProofEffort.newBuilder();
         if (wasLate) {
-            return ProofEffort.newBuilder()
-                    .setMaxHostPrice(Math.max(MIN_HOST_PRICE_LIMIT, hostPrice / HOST_PRICE_FACTOR))
-                    .build();
+            float price = hostPrice > 0 ? hostPrice : proof.getMaxHostPrice();
+            effort.setMaxHostPrice(Math.max(MIN_HOST_PRICE_LIMIT, price / HOST_PRICE_FACTOR));
+        } else if (proof.hasMaxHostPrice()) {
+            effort.setMaxHostPrice(HOST_PRICE_FACTOR * proof.getMaxHostPrice());
         }
-        return effort.hasMaxHostPrice()
-                ? effort.toBuilder()
-                        .setMaxHostPrice(HOST_PRICE_FACTOR * effort.getMaxHostPrice())
-                        .build()
-                : effort;
+        return effort.build();
     }
 }

@@ -92,6 +92,11 @@ final class Findings {
 
     /** Selects {@code hostCount} hosts of {@code weightedFleet} that include the types of {@link #findPlacement}. */
     HostSelection selectHosts(Fleet weightedFleet, int hostCount) {
+        return selectHosts(weightedFleet, hostCount, random);
+    }
+
+    /** As {@link #selectHosts(Fleet, int)}, for a choice that several tasks share. */
+    HostSelection selectHosts(Fleet weightedFleet, int hostCount, SeededRandom source) {
         int[] typeCounts = new int[fleet.getHosts().getTypeCount()];
         IntStream.range(0, incumbent.getHostCount()).forEach(host -> typeCounts[incumbent.getTypeOfHost(host)]++);
         return new HostSelection(
@@ -100,7 +105,7 @@ final class Findings {
                 plans.findPlan(hostCount)
                         .map(plan -> fleet.getHosts().countTypes(Ints.toArray(plan.getHostsList())))
                         .orElse(typeCounts),
-                random.nextDouble() * random.nextDouble());
+                source.nextDouble() * source.nextDouble());
     }
 
     /**

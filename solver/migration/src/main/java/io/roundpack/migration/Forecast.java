@@ -16,9 +16,15 @@ record Forecast(List<RoundOutcome> outcomes, int cost, int bound, double estimat
 
     /** The opening's estimate is rough, and a further round costs several times as much as the opening. */
     private static final int MIN_OPENING_GAP = 10;
-    /** The first dives close most of the gap to the estimate, and any other round about this share of it. */
+    /** The first auctions come as near to the estimate as any, and a later round closes about this share of the rest. */
     private static final double LATER_GAIN_SHARE = 0.25;
-    /** In moves: what a pass of exact pricing must be able to add to the bound, unless it joins the first dives. */
+    /** The best plans are about this much above the estimate. A later round is only for one that is further off than the next. */
+    private static final double REACHABLE_RATIO = 1.03;
+
+    private static final double POOR_PLAN_RATIO = 1.2;
+    /** A further proof is only for a bound below this share of the estimate. */
+    private static final double POOR_BOUND_SHARE = 0.6;
+    /** In moves: what a pass of exact pricing must be able to add to the bound, unless it joins the first auctions. */
     private static final int MIN_PROOF_GAIN = 30;
 
     /** @param round from 2. A repeated round ignores its own outcome */
@@ -41,15 +47,15 @@ record Forecast(List<RoundOutcome> outcomes, int cost, int bound, double estimat
      */
     long computeSearchWork() {
         double limit = Math.max(bound, estimate);
-        int diveRoundCount = estimate > 0 ? 1 : 0;
-        double gain = LATER_GAIN_SHARE * (cost - limit);
-        if (outcomes.size() <= diveRoundCount) {
+        int auctionRoundCount = estimate > 0 ? 1 : 0;
+        double gain = LATER_GAIN_SHARE * (cost - POOR_PLAN_RATIO * limit);
+        if (outcomes.size() <= auctionRoundCount) {
             boolean isSettled = isNearEstimate(cost, limit) && cost - bound < MIN_PROOF_GAIN;
-            gain = isSettled ? 0 : Math.max(MIN_OPENING_GAP, cost - limit);
-        } else if (outcomes.size() > diveRoundCount + 1) {
+            gain = isSettled ? 0 : Math.max(1, cost - REACHABLE_RATIO * limit);
+        } else if (outcomes.size() > auctionRoundCount + 1) {
             gain = Math.min(gain, outcomes.get(outcomes.size() - 2).getCost() - cost);
         }
-        return (long) (WORK_PER_MOVE * gain);
+        return (long) (WORK_PER_MOVE * Math.max(0, gain));
     }
 
     /** A first pass that is late raises the bound little, so a second one need not be justified by it. */
@@ -58,6 +64,7 @@ record Forecast(List<RoundOutcome> outcomes, int cost, int bound, double estimat
             return computeSearchWork() > 0;
         }
         return Math.min(cost, estimate) - bound >= MIN_PROOF_GAIN
+                && bound < POOR_BOUND_SHARE * estimate
                 && (outcomes.size() == 2
                         || bound - outcomes.get(outcomes.size() - 2).getBound() >= MIN_PROOF_GAIN);
     }

@@ -24,6 +24,7 @@ import io.roundpack.search.RoundRequest;
 import io.roundpack.search.SearchState;
 import io.roundpack.search.Solution;
 import io.roundpack.search.WorkBudget;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -88,15 +89,19 @@ public final class MigrationProblem implements MigrationPhase {
         MigrationState empty = MigrationState.getDefaultInstance();
         int taskCount = Math.min(Effort.OPENING_COUNT, limits.slotCount());
         List<MigrationTask> tasks = createSelector(empty, state.incumbent(), 1).selectOpenings(taskCount);
-        return toHeuristics(tasks, empty, limits);
+        return toHeuristics(tasks, limits);
     }
 
     @Override
     public RoundRequest planRound(SearchState state, RoundLimits limits) {
         MigrationState parsed = parseState(state);
         if (effort.usesShards() && !parsed.getShardSearch().getIsFinished()) {
-            return new RoundRequest(
-                    1, loadShardSearch(parsed, state.incumbent()).planPass(limits), 0, 0);
+            List<HeuristicTask> tasks =
+                    new ArrayList<>(loadShardSearch(parsed, state.incumbent()).planPass(limits));
+            tasks.addAll(toHeuristics(
+                    createSelector(parsed, state.incumbent(), 1).selectShardProof(limits.slotCount() - tasks.size()),
+                    limits));
+            return new RoundRequest(1, tasks, 0, 0);
         }
         // All passes of the shards together have one outcome, or none if they end without a plan on their host count.
         int round = effort.usesShards() ? parsed.getOutcomesCount() + 1 : limits.round();
@@ -104,7 +109,7 @@ public final class MigrationProblem implements MigrationPhase {
                 new RoundLimits(round, limits.slotCount(), limits.minBudget(), limits.suggestedBudget());
         List<MigrationTask> tasks =
                 createSelector(parsed, state.incumbent(), round).selectTasks(effort.countTasks(ownLimits));
-        return new RoundRequest(1, toHeuristics(tasks, parsed, limits), 0, 0);
+        return new RoundRequest(1, toHeuristics(tasks, limits), 0, 0);
     }
 
     private ShardSearch loadShardSearch(MigrationState state, Solution incumbent) {
@@ -122,12 +127,12 @@ public final class MigrationProblem implements MigrationPhase {
         return new TaskSelector(state, createBounds(state), selectMinHostCount(incumbent), round);
     }
 
-    private List<HeuristicTask> toHeuristics(List<MigrationTask> tasks, MigrationState state, RoundLimits limits) {
+    private List<HeuristicTask> toHeuristics(List<MigrationTask> tasks, RoundLimits limits) {
         return tasks.stream()
                 .map(task -> new HeuristicTask(
                         "migration_" + Ascii.toLowerCase(task.getMethod().name()),
                         task.toByteString(),
-                        effort.computeTaskBudget(task.getMethod(), state, limits)))
+                        effort.computeTaskBudget(task, limits)))
                 .toList();
     }
 
@@ -151,7 +156,10 @@ public final class MigrationProblem implements MigrationPhase {
                 .map(bytes -> PackingRecords.parseMessage(MigrationResult.parser(), bytes))
                 .toList();
         ResultMerger merger = new ResultMerger(parsed, createFindings(parsed, state.incumbent(), 0), parsedResults);
-        MigrationState merged = parsedResults.get(0).hasShard()
+        boolean isPass = effort.usesShards()
+                && !parsed.getShardSearch().getIsFinished()
+                && parsedResults.stream().allMatch(result -> result.hasShard() || result.hasPartialLeaf());
+        MigrationState merged = isPass
                 ? merger.mergeShards(loadShardSearch(parsed, state.incumbent()))
                 : merger.mergeResults(selectMinHostCount(state.incumbent()));
         return new Solution(new PlanSet(merged, fleet.getRecord()).selectPlan().getMovesCount(), merged.toByteString());

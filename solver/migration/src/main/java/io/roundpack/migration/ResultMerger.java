@@ -3,7 +3,6 @@ package io.roundpack.migration;
 import io.roundpack.migration.bound.ExactPricing;
 import io.roundpack.migration.bound.MoveBounds;
 import io.roundpack.migration.columns.RelaxationRecords;
-import io.roundpack.migration.proto.DraftRecord;
 import io.roundpack.migration.proto.MigrationResult;
 import io.roundpack.migration.proto.MigrationState;
 import io.roundpack.migration.proto.MigrationTask;
@@ -14,8 +13,10 @@ import io.roundpack.migration.shards.ShardSearch;
 import io.roundpack.records.moves.MoveCertificate;
 import io.roundpack.search.WorkBudget;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * Merges the results of one round. It runs on the driver, so it only compares and copies, except for the parts of a large
@@ -28,8 +29,6 @@ final class ResultMerger {
     private static final long SHARD_ORDERING_WORK_PER_ITEM = 20_000;
     /** Further tasks add more size than quality to the warm start. */
     private static final int MAX_MERGED_RELAXATION_COUNT = 8;
-
-    private static final int MAX_DRAFT_COUNT = 3;
 
     private final MigrationState.Builder next;
     private final Findings findings;
@@ -49,7 +48,7 @@ final class ResultMerger {
             findings.addResult(result);
             next.setWorkUnits(next.getWorkUnits() + result.getWorkUnits());
         }
-        joinProof();
+        joinProofs();
         findings.ensurePlan(minHostCount, new WorkBudget(ORDERING_BUDGET));
         findings.offerCurrentPlacement(new WorkBudget(ORDERING_BUDGET));
         PlanSet plans = findings.getPlans();
@@ -62,8 +61,6 @@ final class ResultMerger {
         recordOutcome(selected, bounds.computeBound(hostCount));
         mergeRelaxations(hostCount);
         return plans.writePlans(next)
-                .clearDrafts()
-                .addAllDrafts(selectDrafts(selected, hostCount))
                 .clearCertificates()
                 .addAllCertificates(bounds.certificates())
                 .build();
@@ -71,7 +68,8 @@ final class ResultMerger {
 
     /** Every pass yields a plan, on further hosts while items are left out. */
     MigrationState mergeShards(ShardSearch search) {
-        ShardSearch merged = search.mergeResults(results);
+        ShardSearch merged = search.mergeResults(
+                results.stream().filter(MigrationResult::hasShard).toList());
         next.setShardSearch(merged.getRecord());
         WorkBudget budget =
                 new WorkBudget(Math.max(ORDERING_BUDGET, SHARD_ORDERING_WORK_PER_ITEM * findings.fleet.getItemCount()));
@@ -83,7 +81,12 @@ final class ResultMerger {
             return mergeResults(hostCount);
         }
         results.forEach(result -> next.setWorkUnits(next.getWorkUnits() + result.getWorkUnits()));
-        return findings.getPlans().writePlans(next).build();
+        joinProofs();
+        return findings.getPlans()
+                .writePlans(next)
+                .clearCertificates()
+                .addAllCertificates(findings.getBounds().certificates())
+                .build();
     }
 
     private List<MigrationResult> listParts(MigrationTask.Method method) {
@@ -106,32 +109,28 @@ final class ResultMerger {
         }
     }
 
-    /** A proof needs the value of every host, so it is lost with any of its parts. */
-    private void joinProof() {
-        List<MigrationResult> parts = listParts(MigrationTask.Method.PROOF);
-        if (!parts.isEmpty() && parts.size() == parts.get(0).getTask().getPartCount()) {
-            int hostCount = parts.get(0).getTask().getHostCounts(0);
-            MoveCertificate certificate = MoveCertificate.newBuilder()
-                    .setPrices(ExactPricing.joinParts(
-                            parts.stream().map(MigrationResult::getPartialLeaf).toList()))
-                    .build();
-            findings.addCertificate(certificate, hostCount);
-            next.setProofEffort(Effort.adaptProofEffort(
-                    next.getProofEffort(),
-                    parts.get(0).getRelaxation().getHostPrice(),
-                    parts.stream().anyMatch(MigrationResult::getWasLate)));
-        }
-    }
-
-    private List<DraftRecord> selectDrafts(PlanRecord selected, int hostCount) {
-        return results.stream()
-                .map(MigrationResult::getDraft)
-                .filter(draft ->
-                        draft.getHostCount() == hostCount && draft.getMovedCount() < PlanGoal.computeMoveCost(selected))
-                .sorted(Comparator.comparingInt(DraftRecord::getUnplacedCount)
-                        .thenComparingInt(DraftRecord::getMovedCount))
-                .limit(MAX_DRAFT_COUNT)
-                .toList();
+    /** A proof needs the value of every host, so it is lost with any of its parts. The proofs of a round ascend in their limits. */
+    private void joinProofs() {
+        Map<MigrationTask, List<MigrationResult>> proofs = results.stream()
+                .filter(MigrationResult::hasPartialLeaf)
+                .collect(Collectors.groupingBy(
+                        result -> result.getTask().toBuilder().clearPartIndex().build(),
+                        LinkedHashMap::new,
+                        Collectors.toList()));
+        proofs.forEach((task, parts) -> {
+            if (parts.size() == task.getPartCount()) {
+                MoveCertificate certificate = MoveCertificate.newBuilder()
+                        .setPrices(ExactPricing.joinParts(parts.stream()
+                                .map(MigrationResult::getPartialLeaf)
+                                .toList()))
+                        .build();
+                findings.addCertificate(certificate, task.getHostCounts(0));
+                next.setProofEffort(Effort.adaptProofEffort(
+                        task,
+                        parts.get(0).getRelaxation().getHostPrice(),
+                        parts.stream().anyMatch(MigrationResult::getWasLate)));
+            }
+        });
     }
 
     /** A round that is repeated replaces its entry. */

@@ -1,7 +1,6 @@
 package io.roundpack.migration;
 
 import com.google.common.primitives.Ints;
-import io.roundpack.migration.columns.ColumnGeneration;
 import io.roundpack.migration.columns.HostModel;
 import io.roundpack.migration.columns.Relaxation;
 import io.roundpack.migration.columns.RelaxationRecords;
@@ -9,6 +8,7 @@ import io.roundpack.migration.proto.MigrationResult;
 import io.roundpack.migration.proto.MigrationState;
 import io.roundpack.migration.proto.MigrationTask;
 import io.roundpack.migration.proto.PlanRecord;
+import io.roundpack.migration.proto.RelaxationRecord;
 import io.roundpack.migration.search.BlockSearch;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
@@ -28,10 +28,11 @@ final class TaskRunner {
     private static final double PRICED_MEMORY_SHARE = 0.25;
     private static final double LOWER_ROW_SHARE = 0.5;
     private static final double FIRST_ROW_SHARE = 0.6;
-    private static final double SHORT_REPAIR_SHARE = 0.7;
+    private static final double SHORT_AUCTION_SHARE = 0.4;
     private static final double COLUMN_SHARE = 0.3;
-    private static final double COMPLETION_SHARE = 0.15;
 
+    /** In moves: a repair that is closer to its bound needs only a short auction. */
+    private static final int FEW_MOVES_GAP = 25;
     /** A proof that leaves less of its work has widened its margins. */
     private static final double LATE_SHARE = 0.15;
 
@@ -63,7 +64,7 @@ final class TaskRunner {
                     annealing.improvePlan(task.getHostCounts(0), budget);
                 }
             }
-            case DIVE, ROW, DRAFT, NEIGHBORHOOD -> searchColumns(task, budget);
+            case AUCTION, ROW -> runAuction(task.getHostCounts(0), task.getPartIndex(), budget);
             case TRADE_OFF -> closeGap(task.getHostCounts(0), true, budget);
             case MEMORY -> new MemorySearch(findings).reduceMemory(task.getHostCounts(0), budget);
             case EXECUTABLE -> new ExecutableSearch(findings, minHostCount).searchPlans(budget);
@@ -94,7 +95,7 @@ final class TaskRunner {
             annealing.repairPlacements(Ints.asList(hostCounts), budget.createSlice(tradeOffWork));
             searchPricedRows(table, prefersProof, slice);
         } else {
-            searchRow(minHostCount, prefersProof, slice);
+            closeGap(minHostCount, prefersProof, slice);
             annealing.repairPlacements(Ints.asList(hostCounts), budget.createSlice(tradeOffWork));
         }
         if (findings.hasPlan(minHostCount)) {
@@ -114,20 +115,12 @@ final class TaskRunner {
     /** Attends to the fewest hosts if they can be worth their price, and then to the plan to deliver. */
     private void searchPricedRows(TradeOffTable table, boolean prefersProof, WorkBudget budget) {
         if (findings.getPlans().plans().isEmpty() || table.computeMaxGain(minHostCount, findings.getPlans()) >= 0) {
-            searchRow(minHostCount, prefersProof, sliceBudget(budget, FIRST_ROW_SHARE));
+            closeGap(minHostCount, prefersProof, sliceBudget(budget, FIRST_ROW_SHARE));
         } else {
             annealing.repairPlacements(List.of(minHostCount), sliceBudget(budget, REPAIR_SHARE));
         }
         findings.ensurePlan(minHostCount, budget);
-        searchRow(Math.max(minHostCount, findings.getPlans().selectPlan().getHostCount()), prefersProof, budget);
-    }
-
-    private void searchRow(int hostCount, boolean prefersProof, WorkBudget budget) {
-        if (new Effort(findings.fleet).usesRelaxation()) {
-            closeGap(hostCount, prefersProof, budget);
-        } else {
-            annealing.repairPlacements(List.of(hostCount), budget);
-        }
+        closeGap(Math.max(minHostCount, findings.getPlans().selectPlan().getHostCount()), prefersProof, budget);
     }
 
     /** Attends to the plan to deliver, or to all that a site may select. */
@@ -149,49 +142,45 @@ final class TaskRunner {
 
     private void closeGap(int hostCount, boolean prefersProof, WorkBudget budget) {
         annealing.repairPlacements(List.of(hostCount), sliceBudget(budget, REPAIR_SHARE));
-        if (!findings.isOptimal(hostCount) && new Effort(findings.fleet).isTooShortForDives(budget.getRemaining())) {
-            annealing.repairPlacements(List.of(hostCount), sliceBudget(budget, prefersProof ? SHORT_REPAIR_SHARE : 0));
-            annealing.improvePlan(hostCount, budget);
-        } else if (!findings.isOptimal(hostCount)) {
+        Effort effort = new Effort(findings.fleet);
+        if (findings.isOptimal(hostCount)) {
+            return;
+        } else if (prefersProof && effort.usesRelaxation() && !effort.isTooShortForPrices(budget.getRemaining())) {
             Relaxation relaxation = loadRelaxation(hostCount);
-            ColumnSearch search = new ColumnSearch(findings, relaxation);
-            search.closeGap(prefersProof, budget);
-            findings.ensurePlan(hostCount, budget);
+            new ColumnSearch(findings, relaxation).closeGap(budget);
             if (!findings.isOptimal(hostCount)) {
                 result.setRelaxation(RelaxationRecords.toRecord(relaxation));
             }
+        } else {
+            boolean hasFewMoves = findings.computeCost(hostCount) - findings.computeBound(hostCount) < FEW_MOVES_GAP;
+            runAuction(hostCount, hasFewMoves ? 1 : 2, sliceBudget(budget, hasFewMoves ? SHORT_AUCTION_SHARE : 1));
         }
+        findings.ensurePlan(hostCount, budget);
     }
 
-    private void searchColumns(MigrationTask task, WorkBudget budget) {
-        Relaxation relaxation = loadRelaxation(task.getHostCounts(0));
-        ColumnSearch search = new ColumnSearch(findings, relaxation);
-        search.generateColumns(sliceBudget(budget, COLUMN_SHARE));
-        result.setRelaxation(RelaxationRecords.toRecord(relaxation));
-        WorkBudget slice = sliceBudget(budget, 1 - COMPLETION_SHARE);
-        switch (task.getMethod()) {
-            case DIVE, ROW -> search.diveFromRoot(slice);
-            case DRAFT -> search.completeDraft(state.getDrafts(task.getPartIndex()), slice);
-            default -> search.improvePlan(slice);
-        }
-        search.getDraft().ifPresent(draft -> annealing.completeDraft(draft, budget));
-        search.getDraft().ifPresent(result::setDraft);
+    private void runAuction(int hostCount, int attempt, WorkBudget budget) {
+        new AuctionSearch(findings, model.get())
+                .searchPlan(hostCount, attempt, findings.computeBound(hostCount), budget);
     }
 
-    /** All parts have one state, seed and budget, so each derives the same prices. */
+    /** All parts with one limit have one state, seed and budget, so each derives the same prices. */
     private void provePart(MigrationTask task, WorkBudget budget) {
-        Relaxation relaxation = loadRelaxation(task.getHostCounts(0));
-        if (state.getProofEffort().hasMaxHostPrice()) {
-            relaxation.limitHostPrice(state.getProofEffort().getMaxHostPrice());
+        int hostCount = task.getHostCounts(0);
+        Relaxation relaxation = task.getStartsCold()
+                ? RelaxationRecords.toRelaxation(model.get(), RelaxationRecord.getDefaultInstance(), hostCount)
+                : loadRelaxation(hostCount);
+        if (task.hasMaxHostPrice()) {
+            relaxation.limitHostPrice(task.getMaxHostPrice());
         }
         ColumnSearch search = new ColumnSearch(findings, relaxation);
-        ColumnGeneration.improveRelaxation(
-                relaxation, new SeededRandom(task.getRound()), sliceBudget(budget, COLUMN_SHARE));
+        search.generateColumns(new SeededRandom(task.getRound()), sliceBudget(budget, COLUMN_SHARE));
         long availableWork = budget.getRemaining();
         result.setPartialLeaf(
                         search.createPricing(budget).computePart(task.getPartIndex(), task.getPartCount(), budget))
-                .setRelaxation(RelaxationRecords.toRecord(relaxation))
                 .setWasLate(budget.getRemaining() < LATE_SHARE * availableWork);
+        if (new Effort(findings.fleet).usesRelaxation()) {
+            result.setRelaxation(RelaxationRecords.toRecord(relaxation));
+        }
     }
 
     private Relaxation loadRelaxation(int hostCount) {

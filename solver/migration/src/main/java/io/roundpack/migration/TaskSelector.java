@@ -34,22 +34,19 @@ final class TaskSelector {
     private static final int MIN_ROW_TASK_COUNT = 8;
     /** In moves: a row that only informs gets a task if it is this far above its bound. */
     private static final int MIN_ROW_GAP = 20;
+    /** An auction on a larger fleet has too few sweeps in one task. */
+    private static final int MAX_AUCTION_ITEM_COUNT = 20_000;
+    /** The last pass of the shards, from 0, that a further proof joins. */
+    private static final int LAST_SHARD_PROOF_PASS = 2;
     /** Branching gains a move or two. */
     private static final int MAX_BRANCHING_GAP = 12;
 
-    /** Dives from equal prices end within a few moves of each other, so further tasks gain little. */
+    /** Auctions end within a few moves of each other, so further tasks gain little. */
     private static final int SEARCH_TASK_COUNT = 4;
-
-    private static final int FIRST_SEARCH_TASK_COUNT = 3;
     /** A gain that pays for fewer tasks does not pay for the time of a round. */
     private static final int MIN_PAYING_TASK_COUNT = 2;
-    /** A plan this many times its estimate is not worth improving: a new dive is likely to beat it. */
-    private static final double POOR_PLAN_RATIO = 1.25;
-
-    private static final List<Method> POOR_PLAN_METHODS =
-            List.of(Method.DIVE, Method.IMPROVEMENT, Method.DRAFT, Method.DIVE);
-    private static final List<Method> GOOD_PLAN_METHODS =
-            List.of(Method.DRAFT, Method.NEIGHBORHOOD, Method.IMPROVEMENT, Method.DIVE);
+    /** Above this multiple of the cheap price of a host, a proof at that price runs beside the one without a limit. */
+    private static final double MIN_EXPENSIVE_PRICE_RATIO = 1.25;
 
     private final Fleet fleet;
     private final Effort effort;
@@ -128,7 +125,7 @@ final class TaskSelector {
     }
 
     private List<MigrationTask> selectFirstTasks(int taskCount) {
-        return effort.usesRelaxation() ? selectOpenings(Effort.OPENING_COUNT) : selectFirstAnnealings(taskCount);
+        return effort.usesShards() ? selectFirstAnnealings(taskCount) : selectOpenings(Effort.OPENING_COUNT);
     }
 
     /** Returns whether the last round has lowered the host count of the plan to deliver. */
@@ -149,8 +146,7 @@ final class TaskSelector {
         int stride = Math.max(
                 1, IntMath.divide(hostCounts.length, Math.max(taskCount, MIN_ROW_TASK_COUNT), RoundingMode.CEILING));
         return IntStream.of(selectEvery(hostCounts, round % stride, stride))
-                .mapToObj(
-                        hostCount -> createTask(effort.usesRelaxation() ? Method.TRADE_OFF : Method.REPAIR, hostCount))
+                .mapToObj(hostCount -> createTask(effort.usesShards() ? Method.REPAIR : Method.TRADE_OFF, hostCount))
                 .toList();
     }
 
@@ -170,23 +166,24 @@ final class TaskSelector {
             return List.of();
         }
         Forecast forecast = new Forecast(state, round, computeCost(hostCount), bounds.computeBound(hostCount));
-        int maxCount = round == 2 ? FIRST_SEARCH_TASK_COUNT : SEARCH_TASK_COUNT;
         int searchCount = (int) Math.min(
-                forecast.computeSearchWork() / effort.computeSearchBudget(state),
-                effort.usesRelaxation() ? maxCount : taskCount);
+                forecast.computeSearchWork() / effort.computeSearchBudget(round),
+                effort.usesShards() ? taskCount : SEARCH_TASK_COUNT);
         List<MigrationTask> tasks = new ArrayList<>();
-        boolean needsProof = !effort.isLarge() && forecast.needsProof();
+        boolean needsProof = effort.usesRelaxation() && forecast.needsProof();
         if (needsProof) {
-            tasks.addAll(createParts(Method.PROOF, hostCount, effort.countProofParts()));
+            tasks.addAll(selectProofs(hostCount));
+            // The round takes its time anyway.
+            searchCount = Math.max(searchCount, round == 2 ? MIN_PAYING_TASK_COUNT : 0);
         }
         if (searchCount >= MIN_PAYING_TASK_COUNT) {
-            if (!needsProof && !effort.isLarge() && forecast.cost() - forecast.bound() <= MAX_BRANCHING_GAP) {
+            if (!needsProof && effort.usesRelaxation() && forecast.cost() - forecast.bound() <= MAX_BRANCHING_GAP) {
                 tasks.add(createTask(Method.BRANCHING, hostCount));
             }
             tasks.addAll(
-                    effort.usesRelaxation()
-                            ? selectColumnTasks(hostCount, searchCount)
-                            : selectAnnealings(hostCount, searchCount));
+                    effort.usesShards()
+                            ? selectAnnealings(hostCount, searchCount)
+                            : selectAuctions(hostCount, searchCount));
             tasks.addAll(Collections.nCopies(countMemoryTasks(searchCount), createTask(Method.MEMORY, hostCount)));
         }
         return tasks;
@@ -199,13 +196,13 @@ final class TaskSelector {
                 && fleet.getRecord().getGoal().getMemoryCost() == 0;
     }
 
-    /** Without a cost, memory only breaks ties, which pays once the first dives have settled the moves. */
+    /** Without a cost, memory only breaks ties, which pays once the first auctions have settled the moves. */
     private int countMemoryTasks(int searchCount) {
         GoalRecord goal = fleet.getRecord().getGoal();
         if (goal.getMemoryCost() > 0) {
             return searchCount;
         }
-        return goal.hasMemoryDimension() && effort.usesRelaxation() && round == 3 ? 1 : 0;
+        return goal.hasMemoryDimension() && !effort.usesShards() && round == 3 ? 1 : 0;
     }
 
     private int computeCost(int hostCount) {
@@ -216,7 +213,7 @@ final class TaskSelector {
         return Effort.isLargeGap(computeCost(hostCount), bounds.computeBound(hostCount));
     }
 
-    private List<MigrationTask> selectColumnTasks(int hostCount, int searchCount) {
+    private List<MigrationTask> selectAuctions(int hostCount, int searchCount) {
         List<MigrationTask> tasks = new ArrayList<>();
         for (int step = 1; round == 2 && step <= TradeOffTable.DEFAULT_RANGE; step *= 2) {
             int relaxedHostCount = addHosts(hostCount, step);
@@ -224,21 +221,48 @@ final class TaskSelector {
                 tasks.add(createTask(Method.ROW, relaxedHostCount));
             }
         }
-        boolean isPoor = round == 2
-                || computeCost(hostCount)
-                        > POOR_PLAN_RATIO * state.getRelaxation().getEstimate();
-        List<Method> methods = isPoor ? POOR_PLAN_METHODS : GOOD_PLAN_METHODS;
-        for (int index = 0, draftCount = 0; index < searchCount; index++) {
-            Method method = methods.get(index % methods.size());
-            if (method == Method.DRAFT && draftCount < state.getDraftsCount()) {
-                tasks.add(createTask(method, hostCount).toBuilder()
-                        .setPartIndex(draftCount++)
-                        .build());
-            } else {
-                tasks.add(createTask(method == Method.DRAFT ? Method.DIVE : method, hostCount));
-            }
+        for (int index = 0; index < searchCount; index++) {
+            tasks.add(createTask(Method.AUCTION, hostCount).toBuilder()
+                    .setPartIndex(index + 2 * (round - 2))
+                    .build());
+        }
+        if (round > 2) {
+            // Where no auction places every item, annealing is the only way to fewer moves than the incumbent's.
+            tasks.add(createTask(Method.IMPROVEMENT, hostCount));
         }
         return tasks;
+    }
+
+    /** The first proof does not know which price of a host it can afford, so it tries two at once. */
+    private List<MigrationTask> selectProofs(int hostCount) {
+        MigrationTask.Builder proof = createTask(Method.PROOF, hostCount).toBuilder();
+        List<MigrationTask> tasks = new ArrayList<>();
+        float cheapPrice = effort.computeCheapHostPrice(hostCount);
+        if (state.getProofEffort().hasMaxHostPrice()) {
+            proof.setMaxHostPrice(state.getProofEffort().getMaxHostPrice());
+        } else if (!state.hasProofEffort()) {
+            proof.setStartsCold(true);
+            if (state.getRelaxation().getHostPrice() > MIN_EXPENSIVE_PRICE_RATIO * cheapPrice) {
+                tasks.addAll(
+                        createParts(proof.clone().setMaxHostPrice(cheapPrice), (effort.countProofParts() + 1) / 2));
+            }
+        }
+        tasks.addAll(createParts(proof, effort.countProofParts()));
+        return tasks;
+    }
+
+    /** Returns the parts of a proof for the {@code freeSlotCount} slots that a pass of the shards leaves. */
+    List<MigrationTask> selectShardProof(int freeSlotCount) {
+        boolean isFirst = !state.hasProofEffort();
+        if (!isFirst && state.getShardSearch().getPassCount() > LAST_SHARD_PROOF_PASS) {
+            return List.of();
+        }
+        MigrationTask.Builder proof = createTask(Method.PROOF, minHostCount).toBuilder()
+                .setMaxHostPrice(
+                        isFirst
+                                ? effort.computeCheapHostPrice(minHostCount)
+                                : state.getProofEffort().getMaxHostPrice());
+        return createParts(proof, effort.countShardProofParts(freeSlotCount));
     }
 
     /** Tries further hosts with a quarter of the tasks. As many start from the incumbent. */
@@ -281,8 +305,8 @@ final class TaskSelector {
         List<MigrationTask> tasks = new ArrayList<>();
         // Each host count gets two methods. Rounds alternate, so that few tasks try more counts.
         int levelCount = (taskCount + 1) / 2;
-        Method firstMethod = effort.usesRelaxation() ? Method.TRADE_OFF : Method.REPAIR;
-        Method secondMethod = effort.usesRelaxation() ? Method.DIVE : Method.IMPROVEMENT;
+        Method firstMethod = effort.usesShards() ? Method.REPAIR : Method.TRADE_OFF;
+        Method secondMethod = fleet.getItemCount() > MAX_AUCTION_ITEM_COUNT ? Method.IMPROVEMENT : Method.AUCTION;
         for (int task = 0; task < taskCount && low <= high; task++) {
             int hostCount = high - (int) ((high - low + 1L) * (task / 2 * 2 + round % 2) / (2 * levelCount));
             tasks.add(createTask(task % 2 == 0 ? firstMethod : secondMethod, hostCount));
@@ -293,15 +317,13 @@ final class TaskSelector {
     /** The tasks divide the fleet among themselves. Otherwise each of them tries the whole. */
     private List<MigrationTask> createImprovements(int hostCount, int count) {
         int partCount = Ints.constrainToRange(fleet.getItemCount() / MIN_ITEMS_PER_PART, 1, count);
-        return new ArrayList<>(createParts(Method.IMPROVEMENT, hostCount, partCount));
+        return new ArrayList<>(createParts(createTask(Method.IMPROVEMENT, hostCount).toBuilder(), partCount));
     }
 
-    private List<MigrationTask> createParts(Method method, int hostCount, int partCount) {
+    private static List<MigrationTask> createParts(MigrationTask.Builder task, int partCount) {
         return IntStream.range(0, partCount)
-                .mapToObj(index -> createTask(method, hostCount).toBuilder()
-                        .setPartCount(partCount)
-                        .setPartIndex(index)
-                        .build())
+                .mapToObj(index ->
+                        task.clone().setPartCount(partCount).setPartIndex(index).build())
                 .toList();
     }
 

@@ -101,8 +101,7 @@ class ChargedWorkTest {
                 Method.OPENING,
                 Method.REPAIR,
                 Method.IMPROVEMENT,
-                Method.DIVE,
-                Method.NEIGHBORHOOD,
+                Method.AUCTION,
                 Method.TRADE_OFF,
                 Method.PROOF,
                 Method.BRANCHING);
@@ -123,8 +122,8 @@ class ChargedWorkTest {
 
     static Stream<Arguments> listPricingTasks() {
         return Stream.of(
-                Arguments.of(GroupedFleet.DENSE, Method.DIVE),
-                Arguments.of(GroupedFleet.SMALL_VMS, Method.DIVE),
+                Arguments.of(GroupedFleet.DENSE, Method.AUCTION),
+                Arguments.of(GroupedFleet.SMALL_VMS, Method.AUCTION),
                 Arguments.of(GroupedFleet.SMALL_VMS, "root_lp"),
                 Arguments.of(GroupedFleet.MANY_PAIRS, "local_search"));
     }

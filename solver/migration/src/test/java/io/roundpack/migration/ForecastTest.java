@@ -52,8 +52,11 @@ class ForecastTest {
         assertThat(createForecast(3, 300, 500, 50, 320, 290).needsProof()).isFalse();
         assertThat(createForecast(4, 300, 500, 50, 320, 50, 320, 55).needsProof())
                 .isFalse();
-        assertThat(createForecast(4, 300, 500, 50, 320, 50, 320, 200).needsProof())
+        assertThat(createForecast(4, 300, 500, 50, 320, 50, 320, 150).needsProof())
                 .isTrue();
+        assertThat(createForecast(4, 300, 500, 50, 320, 50, 320, 200).needsProof())
+                .as("a further proof for a bound that is near its estimate")
+                .isFalse();
     }
 
     @Test

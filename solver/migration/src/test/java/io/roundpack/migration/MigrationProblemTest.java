@@ -11,8 +11,10 @@ import io.roundpack.migration.fleet.MoveBound;
 import io.roundpack.migration.proto.HostState;
 import io.roundpack.migration.proto.MigrationRecord;
 import io.roundpack.migration.proto.MigrationState;
+import io.roundpack.migration.proto.MigrationTask;
 import io.roundpack.migration.proto.PlanRecord;
 import io.roundpack.migration.shards.ShardFunction;
+import io.roundpack.model.PackingRecords;
 import io.roundpack.model.Placement;
 import io.roundpack.packing.PackingProblem;
 import io.roundpack.packing.node.SeededRandom;
@@ -208,7 +210,11 @@ class MigrationProblemTest {
                 .filter(task -> task.kind().equals("migration_proof"))
                 .toList();
 
-        phase.runRound(parts.subList(1, parts.size()));
+        phase.runRound(parts.stream()
+                .filter(part -> PackingRecords.parseMessage(MigrationTask.parser(), part.input())
+                                .getPartIndex()
+                        > 0)
+                .toList());
         assertThat(phase.computeBound()).isEqualTo(initialBound);
 
         phase.runRound(parts);

@@ -44,7 +44,25 @@ public final class Auction {
      * @param maxMeanPrice in moves, about the most that it pays to place an item of the mean size
      * @param reserveCost the moves that it pays for free capacity, in which the last items find room
      */
-    public record Pressure(double maxMeanPrice, double reserveCost) {}
+    public record Pressure(double maxMeanPrice, double reserveCost) {
+        private static final double FIRST_MAX_MEAN_PRICE = 50;
+        private static final double FIRST_RESERVE_COST = 2;
+        private static final double GROWTH = 2;
+        private static final int MAX_ATTEMPT = 7;
+
+        /** Returns a pressure that grows with {@code attempt}, which counts from 0. */
+        public static Pressure forAttempt(int attempt) {
+            double factor = StrictMath.pow(GROWTH, Math.min(MAX_ATTEMPT, attempt));
+            return new Pressure(FIRST_MAX_MEAN_PRICE * Math.sqrt(factor), FIRST_RESERVE_COST * factor);
+        }
+    }
+
+    /** Rates a complete draft, in moves, at no less than its moved VMs. */
+    public interface CostFunction {
+        CostFunction MOVED_VMS = (draft, budget) -> draft.movedCount;
+
+        int computeCost(Draft draft, WorkBudget budget);
+    }
 
     private final Relaxation relaxation;
     private final Fleet fleet;
@@ -52,6 +70,10 @@ public final class Auction {
     private final Bidding bidding;
     private long completionWork;
     private Draft best;
+    /** That of {@link #best}, once it is complete. */
+    private int bestCost = Integer.MAX_VALUE;
+
+    private CostFunction costFunction = CostFunction.MOVED_VMS;
 
     /** The auction uses the listed hosts and those of {@code start}, whose number of active ones it keeps for each cost. */
     public Auction(HostModel model, Draft start, SeededRandom random, WorkBudget totalBudget) {
@@ -61,7 +83,6 @@ public final class Auction {
         relaxation = new Relaxation(
                 model,
                 Restrictions.createRoot(fleet),
-                IntStream.range(0, fleet.getItemCount()).toArray(),
                 IntStream.range(
                                 0,
                                 Indexes.findHostLimit(
@@ -72,10 +93,12 @@ public final class Auction {
         bidding = new Bidding(relaxation, start, random, budget);
     }
 
-    /** Returns the best draft, which is the start unless it finds a better one. It ends early at {@code moveBound} moved VMs. */
-    public Draft findDraft(Pressure pressure, int moveBound) {
+    /** Returns the best draft, which is the start unless it finds a better one. It ends early at a cost of {@code moveBound}. */
+    public Draft findDraft(Pressure pressure, int moveBound, CostFunction function) {
+        costFunction = function;
+        offerDraft(best);
         double totalWork = (double) budget.getRemaining();
-        while (!budget.isExhausted() && !(best.isComplete() && best.movedCount <= moveBound)) {
+        while (!budget.isExhausted() && !(best.isComplete() && bestCost <= moveBound)) {
             double progress = (double) budget.getUsed() / totalWork;
             double opening = Math.min(1, progress / FREEZE_PROGRESS);
             double closing = Math.max(0, (progress - FREEZE_PROGRESS) / (1 - FREEZE_PROGRESS)) * CYCLE_COUNT % 1;
@@ -112,23 +135,27 @@ public final class Auction {
                 unplacedSize += Draft.computeSize(fleet.getInstance(), item);
             }
         }
-        if (best.isComplete() && bidding.countMovedVms() >= best.movedCount) {
-            return;
-        }
-        if (unplacedCount > 0
-                && unplacedCount <= MAX_COMPLETED_COUNT
-                && completionWork < COMPLETION_SHARE * (double) budget.getUsed()) {
+        int movedCount = bidding.countMovedVms();
+        boolean isRecord = unplacedCount == 0 && (!best.isComplete() || movedCount < best.movedCount);
+        boolean isAffordable = completionWork < COMPLETION_SHARE * (double) budget.getUsed();
+        if (movedCount < bestCost && (isRecord || (isAffordable && unplacedCount <= MAX_COMPLETED_COUNT))) {
             long initialWork = budget.getUsed();
             offerDraft(completeDraft(bidding.createPlacement(), bidding.listActiveHosts()));
             completionWork += budget.getUsed() - initialWork;
-        } else if (unplacedCount == 0 || (isFrozen && unplacedSize < best.unplacedSize)) {
+        } else if (isFrozen && unplacedSize < best.unplacedSize) {
             offerDraft(new Draft(fleet, bidding.createPlacement(), bidding.listActiveHosts()));
         }
     }
 
     private void offerDraft(Draft draft) {
         budget.charge(10L * fleet.getItemCount());
-        best = Draft.ORDER.compare(draft, best) < 0 ? draft : best;
+        if (!draft.isComplete()) {
+            best = Draft.ORDER.compare(draft, best) < 0 ? draft : best;
+        } else if (draft.movedCount < bestCost) {
+            int cost = costFunction.computeCost(draft, budget);
+            best = cost < bestCost ? draft : best;
+            bestCost = Math.min(cost, bestCost);
+        }
     }
 
     /** Places the items that {@code hostByItem} leaves out, the most expensive first, as far as there is room. */

@@ -58,7 +58,7 @@ final class Bidding {
     private double penalty;
     private int sweep;
 
-    /** {@code relaxation} has all items, and all active hosts of {@code start}. Their number for each cost never changes. */
+    /** {@code relaxation} has all active hosts of {@code start}. Their number for each cost never changes. */
     Bidding(Relaxation relaxation, Draft start, SeededRandom random, WorkBudget budget) {
         this.relaxation = relaxation;
         this.random = random;

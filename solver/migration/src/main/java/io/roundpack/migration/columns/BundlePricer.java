@@ -116,7 +116,7 @@ final class BundlePricer {
         int count = 0;
         for (int position = 0; position < items.length; position++) {
             int item = items[position];
-            if (relaxation.itemIndexes[item] != Relaxation.ABSENT && relaxation.restrictions.allowsItem(item, host)) {
+            if (relaxation.restrictions.allowsItem(item, host)) {
                 ownItems[count++] = item;
                 profits[item] += model.getStayCounts(host)[position];
             }

@@ -28,7 +28,7 @@ final class HostPricer {
     private final SeededRandom random;
     private final WorkBudget budget;
     private final MutableColumn column;
-    /** By item: barred from the host, not part of the relaxation, or just removed. */
+    /** By item: barred from the host, or just removed. */
     private final boolean[] isBlocked;
     /** By item, its value on the host. */
     private final double[] profits;
@@ -100,7 +100,7 @@ final class HostPricer {
         int count = 0;
         for (int index = 0; index < items.length; index++) {
             int item = items[index];
-            if (relaxation.itemIndexes[item] != Relaxation.ABSENT && relaxation.restrictions.allowsItem(item, host)) {
+            if (relaxation.restrictions.allowsItem(item, host)) {
                 ownItems[count++] = item;
                 profits[item] += model.getStayCounts(host)[index];
             }

@@ -2,6 +2,8 @@ package io.roundpack.migration.columns;
 
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
+import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * Finds prices for a bound by {@link Bidding} with falling steps and penalties, and takes their mean over the last sweeps. Unlike
@@ -21,12 +23,21 @@ public final class PriceAveraging {
     /**
      * Replaces the prices of {@code relaxation}, which has the restrictions of the root, and adds columns.
      *
-     * @param start has as many active hosts as the relaxation allows, and all of them take part in it
+     * @param preferredHosts those that start active, as far as they take part in it
      */
-    public static void computePrices(Relaxation relaxation, Draft start, SeededRandom random, WorkBudget totalBudget) {
+    public static void computePrices(
+            Relaxation relaxation, int[] preferredHosts, SeededRandom random, WorkBudget totalBudget) {
         WorkBudget budget = totalBudget.createSlice(totalBudget.getRemaining());
         double totalWork = (double) budget.getRemaining();
-        Bidding bidding = new Bidding(relaxation, start, random, budget);
+        int[] activeHosts = IntStream.concat(
+                        Arrays.stream(preferredHosts).filter(host -> Arrays.binarySearch(relaxation.hosts, host) >= 0),
+                        Arrays.stream(relaxation.hosts))
+                .distinct()
+                .limit(relaxation.hostLimit)
+                .sorted()
+                .toArray();
+        Bidding bidding =
+                new Bidding(relaxation, Drafts.keepItems(relaxation.model.fleet, activeHosts), random, budget);
         double[] means = relaxation.prices.clone();
         int averagedCount = 0;
         while (!budget.isExhausted()) {

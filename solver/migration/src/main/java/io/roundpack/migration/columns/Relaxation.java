@@ -16,13 +16,13 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The Dantzig-Wolfe relaxation of placing some items on at most {@link #hostLimit} of some hosts, so that the most VMs
+ * The Dantzig-Wolfe relaxation of placing the items on at most {@link #hostLimit} of some hosts, so that the most VMs
  * stay. A price is in moves. See journal/move-bound.md.
  */
 public final class Relaxation {
-    static final int ABSENT = -1;
+    /** What it costs to leave an item out. */
+    static final double MAX_PRICE = 1000;
 
-    private static final double MAX_PRICE = 1000;
     private static final double MIN_WEIGHT = 1e-4;
     private static final int MAX_COLUMN_AGE = 5;
     /** Hosts beyond the limit, on which a limit on the price of a host can take effect. */
@@ -35,48 +35,31 @@ public final class Relaxation {
     int objective;
 
     final int[] items;
-    /** By item, its index in {@link #items} or {@link #ABSENT}. */
-    final int[] itemIndexes;
 
     final int[] hosts;
     /** By item. A price may be slightly below its floor. */
     final double[] prices;
-    /** By item, what it costs to leave it out. */
-    final double[] ceilings;
 
     double hostPrice;
     double maxHostPrice = MAX_PRICE;
-    /** The part of a host that the relaxation leaves unused, so that a dive has room in the end. */
-    double reserve;
 
     /** By host; null for one that does not take part. */
     private final List<@Nullable List<Column>> columnsByHost;
 
     /** Creates the relaxation of the whole fleet, with no column and prices of 0. */
     public Relaxation(HostModel model, Restrictions restrictions, int hostLimit) {
-        this(
-                model,
-                restrictions,
-                IntStream.range(0, model.fleet.getItemCount()).toArray(),
-                listHosts(model, restrictions, hostLimit),
-                hostLimit);
-        Arrays.fill(ceilings, MAX_PRICE);
+        this(model, restrictions, listHosts(model, restrictions, hostLimit), hostLimit);
     }
 
-    Relaxation(HostModel model, Restrictions restrictions, int[] items, int[] hosts, int hostLimit) {
+    /** {@code hosts} are those that take part, in ascending order. */
+    Relaxation(HostModel model, Restrictions restrictions, int[] hosts, int hostLimit) {
         this.model = model;
         this.restrictions = restrictions;
-        this.items = items;
+        items = IntStream.range(0, model.fleet.getItemCount()).toArray();
         this.hosts = hosts;
         this.hostLimit = hostLimit;
         objective = hostLimit;
         prices = new double[model.fleet.getItemCount()];
-        ceilings = new double[prices.length];
-        itemIndexes = new int[prices.length];
-        Arrays.fill(itemIndexes, ABSENT);
-        for (int index = 0; index < items.length; index++) {
-            itemIndexes[items[index]] = index;
-        }
         columnsByHost =
                 new ArrayList<>(Collections.nCopies(Arrays.stream(hosts).max().orElse(0) + 1, null));
         for (int host : hosts) {
@@ -107,24 +90,14 @@ public final class Relaxation {
         return hosts.build().toArray();
     }
 
-    /** Returns a relaxation with this one's prices and no column. */
-    Relaxation selectPart(int[] partItems, int[] partHosts, int partHostLimit) {
-        return copyPricesTo(new Relaxation(model, restrictions, partItems, partHosts, partHostLimit));
-    }
-
     /** Returns the relaxation of the whole fleet with these prices, and what the arguments allow of these columns. */
     public Relaxation deriveRelaxation(Restrictions newRestrictions, int newHostLimit) {
-        Relaxation derived = copyPricesTo(new Relaxation(model, newRestrictions, newHostLimit));
+        Relaxation derived = new Relaxation(model, newRestrictions, newHostLimit);
+        System.arraycopy(prices, 0, derived.prices, 0, prices.length);
+        derived.hostPrice = hostPrice;
+        derived.maxHostPrice = maxHostPrice;
         listColumns().forEach(column -> derived.addColumn(column.host, column.items));
         return derived;
-    }
-
-    private Relaxation copyPricesTo(Relaxation target) {
-        System.arraycopy(prices, 0, target.prices, 0, prices.length);
-        System.arraycopy(ceilings, 0, target.ceilings, 0, prices.length);
-        target.hostPrice = hostPrice;
-        target.maxHostPrice = maxHostPrice;
-        return target;
     }
 
     public double getPrice(int item) {
@@ -133,6 +106,10 @@ public final class Relaxation {
 
     public int getObjective() {
         return objective;
+    }
+
+    public boolean hasPrices() {
+        return Arrays.stream(prices).anyMatch(price -> price != 0);
     }
 
     public double getHostPrice() {
@@ -206,7 +183,7 @@ public final class Relaxation {
         int[] allowed = new int[pattern.length];
         int count = 0;
         for (int item : pattern) {
-            if (itemIndexes[item] != ABSENT && restrictions.allowsItem(item, host)) {
+            if (restrictions.allowsItem(item, host)) {
                 allowed[count++] = item;
             }
         }
@@ -280,7 +257,7 @@ public final class Relaxation {
     double estimateStayCount() {
         double count = 0;
         for (int item : items) {
-            count -= Math.min(ceilings[item], getPrice(item));
+            count -= Math.min(MAX_PRICE, getPrice(item));
         }
         double[] values = new double[hosts.length];
         int optionalCount = 0;

@@ -22,12 +22,11 @@ final class SmoothedDual {
     private final double proximity;
     private final int itemCount;
     private final int dimensionCount;
-    /** By dimension, then index into the relaxation's items, like the next four. */
+    /** By dimension, then index into the relaxation's items, like the next three. */
     private final double[][] shares;
 
     private final double[] centers;
     private final double[] floors;
-    private final double[] ceilings;
     private final double[] prices;
     private final double hostPriceCenter;
     private double hostPrice;
@@ -52,13 +51,11 @@ final class SmoothedDual {
         shares = new double[dimensionCount][itemCount];
         centers = new double[itemCount];
         floors = new double[itemCount];
-        ceilings = new double[itemCount];
         prices = new double[itemCount];
         for (int index = 0; index < itemCount; index++) {
             int item = relaxation.items[index];
             centers[index] = relaxation.prices[item];
             floors[index] = relaxation.model.minPrices[item];
-            ceilings[index] = relaxation.ceilings[item];
             for (int dimension = 0; dimension < dimensionCount; dimension++) {
                 shares[dimension][index] = DIMENSION_SCALE * relaxation.model.shares[item * dimensionCount + dimension];
             }
@@ -91,7 +88,7 @@ final class SmoothedDual {
         for (int host : relaxation.hosts) {
             for (Column column : relaxation.getColumns(host)) {
                 for (int item : column.items) {
-                    entries[entryCount++] = relaxation.itemIndexes[item];
+                    entries[entryCount++] = item;
                 }
                 stayCounts[position++] = column.stayCount;
                 entryOffsets[position] = entryCount;
@@ -120,7 +117,7 @@ final class SmoothedDual {
     private double computeValue(double[] point, double[] gradient) {
         computePrices(point);
         double value = addPriceTerms(gradient);
-        double hostLimit = relaxation.hostLimit - relaxation.reserve;
+        double hostLimit = relaxation.hostLimit;
         // Per host, the limits on its price are as soft as those on the prices of its items.
         double hostExcess = Math.min(0, hostPrice) + Math.max(0, hostPrice - relaxation.maxHostPrice);
         double hostPenalty = relaxation.hosts.length / (8 * PENALTY_WIDTH * temperature);
@@ -161,7 +158,8 @@ final class SmoothedDual {
         for (int index = 0; index < itemCount; index++) {
             double price = prices[index];
             double surplus = price - floors[index];
-            double excess = price > ceilings[index] ? price - ceilings[index] : 0.5 * (surplus - Math.abs(surplus));
+            double excess =
+                    price > Relaxation.MAX_PRICE ? price - Relaxation.MAX_PRICE : 0.5 * (surplus - Math.abs(surplus));
             value += 0.5 * penalty * excess * excess - price;
             gradient[index] = penalty * excess - 1;
         }

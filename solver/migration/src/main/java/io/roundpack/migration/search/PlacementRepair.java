@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 public final class PlacementRepair {
     private static final Annealer.Schedule SCHEDULE =
             new Annealer.Schedule(3, 0.08f, 0.005f, new Annealer.Ramp(0.2f, 0.1f), new Annealer.Ramp(0.5f, 0), 2);
-    /** The high weights keep the tight patterns of a dive, which annealing would not find again. */
+    /** The high weights keep the tight patterns of an auction, which annealing would not find again. */
     private static final Annealer.Schedule DRAFT_SCHEDULE =
             new Annealer.Schedule(1000, 0.08f, 0.005f, new Annealer.Ramp(0.15f, 0.1f), new Annealer.Ramp(0, 0), 2);
     /** The search moves an item on at no cost, so its first bin need not be the best. */

@@ -23,6 +23,7 @@ public final class ShardFunction implements StandaloneFunction {
     @Override
     public ByteString runTask(ByteString input, long seed, WorkBudget budget) {
         ShardTask task = PackingRecords.parseMessage(ShardTask.parser(), input);
+        float workShare = (float) Math.min(1, (double) budget.getRemaining() / task.getPlannedWork());
         Fleet fleet = new Fleet(PackingRecords.parseMessage(ProblemRecord.parser(), task.getProblem()));
         budget.chargeFixedWork(SETUP_WORK_PER_DEMAND
                 * fleet.getItemCount()
@@ -30,13 +31,15 @@ public final class ShardFunction implements StandaloneFunction {
         Draft start = new Draft(fleet, Ints.toArray(task.getHostsList()), Ints.toArray(task.getActiveHostsList()));
         Draft draft = new Auction(new HostModel(fleet), start, new SeededRandom(seed), budget)
                 .findDraft(
-                        new Auction.Pressure(task.getMaxMeanPrice(), task.getReserveCost()),
-                        new MoveBound(fleet).computeBound(fleet.getHosts().countHosts(start.activeHosts)));
+                        Auction.Pressure.forAttempt(task.getAttempt()),
+                        new MoveBound(fleet).computeBound(fleet.getHosts().countHosts(start.activeHosts)),
+                        Auction.CostFunction.MOVED_VMS);
         ShardResult.Builder shard = ShardResult.newBuilder()
                 .addAllItems(task.getFleetItemsList())
                 .addAllDealtHosts(task.getFleetHostsList())
                 .setUnplacedSize(draft.unplacedSize)
-                .setMovedCount(draft.movedCount);
+                .setMovedCount(draft.movedCount)
+                .setWorkShare(workShare);
         for (int host : draft.hostByItem) {
             shard.addHosts(host == Fleet.NO_HOST ? host : task.getFleetHosts(host));
         }

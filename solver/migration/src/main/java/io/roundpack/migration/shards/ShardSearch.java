@@ -2,14 +2,16 @@ package io.roundpack.migration.shards;
 
 import com.google.common.math.IntMath;
 import com.google.common.primitives.Ints;
-import com.google.protobuf.ByteString;
+import com.google.common.primitives.Longs;
 import io.roundpack.migration.columns.Draft;
+import io.roundpack.migration.columns.Drafts;
 import io.roundpack.migration.fleet.Fleet;
 import io.roundpack.migration.fleet.Indexes;
 import io.roundpack.migration.proto.MigrationResult;
 import io.roundpack.migration.proto.MigrationTask;
 import io.roundpack.migration.proto.ShardResult;
 import io.roundpack.migration.proto.ShardSearchRecord;
+import io.roundpack.migration.proto.ShardTask;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.HeuristicTask;
 import io.roundpack.search.Refinement;
@@ -18,7 +20,6 @@ import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -37,23 +38,20 @@ public final class ShardSearch {
     private static final int MAX_SHARD_SIZE = 5000;
     private static final int MAX_ATTEMPT_COUNT = 4;
 
-    private static final long FIRST_WORK_PER_ITEM = 1_500_000;
+    /** That of the first pass. Each further one has this much more, up to a limit. */
     private static final long WORK_PER_ITEM = 1_000_000;
-    private static final int MAX_LAUNCH_FACTOR = 4;
 
-    /** In moves: the limit of the first pass on the mean price of an item, and its growth with each pass. */
-    private static final double FIRST_MAX_MEAN_PRICE = 60;
-
-    private static final double PRICE_GROWTH = 1.5;
-    private static final double FIRST_RESERVE_COST = 10;
-    private static final double RESERVE_COST = 10;
+    private static final int MAX_WORK_FACTOR = 4;
+    /** A complete draft is searched again until its passes have had this share of the work of one. */
+    private static final double MIN_WHOLE_PASS_COUNT = 0.3;
 
     /** A pass that leaves more than this share of the unplaced size has stalled. */
     private static final double STALLED_SHARE = 0.9;
 
-    private static final int MAX_STALLED_COUNT = 4;
+    private static final int MAX_STALLED_COUNT = 3;
     private static final int MAX_PASS_COUNT = 20;
-    private static final int RESERVED_PASS_COUNT = 5;
+    private static final int RESERVED_PASS_COUNT = 8;
+    private static final double MAX_RESERVE_SHARE = 0.4;
 
     private final Fleet fleet;
     private final ShardSearchRecord record;
@@ -94,7 +92,8 @@ public final class ShardSearch {
 
     public static Refinement.Reserve estimateReserve(int itemCount, RoundLimits limits) {
         int shardCount = countShards(itemCount, limits.slotCount());
-        return new Refinement.Reserve(RESERVED_PASS_COUNT, FIRST_WORK_PER_ITEM * itemCount / shardCount, shardCount);
+        return new Refinement.Reserve(
+                RESERVED_PASS_COUNT, WORK_PER_ITEM * itemCount / shardCount, shardCount, MAX_RESERVE_SHARE);
     }
 
     private static int countShards(int itemCount, int slotCount) {
@@ -110,16 +109,21 @@ public final class ShardSearch {
     /** As {@link #planPass(RoundLimits)}, with at most {@code shardCount} shards. */
     public List<HeuristicTask> planPass(int shardCount, RoundLimits limits) {
         int pass = record.getPassCount();
+        int wholePassCount = (int) record.getWholePassCount();
         List<Shard> shards = new ShardDealer(fleet, draft, pass == 0, new SeededRandom(pass))
                 .dealShards(shardCount).stream()
-                        .filter(shard -> pass == 0 || hasUnplacedItem(shard))
+                        .filter(shard -> pass == 0 || draft.isComplete() || hasUnplacedItem(shard))
                         .toList();
         int[][] vmsByItem = Indexes.groupIndexes(
                 fleet.getVms().stream().mapToInt(vm -> vm.item).toArray(), fleet.getItemCount());
-        int attemptCount = Ints.constrainToRange(limits.slotCount() / shards.size(), 1, MAX_ATTEMPT_COUNT);
+        int attemptCount =
+                Ints.constrainToRange(limits.slotCount() / shards.size(), 1, MAX_ATTEMPT_COUNT * (pass == 0 ? 1 : 2));
         List<HeuristicTask> tasks = new ArrayList<>();
         for (int index = 0; index < shards.size(); index++) {
-            ByteString input = shards.get(index)
+            long work = WORK_PER_ITEM * shards.get(index).items.length;
+            long budget = Longs.constrainToRange(
+                    limits.minBudget(), Math.min(1 + wholePassCount, MAX_WORK_FACTOR) * work, MAX_WORK_FACTOR * work);
+            ShardTask.Builder task = shards.get(index)
                     .createTask(fleet, vmsByItem, draft)
                     .setTask(MigrationTask.newBuilder()
                             .setMethod(MigrationTask.Method.SHARD)
@@ -127,14 +131,12 @@ public final class ShardSearch {
                             .setPartIndex(index)
                             .setPartCount(shards.size())
                             .setRound(1))
-                    .setMaxMeanPrice(FIRST_MAX_MEAN_PRICE * StrictMath.pow(PRICE_GROWTH, pass))
-                    .setReserveCost(pass == 0 ? FIRST_RESERVE_COST : RESERVE_COST * (1 + record.getStalledCount()))
-                    .build()
-                    .toByteString();
-            long work = (pass == 0 ? FIRST_WORK_PER_ITEM : WORK_PER_ITEM) * shards.get(index).items.length;
-            long budget = Math.max(work, Math.min(limits.minBudget(), MAX_LAUNCH_FACTOR * work));
-            tasks.addAll(Collections.nCopies(
-                    attemptCount, HeuristicTask.createStandalone("migration_shard", input, budget)));
+                    .setPlannedWork(budget);
+            for (int attempt = 0; attempt < attemptCount; attempt++) {
+                task.setAttempt((attemptCount > 2 ? 1 : 2) + wholePassCount + attempt % MAX_ATTEMPT_COUNT);
+                tasks.add(HeuristicTask.createStandalone(
+                        "migration_shard", task.build().toByteString(), budget));
+            }
         }
         return tasks;
     }
@@ -164,18 +166,19 @@ public final class ShardSearch {
             shard.getActiveHostsList().forEach(activeHosts::set);
         }
         Draft merged = new Draft(fleet, hostByItem, activeHosts.stream().toArray());
-        int stalledCount = merged.unplacedSize > STALLED_SHARE * draft.unplacedSize ? record.getStalledCount() + 1 : 0;
-        int passCount = record.getPassCount() + 1;
-        return new ShardSearch(
-                fleet,
-                writeDraft(
-                        record.toBuilder()
-                                .setPassCount(passCount)
-                                .setIsComplete(merged.isComplete())
-                                .setStalledCount(stalledCount)
-                                .setIsFinished(merged.isComplete()
-                                        || stalledCount >= MAX_STALLED_COUNT
-                                        || passCount >= MAX_PASS_COUNT),
-                        merged));
+        float workShare = results.isEmpty() ? 0 : results.get(0).getShard().getWorkShare();
+        ShardSearchRecord.Builder next = record.toBuilder()
+                .setPassCount(record.getPassCount() + 1)
+                .setWholePassCount(record.getWholePassCount() + workShare)
+                .setStalledCount(
+                        merged.unplacedSize > STALLED_SHARE * draft.unplacedSize
+                                ? record.getStalledCount() + workShare
+                                : 0)
+                .setIsComplete(merged.isComplete());
+        next.setIsFinished(
+                merged.isComplete()
+                        ? next.getWholePassCount() >= MIN_WHOLE_PASS_COUNT || next.getPassCount() >= MAX_PASS_COUNT
+                        : next.getStalledCount() >= MAX_STALLED_COUNT || next.getPassCount() >= MAX_PASS_COUNT);
+        return new ShardSearch(fleet, writeDraft(next, merged));
     }
 }

@@ -1,6 +1,5 @@
-package io.roundpack.migration.shards;
+package io.roundpack.migration.columns;
 
-import io.roundpack.migration.columns.Draft;
 import io.roundpack.migration.fleet.Fleet;
 import io.roundpack.migration.fleet.HostTable;
 import io.roundpack.migration.fleet.Indexes;
