@@ -17,7 +17,7 @@ These were decided by argument, and only the chosen ones were built.
 | Spares as restart hosts | Yes; no | No. A spare is chosen after the search, and the bound would depend on which one |
 | An added host among identical ones | Counts 1; makes all existing hosts count | The latter. It has a domain of its own, so a plan could otherwise save a host by inventing one |
 | The steps of the moves | Keep the spread groups; only the end | Only the end. Two members cannot swap their racks otherwise, and a violated group could block its own repair |
-| Stopped VMs' storage in a restart | Ignore it; put it into the search; leave the restarts their room when the stopped VMs get their targets | The last. It is safe and needs no search, but may relocate a stopped VM where another witness would not |
+| Stopped VMs' storage in a restart | Ignore it; put it into the search; leave the restarts their room when the stopped VMs get their targets | The last, which is safe whatever the search does. The migration phase then prefers restarts that relocate no stopped VM |
 | A running member outside the placement | Restrict the other members' hosts; refuse | Refuse. A restriction also binds restarts, so it would prove a false bound |
 | A group in two clusters | Apply it within each; refuse if they share a domain | Refuse. Unlike anti-affinity, it does not hold across clusters by itself |
 
@@ -29,5 +29,6 @@ These were decided by argument, and only the chosen ones were built.
   verifier and `check_run.py` now take it as a witness. A test forges random relaxations, and enumerates each one that the audit accepts.
 - An enumeration of 750 random clusters of up to 6 VMs and 5 hosts, solved through the command, found no unsafe plan, false bound or false refusal. The first search
   missed the optimum of one of them, and 8% of its plans had more moves than the minimum.
-- With stopped VMs on 25 hosts, the restarts changed no exit status in six pairs of runs: four had room and ended with 0, and two lacked storage even without restarts. So the
-  search still ignores that storage.
+- **Wrong guess.** With stopped VMs on 25 hosts, the restarts changed no exit status in six pairs of runs, so it seemed safe to ignore their storage in the search. But of 280
+  small clusters with little storage, 11 then ended with status 9 or 10 although their placements alone overfilled no host. The gate of the migration phase now ranks such a
+  plan as overfilled, and repairs it within the storage that is left, if need be on one more host. That leaves 2 of the 11, both with status 9.

@@ -39,6 +39,12 @@ final class RuleGate {
     private static final double NEXT_PLAN_RATIO = 1.5;
     private static final int BLOCKED_ATTEMPT_COUNT = 6;
 
+    /** These repairs are independent of the caller's budget, because a plan that overfills a host is not executed. */
+    private static final int MAX_STORAGE_REPAIR_COUNT = 3;
+
+    private static final int STORAGE_ATTEMPT_COUNT = 4;
+    private static final long STORAGE_ATTEMPT_WORK = WorkBudget.UNITS_PER_SECOND / 20;
+
     private final Fleet fleet;
     private final RuleModel model;
     private final ActiveHostSelection selection;
@@ -46,6 +52,7 @@ final class RuleGate {
     private final int incumbentObjective;
     private final SeededRandom random;
     private PlanSet plans;
+    private int storageRepairCount;
 
     /** @param fleet that of the instance of {@code model} */
     RuleGate(Fleet fleet, RuleModel model, HostAssignment incumbent, PlanSet plans, SeededRandom random) {
@@ -261,7 +268,40 @@ final class RuleGate {
         if (MoveOrder.needsMissingHost(fleet, plan)) {
             plan.setObstacle(Obstacle.MISSING_HOST);
         }
-        plans = plans.addPlans(List.of(plan.build()));
+        int overfilledCount = StoppedRestarts.countOverfilledHosts(fleet, model.getInstance(), assignment);
+        if (overfilledCount == 0) {
+            plans = plans.addPlans(List.of(plan.build()));
+            return;
+        }
+        plans = plans.addPlans(List.of(StoppedStorage.addOverfilledHosts(
+                plan.build(), Math.max(overfilledCount, plan.getOverfilledHostCount()))));
+        if (storageRepairCount++ < MAX_STORAGE_REPAIR_COUNT) {
+            repairStorage(assignment, plan.getHostCount());
+        }
+    }
+
+    /** Makes the restarts leave stopped VMs their storage: by other restart hosts, by further moves, or else with one more host. */
+    private void repairStorage(HostAssignment assignment, int objective) {
+        RuleModel limitedModel = StoppedRestarts.reserveStorage(fleet, model);
+        int[] hostByItem = assignment.copyHosts();
+        int[] hosts = assignment.listActiveHosts(getRules());
+        int maxCost = model.getInstance().getHostSupply().getCost(HostSupply.UNLIMITED_TYPE);
+        for (int attempt = 0; attempt < STORAGE_ATTEMPT_COUNT; attempt++) {
+            WorkBudget budget = new WorkBudget(STORAGE_ATTEMPT_WORK);
+            Optional<HostAssignment> repaired = RuleRepair.repairAssignment(
+                    limitedModel,
+                    assignment,
+                    attempt < STORAGE_ATTEMPT_COUNT / 2
+                            ? hosts
+                            : selection.selectHosts(hosts, hostByItem, objective + maxCost, 0, random, budget),
+                    RuleRepair.Weights.drawWeights(MOVE_WEIGHT, random),
+                    random,
+                    budget);
+            if (repaired.isPresent()) {
+                orderMoves(repaired.get(), budget);
+                return;
+            }
+        }
     }
 
     private FailureRules getRules() {

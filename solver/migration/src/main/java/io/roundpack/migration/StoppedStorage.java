@@ -97,7 +97,7 @@ final class StoppedStorage {
                 new long[fleet.getHosts().getListedCount()][fleet.getInstance().getDimensionCount()]);
     }
 
-    private static PlanRecord addOverfilledHosts(PlanRecord ordered, int overfilledCount) {
+    static PlanRecord addOverfilledHosts(PlanRecord ordered, int overfilledCount) {
         PlanRecord.Builder plan = ordered.toBuilder().setOverfilledHostCount(overfilledCount);
         if (overfilledCount > 0 && plan.getObstacle() == Obstacle.NO_OBSTACLE) {
             plan.setObstacle(Obstacle.OVERFILLED_HOST);

@@ -93,6 +93,9 @@ record FleetPresenter(RunPresenter presenter, Path directory) {
                 + ClaimText.describeProofCheck(
                         results.stream().map(RunResult::bound).toList()));
         presenter.printLine("Placement:    " + directory.resolve(PlanCsv.PLACEMENT_FILE_NAME));
+        if (results.stream().anyMatch(result -> result.plan().getWorkload().toleratesFailure())) {
+            presenter.printLine("Restarts:     " + directory.resolve(PlanCsv.RESTARTS_FILE_NAME));
+        }
         if (hasCurrentHosts) {
             presenter.printLine("Plan:         " + directory.resolve(PlanCsv.MIGRATIONS_FILE_NAME) + ", "
                     + directory.resolve(PlanCsv.HOSTS_FILE_NAME));

@@ -2,7 +2,6 @@ package io.roundpack.system.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.roundpack.system.harness.ExpectedFailure;
 import io.roundpack.system.harness.RoundpackProcess;
 import io.roundpack.system.harness.RunOutput;
 import io.roundpack.system.harness.TestCluster;
@@ -78,14 +77,18 @@ class FailureRulesRunTest extends CommandTestBase {
     }
 
     @Test
-    @ExpectedFailure("but was: 9")
     void restartsLeaveAStoppedVmItsStorage() throws IOException {
         List<String> solve = writeInput(
-                "name,disk,current_host,state/a,40,h1,running/b,40,h2,running/old,30,h2,stopped",
+                "name,disk,current_host,state/a,20,h1,running/b,20,h1,running/c,40,h2,running/old,30,h2,stopped",
                 "name,disk/h1,100/h2,100/h3,100");
 
         harness.startCommand(solve, "--tolerate-failures=1", "--workers=1", "--output", output)
                 .expectExit(0);
+
+        assertThat(readFile("unplanned.csv")).contains("old,stopped,h2,stay");
+        assertThat(output.readResult().get("hosts").intValue()).isEqualTo(3);
+        harness.runCommand("verify", output);
+        harness.startStandaloneChecker(output).expectExit(0);
     }
 
     /** The hosts have two sizes in four racks, and every third VM is in a spread group of two. */
