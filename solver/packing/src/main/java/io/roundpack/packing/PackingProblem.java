@@ -19,7 +19,6 @@ import io.roundpack.packing.strategy.Rule;
 import io.roundpack.packing.strategy.SlotAllocator;
 import io.roundpack.packing.strategy.Strategy;
 import io.roundpack.packing.strategy.TaskContext;
-import io.roundpack.packing.tasks.Escalation;
 import io.roundpack.packing.tasks.RegionRules;
 import io.roundpack.records.packing.BoundCertificate;
 import io.roundpack.records.packing.PlacementRecord;
@@ -54,10 +53,8 @@ public final class PackingProblem implements SearchProblem {
         rootTypes = new RootTypes(instance);
         addingRoot =
                 rootTypes.getNode().withHosts(rootTypes.getNode().getHosts().allowAddedHosts());
-        shards = new ShardTasks(record, instance);
-        rules = PlanningContext.isRegion(rootTypes.getNode(), record.getParameters())
-                ? RegionRules.createRules(instance, shards)
-                : Escalation.RULES;
+        shards = new ShardTasks(record, instance, rootTypes);
+        rules = RegionRules.createRules(instance, rootTypes.getNode(), record.getParameters(), shards);
     }
 
     /** Creates the problem from a serialized {@link ProblemRecord}. */
@@ -86,6 +83,12 @@ public final class PackingProblem implements SearchProblem {
                 ? Optional.empty()
                 : createStrategy(addsHosts(state)).planRound(state, parseHints(state), frontier, limits);
         return request.orElseGet(() -> SlotAllocator.planTrees(frontier, limits.slotCount(), limits));
+    }
+
+    @Override
+    public boolean isStalled(SearchState state) {
+        return PlanningContext.isRegion(rootTypes.getNode(), record.getParameters())
+                && ShardTasks.isStalled(parseHints(state));
     }
 
     @Override

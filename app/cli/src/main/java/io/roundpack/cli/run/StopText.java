@@ -21,8 +21,8 @@ final class StopText {
             case MAX_WORKER_SECONDS -> "The limit on worker-seconds was reached.";
             case TARGET_DECIDED -> "It is known whether --max-hosts hosts suffice.";
             case STALLED ->
-                "The search has ended with a gap: every placement that it found on fewer hosts breaks a spread_group or"
-                        + " --tolerate-failures, and the bound does not exclude a valid one.";
+                "The search has ended with a gap, because it has long found neither a better placement that meets every"
+                        + " rule nor a higher bound.";
             case MAX_MOVES ->
                 "A placement on fewer hosts is known, but no executable plan for it was found within --max-moves,"
                         + " or it has more moves than --power-off-price or --fewest-moves accept.";

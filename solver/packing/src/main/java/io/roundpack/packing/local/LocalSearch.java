@@ -96,8 +96,11 @@ public final class LocalSearch {
                 : Optional.empty();
     }
 
-    /** A sequential fill leaves its waste in the last hosts, so the overload search repacks only those. */
-    private static List<Pattern> fillHosts(PackingNode node, int lowerBound, SeededRandom random, WorkBudget budget) {
+    /**
+     * Returns a new feasible placement that aims for {@code lowerBound}. A sequential fill leaves its waste in the last hosts, so the
+     * overload search repacks only those.
+     */
+    public static List<Pattern> fillHosts(PackingNode node, int lowerBound, SeededRandom random, WorkBudget budget) {
         WorkBudget slice = budget.createSlice((long) ((1 - REPACKING_SHARE) * budget.getRemaining()));
         List<Pattern> filled = SequentialFill.packItems(node, lowerBound, random, slice);
         AvailableHosts available = node.getHosts();

@@ -44,6 +44,20 @@ public final class WarmStart {
         return new WarmStart(List.of(), prices, thresholds);
     }
 
+    /** Returns the start whose solution is {@code hosts}. The threshold of a used host type is the mean value of its hosts. */
+    public static WarmStart createFromPlacement(PackingNode node, List<Pattern> hosts, double[] prices) {
+        double[] thresholds = createCold(node).thresholds;
+        int[] counts = node.getHosts().countByType(hosts);
+        double[] values = new double[counts.length];
+        hosts.forEach(host -> values[host.getHostType()] += host.sumPrices(prices));
+        for (int hostType = 1; hostType < counts.length; hostType++) {
+            if (counts[hostType] > 0) {
+                thresholds[hostType] = values[hostType] / counts[hostType];
+            }
+        }
+        return new WarmStart(hosts.stream().map(host -> new Column(host, 1)).toList(), prices, thresholds);
+    }
+
     /** Returns a snapshot with the same prices and thresholds. */
     public WarmStart withColumns(List<Column> newColumns) {
         return new WarmStart(newColumns, prices, thresholds);

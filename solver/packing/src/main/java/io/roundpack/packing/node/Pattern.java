@@ -60,6 +60,15 @@ public final class Pattern {
         return types[index];
     }
 
+    /** Returns the total price of the entries. {@code prices} is indexed by type. */
+    public double sumPrices(double[] prices) {
+        double sum = 0;
+        for (int type : types) {
+            sum += prices[type];
+        }
+        return sum;
+    }
+
     public int[] toArray() {
         return types.clone();
     }

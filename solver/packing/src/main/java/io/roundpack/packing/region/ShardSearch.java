@@ -3,6 +3,7 @@ package io.roundpack.packing.region;
 import com.google.common.primitives.Doubles;
 import io.roundpack.model.HostSupply;
 import io.roundpack.packing.dive.PacedDive;
+import io.roundpack.packing.hosts.HostCountSearch;
 import io.roundpack.packing.local.LocalSearch;
 import io.roundpack.packing.lp.ColumnGeneration;
 import io.roundpack.packing.lp.WarmStart;
@@ -11,6 +12,7 @@ import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.packing.node.VolumeBound;
+import io.roundpack.records.packing.BoundCertificate;
 import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
 import java.util.List;
@@ -67,11 +69,14 @@ final class ShardSearch {
         WarmStart solution = solveLp(startPrices, budget.createSlice((long) (LP_BUDGET_SHARE * budget.getRemaining())));
         prices = solution.copyPrices();
         thresholds = solution.copyThresholds();
-        List<Pattern> dived = PacedDive.findPlacement(node, solution, random, budget);
-        if (computeObjective(dived) <= computeObjective(hosts)) {
-            hosts = dived;
-        }
+        offerPlacement(PacedDive.findPlacement(node, solution, random, budget));
         estimate = solution.computeObjective(node);
+    }
+
+    private void offerPlacement(List<Pattern> candidate) {
+        if (computeObjective(candidate) <= computeObjective(hosts)) {
+            hosts = candidate;
+        }
     }
 
     private int computeObjective(List<Pattern> patterns) {
@@ -79,9 +84,25 @@ final class ShardSearch {
         return available.getSupply().computeObjective(available.countByType(patterns));
     }
 
+    /** The overload search spreads the free room over all hosts. Once no host can be saved, a fill collects it in a few. */
     private void runLocalSearch(WorkBudget budget) {
-        LocalSearch.reduceHosts(node, hosts, VolumeBound.createCertificate(node).getBound(), random.nextLong(), budget)
-                .ifPresent(patterns -> hosts = patterns);
+        int lowerBound = computeVolumeBound();
+        LocalSearch.reduceHosts(node, hosts, lowerBound, random.nextLong(), budget)
+                .ifPresent(this::offerPlacement);
+        if (!budget.isExhausted()) {
+            // A target that cannot be reached makes the fill waste nothing before its last hosts.
+            offerPlacement(LocalSearch.fillHosts(node, Math.max(1, lowerBound - 1), random, budget));
+        }
+    }
+
+    private int computeVolumeBound() {
+        int bound = VolumeBound.createCertificate(node).getBound();
+        return node.hasHostTypes()
+                ? new HostCountSearch(node, List.of(), new WorkBudget(Long.MAX_VALUE))
+                        .findHighestBound(bound, computeObjective(hosts))
+                        .map(BoundCertificate::getBound)
+                        .orElse(bound)
+                : bound;
     }
 
     private void computeVolumePrices() {
@@ -104,35 +125,15 @@ final class ShardSearch {
 
     private WarmStart solveLp(double[] startPrices, WorkBudget budget) {
         boolean isWarm = startPrices.length > 0;
-        WarmStart start = (isWarm ? createWarmStart(startPrices) : WarmStart.createCold(node))
-                .withColumns(hosts.stream()
-                        .map(host -> new WarmStart.Column(host, 1))
-                        .toList());
+        WarmStart start = isWarm
+                ? WarmStart.createFromPlacement(node, hosts, startPrices)
+                : WarmStart.createCold(node)
+                        .withColumns(hosts.stream()
+                                .map(host -> new WarmStart.Column(host, 1))
+                                .toList());
         ColumnGeneration lp = new ColumnGeneration(node, start, random);
         lp.runIterations(isWarm ? WARM_STEP_SIZE : COLD_STEP_SIZE, isWarm ? WARM_ITERATION_COUNT : 0, budget);
         return lp.createSnapshot(COLUMNS_PER_TYPE);
-    }
-
-    /** The threshold of a host type is the mean value of its hosts, which the last LPs had filled. */
-    private WarmStart createWarmStart(double[] startPrices) {
-        double[] startThresholds = WarmStart.createCold(node).copyThresholds();
-        int[] counts = node.getHosts().countByType(hosts);
-        double[] sums = new double[counts.length];
-        hosts.forEach(host -> sums[host.getHostType()] += sumPrices(host, startPrices));
-        for (int hostType = 1; hostType < counts.length; hostType++) {
-            if (counts[hostType] > 0) {
-                startThresholds[hostType] = sums[hostType] / counts[hostType];
-            }
-        }
-        return new WarmStart(List.of(), startPrices, startThresholds);
-    }
-
-    private static double sumPrices(Pattern host, double[] typePrices) {
-        double sum = 0;
-        for (int index = 0; index < host.size(); index++) {
-            sum += typePrices[host.getType(index)];
-        }
-        return sum;
     }
 
     /** Returns the best placement, which has no empty host. */
@@ -145,7 +146,7 @@ final class ShardSearch {
     }
 
     double computeWaste(Pattern host) {
-        return thresholds[host.getHostType()] - sumPrices(host, prices);
+        return thresholds[host.getHostType()] - host.sumPrices(prices);
     }
 
     double getEstimate() {

@@ -18,13 +18,24 @@ final class ShardSizes {
 
     private static final double MAX_ROUND_SECONDS = 10;
 
+    /** When other kinds of task take slots, the shards first grow until an item has only this share of its work. */
+    private static final double MIN_WORK_SHARE = 0.6;
+
+    private static final int GROWTH_PERIOD = 5;
+
     private ShardSizes() {}
+
+    /** Each stalled round doubles the shards, until they start small again. */
+    private static int selectGrowth(PlanningContext context) {
+        return 1 << (context.hints().getRegion().getStalledRoundCount() % GROWTH_PERIOD);
+    }
 
     /** Returns the work units per slot with which a round covers all items, or else the most that a round may take. */
     static long selectBudget(PlanningContext context) {
         double shardSize = Math.max(
-                context.parameters().getMinShardItemCount(),
-                (double) context.root().countItems() / context.limits().slotCount());
+                        context.parameters().getMinShardItemCount(),
+                        (double) context.root().countItems() / context.limits().slotCount())
+                * selectGrowth(context);
         return (long) Doubles.constrainToRange(
                 Math.max(
                         MIN_WORK_PER_ITEM * shardSize,
@@ -36,8 +47,8 @@ final class ShardSizes {
     /** Returns into how many shards {@code itemCount} items are divided. More than {@code slotCount} do not all run in one round. */
     static int countShards(PlanningContext context, int itemCount, int slotCount, long budget) {
         int maxCount = Math.max(1, itemCount / Math.max(1, context.parameters().getMinShardItemCount()));
-        // The other kinds of task take slots, which must not leave a few items without a shard.
-        int affordableCount = (int) (0.6 * MIN_WORK_PER_ITEM * itemCount / budget);
-        return Ints.constrainToRange(Math.max(slotCount, affordableCount), 1, maxCount);
+        int affordableCount = (int) (MIN_WORK_SHARE * MIN_WORK_PER_ITEM * itemCount / budget);
+        return Ints.constrainToRange(
+                Math.max(Math.min(slotCount, maxCount) / selectGrowth(context), affordableCount), 1, maxCount);
     }
 }

@@ -4,10 +4,16 @@ import com.google.protobuf.ByteString;
 import io.roundpack.model.HostSupply;
 import io.roundpack.model.Instance;
 import io.roundpack.model.PackingRecords;
-import io.roundpack.packing.hints.RegionRecord;
 import io.roundpack.packing.hints.SearchHints;
 import io.roundpack.packing.hints.ShardOutput;
+import io.roundpack.packing.hints.TaskSummary;
+import io.roundpack.packing.lp.WarmStart;
+import io.roundpack.packing.lp.WarmStartRecords;
+import io.roundpack.packing.node.PackingNode;
+import io.roundpack.packing.node.Pattern;
+import io.roundpack.packing.node.RootTypes;
 import io.roundpack.packing.node.SeededRandom;
+import io.roundpack.packing.strategy.Conclusion;
 import io.roundpack.packing.strategy.PlanningContext;
 import io.roundpack.packing.strategy.RoundDraft;
 import io.roundpack.packing.strategy.TaskKind;
@@ -28,11 +34,22 @@ import java.util.function.BinaryOperator;
 public final class ShardTasks implements TaskKind {
     public static final String NAME = "shards";
 
+    /** In hosts. */
+    private static final int MIN_ROUND_GAIN = 2;
+
+    /** A round that lowers the objective by at most this share counts as stalled. */
+    private static final double MAX_STALLED_GAIN_SHARE = 0.00005;
+
+    /** That takes over ten minutes, unless the shards are so easy that their tasks end early. */
+    private static final int MAX_IDLE_ROUND_COUNT = 100;
+
     private final ProblemRecord record;
     private final Instance instance;
+    private final RootTypes rootTypes;
 
-    /** @param instance that of {@code record} */
-    public ShardTasks(ProblemRecord record, Instance instance) {
+    /** {@code instance} and {@code rootTypes} are those of {@code record}. */
+    public ShardTasks(ProblemRecord record, Instance instance, RootTypes rootTypes) {
+        this.rootTypes = rootTypes;
         this.record = record;
         this.instance = instance;
     }
@@ -44,7 +61,7 @@ public final class ShardTasks implements TaskKind {
 
     @Override
     public long getMinBudget(PlanningContext context) {
-        return ShardSizes.selectBudget(context);
+        return context.isShardedRound() ? ShardSizes.selectBudget(context) : 0;
     }
 
     @Override
@@ -72,6 +89,50 @@ public final class ShardTasks implements TaskKind {
                 round.addStandaloneTask(HeuristicTask.createStandalone(NAME, input, round.getBudget()));
             }
         }
+    }
+
+    /** Unless the instance is a region, the first round that gains little ends the rounds of only shards. */
+    @Override
+    public void concludeRound(TaskSummary summary, Conclusion conclusion) {
+        SearchHints.Builder hints = conclusion.hints;
+        // The hints still have the gap before this round, which is 0 after round 0.
+        int gain = hints.getGap() - (conclusion.state.incumbent().objective() - conclusion.state.lowerBound());
+        if (PlanningContext.isRegion(conclusion.root, record.getParameters())) {
+            boolean isIdle = gain == 0
+                    && summary.getWork() == 0
+                    && conclusion.frontier.boundTrees().isEmpty();
+            hints.getRegionBuilder()
+                    .setIdleRoundCount(isIdle ? hints.getRegion().getIdleRoundCount() + 1 : 0);
+        } else if (!hints.hasRootLp()
+                && hints.getGap() > 0
+                && gain < MIN_ROUND_GAIN * instance.getHostSupply().getMeanCost()) {
+            WarmStart start = createRootStart(
+                    conclusion.root, PricedHost.fromRecord(hints.getRegion().getPlacement()));
+            hints.getRootLpBuilder().setWarmStart(WarmStartRecords.toRecord(start));
+        }
+    }
+
+    /** Returns whether a region's bound has no work left, and its shards have long gained nothing. */
+    public static boolean isStalled(SearchHints hints) {
+        return hints.getRegion().getIdleRoundCount() >= MAX_IDLE_ROUND_COUNT;
+    }
+
+    private WarmStart createRootStart(PackingNode root, List<PricedHost> hosts) {
+        if (hosts.isEmpty() || !hosts.stream().allMatch(PricedHost::isPriced)) {
+            return WarmStart.createCold(root);
+        }
+        double[] prices = new double[root.getTypeCount()];
+        List<Pattern> patterns = new ArrayList<>();
+        for (PricedHost host : hosts) {
+            int[] types = host.items().stream().map(rootTypes::getType).toArray();
+            for (int index = 0; index < types.length; index++) {
+                prices[types[index]] += host.prices().get(index) * PricedHost.PRICE_UNIT / root.getCount(types[index]);
+            }
+            patterns.add(Pattern.of(types).withHostType(host.type()));
+        }
+        // A column on an added host is infeasible at a root that may add none.
+        patterns.removeIf(pattern -> root.getHosts().getMaxCount(pattern.getHostType()) == 0);
+        return WarmStart.createFromPlacement(root, patterns, prices);
     }
 
     /** Returns the placement of the hints, which has prices, unless the incumbent is better. */
@@ -117,7 +178,12 @@ public final class ShardTasks implements TaskKind {
                         .toByteString());
         SearchHints next = hints.toBuilder()
                 .setStalledWork(hints.getStalledWork() + work)
-                .setRegion(RegionRecord.newBuilder()
+                .setRegion(hints.getRegion().toBuilder()
+                        .setStalledRoundCount(
+                                state.incumbent().objective() - solution.objective()
+                                                > MAX_STALLED_GAIN_SHARE * solution.objective()
+                                        ? 0
+                                        : hints.getRegion().getStalledRoundCount() + 1)
                         .setPlacement(PricedHost.toRecord(hosts))
                         .setElapsedWork(hints.getRegion().getElapsedWork()
                                 + bestOutputs.values().iterator().next().getRoundWork()))

@@ -37,8 +37,14 @@ public record PlanningContext(
         return root.countItems() >= parameters.getMinRegionItemCount();
     }
 
-    public boolean isRegion() {
-        return isRegion(root, parameters);
+    /** Returns whether the first rounds on {@code root} have only shards, whose placement and prices then start the root LP. */
+    public static boolean startsWithShards(PackingNode root, SolverParameters parameters) {
+        return root.countItems() >= parameters.getMinShardedItemCount();
+    }
+
+    /** Returns whether shards set the length and the width of this round. */
+    public boolean isShardedRound() {
+        return isRegion(root, parameters) || (startsWithShards(root, parameters) && !hints.hasRootLp());
     }
 
     public Phase getPhase() {
@@ -128,14 +134,17 @@ public record PlanningContext(
 
     /** Returns the work units per slot, unless a kind needs more. Heuristics limit the engine's, since their results wait. */
     long getRoundBudget() {
-        if (isRegion()) {
+        if (isShardedRound()) {
             return Math.max(1, limits.minBudget());
         }
         long budget = switch (getPhase()) {
             case OPENING -> Budgets.scaleLpBudget(root, parameters.getOpeningBudget());
             case RELAXATION, SEARCH ->
                 Math.max(
-                        Budgets.scaleLpBudget(root, parameters.getMinBudget()),
+                        // The LP that shards have started needs fewer iterations.
+                        startsWithShards(root, parameters)
+                                ? scaleBudget(parameters.getMinBudget())
+                                : Budgets.scaleLpBudget(root, parameters.getMinBudget()),
                         Math.min(scaleBudget(parameters.getMaxBudget()), limits.suggestedBudget()));
             case PROOF, UNRECOGNIZED -> limits.suggestedBudget();
         };

@@ -85,7 +85,7 @@ public final class SlotAllocator {
     private static int selectSlotCount(PlanningContext context) {
         SolverParameters parameters = context.parameters();
         RoundLimits limits = context.limits();
-        if (context.hasSlowLaunches() || context.isRegion() || context.getPhase() == Phase.PROOF) {
+        if (context.hasSlowLaunches() || context.isShardedRound() || context.getPhase() == Phase.PROOF) {
             return limits.slotCount();
         }
         double width =

@@ -29,7 +29,7 @@ final class SpeculativeWidth {
     static int countEarnedSlots(PlanningContext context) {
         int slotCount = context.limits().slotCount();
         if (context.hasSlowLaunches()
-                || context.isRegion()
+                || context.isShardedRound()
                 || context.parameters().getUseAllWorkers()) {
             return slotCount;
         }

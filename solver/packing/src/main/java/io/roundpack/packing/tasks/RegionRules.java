@@ -2,20 +2,43 @@ package io.roundpack.packing.tasks;
 
 import io.roundpack.model.Instance;
 import io.roundpack.packing.classes.ClassBoundTasks;
+import io.roundpack.packing.hints.Phase;
+import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.region.ShardTasks;
 import io.roundpack.packing.strategy.PlanningContext;
 import io.roundpack.packing.strategy.Rule;
+import io.roundpack.records.packing.SolverParameters;
 import java.util.List;
+import java.util.stream.Stream;
 
-/** Replaces {@link Escalation} on a region, an instance whose LP is too large for one task. See docs/regions.md. */
+/** Adds the search on shards to {@link Escalation}, or replaces that, by the size of the instance. See docs/regions.md. */
 public final class RegionRules {
     private RegionRules() {}
 
     /** Returns the rules in the order in which their kinds take slots and conclude a round. */
-    public static List<Rule> createRules(Instance instance, ShardTasks shards) {
-        return List.of(
-                new Rule(new ClassBoundTasks(instance), ClassBoundTasks::hasWork, 0.5),
-                new Rule(new RootTreeTasks(), PlanningContext::hasOpenRootTree, 0.5),
-                new Rule(shards, context -> true, 1));
+    public static List<Rule> createRules(
+            Instance instance, PackingNode root, SolverParameters parameters, ShardTasks shards) {
+        if (PlanningContext.isRegion(root, parameters)) {
+            return List.of(
+                    new Rule(new ClassBoundTasks(instance), ClassBoundTasks::hasWork, 0.5),
+                    new Rule(new RootTreeTasks(), PlanningContext::hasOpenRootTree, 0.5),
+                    new Rule(shards, context -> true, 1));
+        }
+        if (!PlanningContext.startsWithShards(root, parameters)) {
+            return Escalation.RULES;
+        }
+        return Stream.concat(
+                        Escalation.RULES.stream()
+                                .map(rule -> new Rule(
+                                        rule.kind(),
+                                        context -> !context.isShardedRound()
+                                                && rule.condition().test(context),
+                                        rule.weight())),
+                        Stream.of(new Rule(shards, RegionRules::needsShards, 0.7)))
+                .toList();
+    }
+
+    private static boolean needsShards(PlanningContext context) {
+        return context.isShardedRound() || context.getPhase() == Phase.RELAXATION || context.mayImproveIncumbent();
     }
 }

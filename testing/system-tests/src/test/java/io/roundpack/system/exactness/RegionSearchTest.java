@@ -37,7 +37,12 @@ class RegionSearchTest {
             Instance instance = RandomSupplies.addHostSupply(family.generateInstance(random), random);
 
             List<RoundReport> rounds = runRounds(
-                    instance, 1 + seed % 4, 3_000_000, new InMemoryRunStore(), 4, new Faults(seed, 0, 0.3, 0));
+                    instance,
+                    configureRegion(1 + seed % 4),
+                    3_000_000,
+                    new InMemoryRunStore(),
+                    4,
+                    new Faults(seed, 0, 0.3, 0));
 
             RoundReport last = rounds.get(rounds.size() - 1);
             assertThat(BruteForce.computeOptimum(instance))
@@ -50,8 +55,8 @@ class RegionSearchTest {
 
     @Test
     void laterRoundsGainWhatNoSingleShardCan() throws Exception {
-        List<RoundReport> rounds =
-                runRounds(createMeasuredInstance(), 50, 40_000_000, new InMemoryRunStore(), 8, Faults.NONE);
+        List<RoundReport> rounds = runRounds(
+                createMeasuredInstance(), configureRegion(50), 40_000_000, new InMemoryRunStore(), 8, Faults.NONE);
 
         assertThat(rounds.get(1).incumbentObjective()).isLessThan(rounds.get(0).incumbentObjective());
         assertThat(rounds.get(rounds.size() - 1).incumbentObjective())
@@ -61,14 +66,61 @@ class RegionSearchTest {
     @Test
     void duplicatesAndANewDriverLeaveTheDigestsEqual() throws Exception {
         Instance instance = createMeasuredInstance();
-        List<RoundReport> clean = runRounds(instance, 50, 20_000_000, new InMemoryRunStore(), 3, Faults.NONE);
+        List<RoundReport> clean =
+                runRounds(instance, configureRegion(50), 20_000_000, new InMemoryRunStore(), 3, Faults.NONE);
 
         InMemoryRunStore store = new InMemoryRunStore();
-        runRounds(instance, 50, 20_000_000, store, 2, new Faults(1, 0.5, 0, 0));
-        List<RoundReport> resumed = runRounds(instance, 50, 20_000_000, store, 3, Faults.NONE);
+        runRounds(instance, configureRegion(50), 20_000_000, store, 2, new Faults(1, 0.5, 0, 0));
+        List<RoundReport> resumed = runRounds(instance, configureRegion(50), 20_000_000, store, 3, Faults.NONE);
 
         assertThat(resumed.get(resumed.size() - 1).stateDigest())
                 .isEqualTo(clean.get(3).stateDigest());
+    }
+
+    @Test
+    void searchOnTheWholeInstanceContinuesFromTheShardsAndProvesTheOptimum() throws Exception {
+        int continuedCount = 0;
+        for (int seed = 0; seed < 40; seed++) {
+            Random random = new Random(new SplittableRandom(seed).nextLong());
+            InstanceFamily family = InstanceFamily.values()[seed % InstanceFamily.values().length];
+            Instance instance = RandomSupplies.addHostSupply(family.generateInstance(random), random);
+
+            List<RoundReport> rounds = runRounds(
+                    instance,
+                    SolverParameters.newBuilder().setMinShardedItemCount(1).setMinShardItemCount(3),
+                    3_000_000,
+                    new InMemoryRunStore(),
+                    200,
+                    Faults.NONE);
+
+            RoundReport last = rounds.get(rounds.size() - 1);
+            assertThat(List.of(last.incumbentObjective(), last.lowerBound()))
+                    .as("seed %d", seed)
+                    .containsOnly(BruteForce.computeOptimum(instance));
+            continuedCount += last.round() > 2 ? 1 : 0;
+        }
+        assertThat(continuedCount).isPositive();
+    }
+
+    /** Without the class bound, nothing proves that three items of 600 need three hosts. */
+    @Test
+    void regionThatNoLongerGainsStops() throws Exception {
+        List<RoundReport> rounds = runRounds(
+                new Instance(new long[] {CAPACITY}, new long[][] {{600}, {600}, {600}}),
+                configureRegion(1),
+                100_000,
+                new InMemoryRunStore(),
+                1000,
+                Faults.NONE);
+
+        assertThat(rounds).hasSizeBetween(100, 110);
+    }
+
+    private static SolverParameters.Builder configureRegion(int shardItemCount) {
+        return SolverParameters.newBuilder()
+                .setMinRegionItemCount(1)
+                .addDisabledKinds(ClassBoundTasks.NAME)
+                .setMinShardItemCount(shardItemCount);
     }
 
     /** Every fourth item is in a conflict group of five. */
@@ -86,7 +138,12 @@ class RegionSearchTest {
     }
 
     private static List<RoundReport> runRounds(
-            Instance instance, int shardItemCount, long budget, InMemoryRunStore store, int maxRound, Faults faults)
+            Instance instance,
+            SolverParameters.Builder parameters,
+            long budget,
+            InMemoryRunStore store,
+            int maxRound,
+            Faults faults)
             throws Exception {
         SearchTaskFunction function = TaskCode.createTaskFunction();
         List<RoundReport> rounds = new ArrayList<>();
@@ -95,10 +152,7 @@ class RegionSearchTest {
                 .startRun(
                         new RunOptions(
                                 PackingRecords.toRecord(instance).toBuilder()
-                                        .setParameters(SolverParameters.newBuilder()
-                                                .setMinRegionItemCount(1)
-                                                .addDisabledKinds(ClassBoundTasks.NAME)
-                                                .setMinShardItemCount(shardItemCount))
+                                        .setParameters(parameters)
                                         .build()
                                         .toByteString(),
                                 1,
