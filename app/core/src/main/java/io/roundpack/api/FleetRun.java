@@ -242,11 +242,12 @@ public final class FleetRun implements Closeable {
         return runs.values().stream().map(Run::getId).toList();
     }
 
-    /** Returns what the objective and the bound in the rounds of a cluster stand for. Its run must have been opened. */
+    /** Returns the unit of the objective and the bound in a cluster's rounds, or hosts if its run could not be opened. */
     public ObjectiveUnit getObjectiveUnit(String clusterName) {
-        Run run = runs.get(directory.getIndex().clusterNames().indexOf(clusterName));
-        checkArgument(run != null, "clusterName (%s) has no run.", clusterName);
-        return run.getObjectiveUnit();
+        int cluster = directory.getIndex().clusterNames().indexOf(clusterName);
+        checkArgument(cluster >= 0, "clusterName (%s) is not a cluster of the fleet.", clusterName);
+        Run run = runs.get(cluster);
+        return run == null ? ObjectiveUnit.HOSTS : run.getObjectiveUnit();
     }
 
     /** Starts all runs on their cluster, as {@link Run#submit} does. */
