@@ -54,6 +54,22 @@ The misses have three causes:
 - The plan is 0.60% and 1.10% above the LP value on the two nights of 1,000 VMs, which is less than one average host.
 - On `database-replicas-t3-rules-n3000` the incumbent was within 0.14% of the LP value, but the migration phase found no order for it in time and delivered a more expensive plan.
 
+With the limit on the splits and the larger reserve, the three misses with restrictions at 3,000 VMs fell to 2.26%, 1.18% and 1.10%. `compute-optimized-t5-n3000` stayed at 1.29%: no prover
+finishes there, so the bound is still that of round 0. A random sample of 15 nights of the fresh seed 22, under the same conditions:
+
+| Nights | Target | Met | Proven optimal | Misses |
+|---|---|---|---|---|
+| 7 without restrictions | 0.5% | 5 | 2 | `database-replicas-t3-n3000` 0.82%, `dedicated-catalog-t3-n3000` 0.52% |
+| 8 with restrictions | 1% | 7 | 5 | `database-replicas-t3-rules-n3000` 3.96% |
+
+One of them, `analytics-t3-rules-n1000`, had a gap of 0.13% but exited with status 5. In a second run its cheapest plan had 778 moves against a bound of 188, and a plan that cost 0.7% more had 471.
+The threshold of that status was left alone, because the plan is the barely repaired incumbent that the status exists for.
+
+Two measurements for the fewest hosts, with seed 31, 8 workers and four runs at a time:
+
+- `--suite distinct --vms 1000`, 60 s: all four nights were proven optimal and executable, in 3 to 43 s.
+- `--suite mixed --vms 10000`, 120 s, four random nights: the gaps were 0, 0, 1 of 2,157 and 4 of 806 hosts. The last, `compute-optimized-t5-rules`, exited with status 5 at 9,522 moves.
+
 ## Open
 
 - A bound on moves from the relaxation, with a row for the cost.
