@@ -5,6 +5,7 @@ import static io.roundpack.model.BadInputException.quoteText;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import io.roundpack.formats.hosts.HostRecords;
+import io.roundpack.formats.table.SizeLimits;
 import io.roundpack.formats.vms.CapacityPolicy;
 import io.roundpack.formats.vms.ResourceColumn;
 import io.roundpack.formats.vms.RowRoles;
@@ -54,6 +55,7 @@ public record FleetBuilder(
             Map<Optional<String>, List<Vm>> vmsByCluster,
             Stream<String> allHostNames,
             List<HostRecord> listedRecords) {
+        SizeLimits.checkClusterCount(vmsByCluster.size());
         boolean hasInventory = source.options().reading().hostsFile() != null;
         boolean hasHosts = hasInventory
                 || vmsByCluster.values().stream().flatMap(List::stream).anyMatch(vm -> vm.currentHost() != null);

@@ -15,10 +15,13 @@ import java.util.List;
 public final class SizeLimits {
     public static final int MAX_FILE_MEBIBYTES = 64;
     public static final int MAX_FILE_BYTES = MAX_FILE_MEBIBYTES << 20;
-    public static final int MAX_VM_COUNT = 20_000;
+    public static final int MAX_VM_COUNT = 250_000;
+
+    /** Each cluster is a run of its own, with a directory and threads. */
+    public static final int MAX_CLUSTER_COUNT = 20_000;
 
     /** The limit on a table's non-empty rows, including those that a filter removes. */
-    public static final int MAX_ROW_COUNT = 200_000;
+    public static final int MAX_ROW_COUNT = 500_000;
 
     public static final int MAX_RESOURCE_COUNT = 1_000;
     public static final int MAX_LINE_LENGTH = 100_000;
@@ -67,6 +70,13 @@ public final class SizeLimits {
                         lineNumber,
                         "the line length (" + length + ") exceeds the limit of " + MAX_LINE_LENGTH + " characters.");
             }
+        }
+    }
+
+    public static void checkClusterCount(int clusterCount) {
+        if (clusterCount > MAX_CLUSTER_COUNT) {
+            throw new BadInputException("the count of clusters with VMs (" + clusterCount + ") exceeds the limit of "
+                    + MAX_CLUSTER_COUNT + ".");
         }
     }
 

@@ -20,6 +20,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -126,9 +128,19 @@ class CsvDialectTest {
     }
 
     @Test
+    void tooManyClustersAreRefused() {
+        String rows = IntStream.rangeClosed(0, SizeLimits.MAX_CLUSTER_COUNT)
+                .mapToObj(index -> "vm" + index + ",1,c" + index + "\n")
+                .collect(Collectors.joining());
+
+        assertThatThrownBy(() -> readCsv("name,cpu,cluster\n" + rows, "cpu=8"))
+                .hasMessageContaining("clusters with VMs (20001) exceeds the limit of 20000");
+    }
+
+    @Test
     void readingStopsAtTheVmLimit() {
-        assertThatThrownBy(() -> readCsv("name,cpu\n" + "a,1\n".repeat(2 * SizeLimits.MAX_VM_COUNT), "cpu=8"))
-                .hasMessageContaining("row 20002: the VM count (20001) exceeds the limit of 20000");
+        assertThatThrownBy(() -> readCsv("name,cpu\n" + "a,1\n".repeat(SizeLimits.MAX_VM_COUNT + 9), "cpu=8"))
+                .hasMessageContaining("row 250002: the VM count (250001) exceeds the limit of 250000");
     }
 
     @Test
