@@ -115,6 +115,7 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [Master recovery](master-recovery.md)
 - [Restarting without the third master](master-exclusion.md)
 - [Five masters](five-masters.md)
+- [Changes of the members](member-changes.md)
 - [Identities](identities.md)
 - [Sharing a cluster among teams](teams.md)
 - [Cluster clock](cluster-clock.md)

@@ -4,7 +4,6 @@ import io.roundpack.service.proto.ResumeRunRequest;
 import io.roundpack.service.proto.RunMetadata;
 import io.roundpack.store.replicated.RunInfo;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 
 /** Decides what a ResumeRun call changes. The caller holds the run's lock. */
 final class ResumeRules {
@@ -14,8 +13,7 @@ final class ResumeRules {
 
     /** Returns false for a repeated request, for one that only attaches, and if the run would stop again at once. */
     static boolean changesRun(ResumeRunRequest request, RunInfo run, RunMetadata metadata) {
-        if (request.hasPrecondition()
-                && !request.getPrecondition().getResumeIdsList().equals(metadata.getResumeIdsList())) {
+        if (!request.getPrecondition().getResumeIdsList().equals(metadata.getResumeIdsList())) {
             return false;
         }
         boolean changesSettings = request.hasRemainingMillis()
@@ -26,8 +24,7 @@ final class ResumeRules {
         } else if (!request.hasRemainingMillis() && run.remainingTime().isNegative()) {
             return false;
         }
-        boolean followsStop =
-                !request.hasPrecondition() || request.getPrecondition().getStopped();
+        boolean followsStop = request.getPrecondition().getStopped();
         return switch (CloseReason.parseText(run.closeReason().orElseThrow()).reason()) {
             case OPTIMAL, TARGET_DECIDED, STALLED -> false;
             case MAX_ROUNDS, MAX_WORKER_SECONDS -> changesSettings;
@@ -44,10 +41,7 @@ final class ResumeRules {
                 .setReopenCount(metadata.getReopenCount() + (run.isOpen() ? 0 : 1))
                 .clearResumeIds()
                 .addAllResumeIds(listRetainedIds(metadata.getResumeIdsList()))
-                .addResumeIds(
-                        request.hasPrecondition()
-                                ? request.getResumeId()
-                                : ThreadLocalRandom.current().nextLong())
+                .addResumeIds(request.getResumeId())
                 .build();
     }
 

@@ -41,8 +41,6 @@ public record MemberAdminClient(HostAndPort leader, Credentials credentials) {
             String description = String.valueOf(e.getStatus().getDescription());
             throw switch (e.getStatus().getCode()) {
                 case FAILED_PRECONDITION -> new ChangeRefusedException(description);
-                case UNIMPLEMENTED ->
-                    new ChangeRefusedException("The leader " + leader + " runs release 0.7.0. Upgrade it first.");
                 case UNAVAILABLE, CANCELLED -> new NotLeaderException(description);
                 default -> new IOException(description, e);
             };

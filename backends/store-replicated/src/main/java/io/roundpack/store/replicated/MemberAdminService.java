@@ -184,10 +184,8 @@ final class MemberAdminService extends MemberAdminGrpc.MemberAdminImplBase {
             if (!ignoredIndexes.contains(peer.getMasterIndex())
                     && !ownAddress.equals(peer.getAddress().toString())) {
                 throw new ChangeRefusedException(
-                        ownAddress.isEmpty()
-                                ? "The " + peer + " runs release 0.7.0. Upgrade it first."
-                                : "The %s has the --address %s. Give every master the same --cluster first."
-                                        .formatted(peer, ownAddress));
+                        "The %s has the --address %s. Give every master the same --cluster first."
+                                .formatted(peer, ownAddress));
             }
         }
     }
@@ -214,11 +212,8 @@ final class MemberAdminService extends MemberAdminGrpc.MemberAdminImplBase {
             channel.shutdownNow();
         }
         if (!reply.getAddress().equals(address.toString())) {
-            throw new ChangeRefusedException(
-                    reply.getAddress().isEmpty()
-                            ? "The master at " + address + " runs release 0.7.0. Upgrade it first."
-                            : "The master at %s has the --address %s. Name it by that address."
-                                    .formatted(address, reply.getAddress()));
+            throw new ChangeRefusedException("The master at %s has the --address %s. Name it by that address."
+                    .formatted(address, reply.getAddress()));
         }
         boolean holdsData =
                 reply.getHoldsPacks() || (reply.hasLog() && reply.getLog().getLastEntryIndex() >= 0);

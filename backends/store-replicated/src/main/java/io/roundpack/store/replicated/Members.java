@@ -1,11 +1,20 @@
 package io.roundpack.store.replicated;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import com.google.common.net.HostAndPort;
+import io.grpc.ManagedChannel;
+import io.grpc.StatusRuntimeException;
 import io.roundpack.store.replicated.proto.MemberListRecord;
 import io.roundpack.store.replicated.proto.MemberListRecord.Member;
+import io.roundpack.store.replicated.proto.ProbeReply;
+import io.roundpack.store.replicated.proto.ProbeRequest;
+import io.roundpack.store.replicated.proto.ReplicationGrpc;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,11 +25,15 @@ import org.slf4j.LoggerFactory;
  */
 final class Members implements Supplier<MemberView>, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Members.class);
+    private static final long LISTED_PROBE_TIMEOUT_SECONDS = 5;
 
     private final ReplicaOptions options;
     private final Peer.Context context;
     private final ClusterIdentity identity;
     private volatile MemberView view = new MemberView(MemberList.EMPTY, MemberView.NO_INDEX, List.of(), List.of(), 0);
+    /** The masters of {@code --cluster} that have answered since the start, and are in no other cluster. */
+    private final Set<HostAndPort> answeredAddresses = ConcurrentHashMap.newKeySet();
+
     private boolean started;
     private boolean closed;
 
@@ -82,18 +95,41 @@ final class Members implements Supplier<MemberView>, AutoCloseable {
             return Optional.of("No running cluster has named " + options.address()
                     + " as a member. Add it with `roundpack cluster add-master`, or correct --address and --cluster");
         }
-        List<HostAndPort> silentAddresses = new ArrayList<>(options.masterAddresses());
-        silentAddresses.remove(options.address());
-        current.learners().stream()
-                .filter(learner -> learner.getLastProbe().isPresent())
-                .forEach(learner -> silentAddresses.remove(learner.getAddress()));
+        List<HostAndPort> silentAddresses = listSilentAddresses();
         return current.isAlone() && !trustsDisk && !silentAddresses.isEmpty()
                 ? Optional.of(
-                        ("The data directory has one master, but --cluster also names %s. If they are members, it is"
-                                        + " an old copy, which catches up once one of them answers. Otherwise restart this master"
-                                        + " without them")
+                        ("The data directory has one master, but --cluster also names %s. They must answer, since it may be an old copy."
+                                        + " If they are no members, restart this master without them")
                                 .formatted(silentAddresses))
                 : Optional.empty();
+    }
+
+    /** A single master has no peer that could tell it of a later list, so it asks the others that {@code --cluster} names. */
+    void probeListedMasters() {
+        for (HostAndPort address : listSilentAddresses()) {
+            ManagedChannel channel = context.channelFactory().apply(address);
+            try {
+                ProbeReply reply = ReplicationGrpc.newBlockingStub(channel)
+                        .withDeadlineAfter(LISTED_PROBE_TIMEOUT_SECONDS, SECONDS)
+                        .probe(ProbeRequest.getDefaultInstance());
+                observePeerList(reply.getMemberList(), /* hasOtherHistory= */ false);
+                if (reply.getMemberList().getVersion() <= view.list().getVersion()
+                        && (reply.getClusterId().isEmpty()
+                                || reply.getClusterId().equals(identity.getClusterId()))) {
+                    answeredAddresses.add(address);
+                }
+            } catch (StatusRuntimeException e) {
+                LOGGER.debug("Cannot probe {}: {}", address, e.toString());
+            } finally {
+                channel.shutdownNow();
+            }
+        }
+    }
+
+    private List<HostAndPort> listSilentAddresses() {
+        return options.masterAddresses().stream()
+                .filter(address -> !address.equals(options.address()) && !answeredAddresses.contains(address))
+                .toList();
     }
 
     boolean isRemoved() {

@@ -22,6 +22,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -69,6 +70,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One lifetime of this master's Ratis server. After a storage failure the replica closes it and starts another. */
 final class RaftNode implements Closeable {
+    private static final RaftPeerId NO_LEADER_ID = RaftPeerId.valueOf("no-leader");
+
     private final int masterIndex;
     private final long generation;
     private final Supplier<MemberView> members;
@@ -416,33 +419,38 @@ final class RaftNode implements Closeable {
 
     /**
      * Ratis starts no election timer on a master whose log ends within its readmission, until a leader has called it. If
-     * that log is the newest, no other can win. So this master sends itself an empty heartbeat.
+     * that log is the newest, no other can win. It grants no vote either, which the others may need although its log precedes
+     * its addition. So this master sends itself an empty heartbeat.
      */
     void enableElections() throws IOException {
         updateElectionPause();
         if (division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING
-                && isCurrentMember(server.getId())
+                && (isCurrentMember(server.getId()) || hasPausedElections)
                 && guard.findTermBound().isPresent()
                 && listRepliesSinceStart().stream()
                         .noneMatch(reply -> reply.getLog().getLeader())) {
+            RaftPeerId leaderId = Objects.requireNonNullElse(division.getInfo().getLeaderId(), NO_LEADER_ID);
             server.appendEntries(AppendEntriesRequestProto.newBuilder()
                     .setServerRequest(RaftRpcRequestProto.newBuilder()
-                            .setRequestorId(RaftPeerId.valueOf("no-leader").toByteString())
+                            .setRequestorId(leaderId.toByteString())
                             .setReplyId(server.getId().toByteString())
                             .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(RaftSettings.GROUP_ID)))
                     .setLeaderTerm(getCurrentTerm())
                     .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
                     .build());
+            internals.forgetLeader(NO_LEADER_ID);
         }
     }
 
     /**
      * Ratis elects a master whose log ends in a configuration of only itself without any message that the guard could refuse.
-     * After a change of the members, an old log or one that is being restored can end there.
+     * After a change of the members, an old log or one that is being restored can end there. If it lacks this master, Ratis
+     * would stop instead.
      */
     private void updateElectionPause() {
         synchronized (electionPauseLock) {
-            boolean mustPause = members.get().list().getVersion() > 0 && !guard.coversBounds(getLastEntry());
+            boolean mustPause = members.get().list().getVersion() > 0
+                    && !(guard.coversBounds(getLastEntry()) && isCurrentMember(server.getId()));
             if (mustPause && !hasPausedElections) {
                 RatisInternals.pauseElections(division);
             } else if (!mustPause && hasPausedElections) {
@@ -590,7 +598,8 @@ final class RaftNode implements Closeable {
 
     /**
      * Ratis refuses every vote for a candidate outside its configuration, although one with a newer log may have been
-     * readmitted. So Ratis is asked to vote for this master, in a term in which this master is no candidate.
+     * readmitted. So Ratis is asked to vote for this master, in a term in which this master is no candidate. If the log
+     * precedes this master's addition, another member stands in. The guard allows no second vote in that term.
      */
     private RequestVoteRequestProto delegateVote(RequestVoteRequestProto request) throws IOException {
         if (TermIndex.valueOf(request.getCandidateLastEntry()).compareTo(getLastEntry()) <= 0
@@ -599,9 +608,11 @@ final class RaftNode implements Closeable {
                     request.getServerRequest().getRequestorId().toStringUtf8() + " is excluded from the quorum");
         }
         guard.reserveVote(request);
+        Set<Integer> voters = getVoters().current();
+        int proxyIndex = voters.contains(masterIndex) ? masterIndex : Collections.min(voters);
         return request.toBuilder()
                 .setServerRequest(request.getServerRequest().toBuilder()
-                        .setRequestorId(server.getId().toByteString()))
+                        .setRequestorId(RaftSettings.getPeerId(proxyIndex).toByteString()))
                 .build();
     }
 

@@ -69,12 +69,9 @@ final class RaftSettings {
                 .toList();
     }
 
-    /** Returns the configuration of an empty log. Without one, a new member waits for the leader. */
+    /** Returns the configuration of an empty log. */
     static RaftGroup createInitialGroup(MemberView view) {
-        Set<Integer> voters = view.list().getOldVoters();
-        return RaftGroup.valueOf(
-                GROUP_ID,
-                createMembers(voters.contains(view.ownIndex()) ? voters : Set.of(), /* provisional= */ false));
+        return RaftGroup.valueOf(GROUP_ID, createMembers(view.getAllVoters(), /* provisional= */ false));
     }
 
     static boolean isProvisional(RaftPeer member) {

@@ -8,6 +8,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.util.AwaitToRun;
 
@@ -71,6 +72,12 @@ final class RatisInternals {
                 }
             }
         }
+    }
+
+    /** Ratis refuses every other leader of the present term. */
+    void forgetLeader(RaftPeerId leaderId) {
+        ((AtomicReference<?>) readField(readField(division, "state"), "leaderId"))
+                .updateAndGet(current -> leaderId.equals(current) ? null : current);
     }
 
     /** Bounds the cache of log entries, in place of the thread that the constructor has ended. */

@@ -193,6 +193,12 @@ public final class Replica implements Closeable {
             return MAINTENANCE_INTERVAL;
         });
         startLoop("announce leadership", () -> announceLeadership(listener));
+        startLoop("probe the listed masters", () -> {
+            if (members.get().isAlone() && supervisor.findNode().isEmpty()) {
+                members.probeListedMasters();
+            }
+            return MAINTENANCE_INTERVAL;
+        });
         startLoop("raise the fence term", this::raiseFenceTerm);
         startLoop("change the members", this::updateMembers);
         startLoop("synchronize packs", this::synchronizePacks);

@@ -24,9 +24,6 @@ final class VoterHealth {
         if (reply == null) {
             return Optional.of("does not answer");
         }
-        if (reply.getAddress().isEmpty()) {
-            return Optional.of("runs release 0.7.0");
-        }
         if (!reply.getLog().getCaughtUp() || !leader.getVoters().current().contains(peer.getMasterIndex())) {
             return Optional.of("has not caught up");
         }

@@ -89,6 +89,10 @@ class MemberChangeSoak extends ReplicaFixture {
         }
         assertThat(change.get()).isTrue();
         members = nextMembers;
+        ReplicaCluster.waitUntil(() -> {
+            restartLastMasterAlone(members);
+            return !cluster.getLeaders().isEmpty();
+        });
         awaitHealth();
         if (members.size() > 1) {
             injectFault(random, members, /* losesDisk= */ true);
@@ -171,7 +175,7 @@ class MemberChangeSoak extends ReplicaFixture {
                 .allMatch(index -> cluster.getStatus(index).problem().isEmpty()));
     }
 
-    private boolean repeatChange(boolean adds, Integer[] indexes) {
+    private boolean repeatChange(boolean adds, Integer[] indexes) throws InterruptedException {
         for (int attemptCount = 0; attemptCount < MAX_ATTEMPT_COUNT; attemptCount++) {
             try {
                 if (adds) {
@@ -182,6 +186,7 @@ class MemberChangeSoak extends ReplicaFixture {
                 return true;
             } catch (IOException e) {
                 history.add(String.valueOf(e.getMessage()));
+                Thread.sleep(2 * MAX_PAUSE_MILLIS);
             }
         }
         return false;

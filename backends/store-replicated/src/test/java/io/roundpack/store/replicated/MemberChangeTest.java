@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,6 +76,22 @@ class MemberChangeTest extends ReplicaFixture {
     }
 
     @Test
+    void allMastersMayNameTheFutureListBeforeTheAddition() throws IOException {
+        startMembers(1, 3);
+        cluster.stopMaster(0);
+        for (int index = 0; index < 3; index++) {
+            cluster.setListedMasters(index, 0, 1, 2);
+        }
+        cluster.startMaster(0, StartMode.JOIN);
+        waitForProblem(0, "They must answer");
+
+        startAndAddMasters(1, 2);
+
+        assertMembers(2, 0, 1, 2);
+        assertNoCommitIsLost();
+    }
+
+    @Test
     void copyOfTheSingleMasterLearnsOfTheOthersWithoutANewClusterOption() throws IOException {
         startMembers(1, 3);
         saveDisk(0);
@@ -130,6 +147,27 @@ class MemberChangeTest extends ReplicaFixture {
             cluster.waitForRecovery();
             assertNoCommitIsLost();
         }
+    }
+
+    /** The other master needs its vote, although neither of them is in the last configuration of its log. */
+    @Test
+    void masterVotesWithADiskFromBeforeItsAddition() throws IOException {
+        startMembers(1, 3);
+        startAndAddMasters(1);
+        cluster.removeMasters(1);
+        cluster.stopMaster(1);
+        copyDirectory(cluster.getDirectory(1), root.resolve("backup"));
+        startAndAddMasters(1, 2);
+        cluster.removeMasters(0);
+        commitRounds(1);
+
+        restoreDisk(1);
+        cluster.stopAll();
+        cluster.startMaster(1, StartMode.JOIN);
+        cluster.startMaster(2, StartMode.JOIN);
+
+        cluster.waitForRecovery();
+        assertNoCommitIsLost();
     }
 
     @Test
@@ -232,9 +270,8 @@ class MemberChangeTest extends ReplicaFixture {
 
         cluster.stopMasterGracefully(leader);
 
-        assertThat(cluster.getStatus((leader + 1) % masterCount).term()
-                        + cluster.getStatus((leader + 2) % masterCount).term())
-                .isGreaterThan(2 * term);
+        assertThat(IntStream.range(0, masterCount).filter(cluster::isRunning))
+                .anyMatch(index -> cluster.getStatus(index).term() > term);
         assertNoCommitIsLost();
     }
 

@@ -1,0 +1,71 @@
+# Changes of the members
+
+## Problem
+
+The size of a cluster was fixed, a new address needed a restart of every master, and a stopped leader cost an election timeout. Raft can change its members, but its argument assumes that
+no disk forgets. An old disk also holds an old configuration, so it may ask the wrong masters for its bounds ([master-recovery.md](master-recovery.md)).
+[durability.md](../docs/durability.md#changes-of-the-members) has the argument for the chosen design.
+
+## Options
+
+None of the rejected ones was built. Each was rejected by a counterexample or by the source of Ratis 3.3.0.
+
+| Question | Option | Verdict |
+|---|---|---|
+| The step | Two masters at once, so that the size stays odd, as [five-masters.md](five-masters.md) proposed | **Unsafe.** A leader that Ratis elects under an uncommitted joint entry appends only the new side. {A, D, E} of five and {B, C} of three then both commit |
+| | One at a time | Chosen. Any two majorities intersect. Two and four masters need their own counts, which follow from one formula |
+| The list | The Raft configuration | It lacks an excluded master, and a master needs the list before it has a log |
+| | A command in the log, a copy in each directory, and probes that spread it | Chosen. A majority stores it before the configuration changes, so the witnesses of any old list know the next one |
+| The copy | A Ratis listener | The change from listener to follower has many special cases, and Ratis knows nothing of packs |
+| | Only the staging of Ratis | It promotes a master as soon as it has the log, and the second master would delay every upload while its JVM starts |
+| | A learner in the list, and then the staging | Chosen |
+| An address | The master announces its new one | A copy of its directory could do the same, and two processes would vote under one id |
+| | A new member id | Chosen. The directory can move with it, as an old disk of the new member |
+| An empty disk | A new member | It needs a leader, and the empty master is the remedy when there is none |
+
+A single master grows without reloading its log, since a reload costs an election. Its rules for torn writes, terms and suspensions now follow the list. One setting of Ratis is fixed at the start
+and is unlimited for a single master: the time for which a leader without a majority does not stand again. It is now replaced by reflection.
+
+## Wrong guesses
+
+**The guard does not see every election.** It filters messages, and Ratis elects a master whose log names only itself without sending one. An old disk of the first master, or an empty one that has
+received the first entries again, would have committed entries of its own. Elections are now paused until the log reaches the bounds.
+
+**A log from before a master's addition could not vote.** `MemberChangeSoak` stopped without a leader in 3 of its first 12 seeds. Ratis grants no vote while its configuration lacks the voter or the candidate, and
+one of two masters needs that vote. Such a master now votes for a newer log. No commit was lost.
+
+**The copy had no timeout.** A call that a learner never answered blocked the change for good. Each request now has at most 32 MiB and the timeout of a transfer.
+
+## What cannot be had
+
+A single master that returns with its old disk and its old `--cluster`, and that no other master can reach, sees exactly what it saw before the cluster grew. So that option has to name the others.
+For the same reason a cluster that has shrunk to one master waits at its next start if the option still names stopped masters.
+
+## What was not deleted
+
+The review proposed to delete the exclusion, `OriginVerifier` and the histories of terms. Each holds a guarantee that member ids do not give. Without the exclusion, one of three masters cannot restart while
+another is lost. Copies of all directories have the same member ids and the same cluster id as the originals ([backup-and-restore.md](backup-and-restore.md)), and directories of 0.3.0 and earlier have neither.
+The no-op that posed as a deletion and the resume without a precondition are gone.
+
+## Measurements
+
+Masters, workers and clients ran in network namespaces on 32 cores with a load average of 50. Beside the client-history load, one client submitted a run every 0.1 s. A pause is the longest time between two acknowledgements.
+
+| Step | Duration, with the start of the JVMs | Pause |
+|---|---|---|
+| No change | | 0.20 s |
+| One master to three | 14.6 s | 0.30 s |
+| Three to five | 13.9 s | 0.18 s |
+| Five to three, without the leader | 5.2 s | 0.59 s |
+| The leader moves to a new address | 16.2 s | 0.43 s |
+| A follower restarts, twice | | 0.18 and 0.19 s |
+| The leader restarts, six times | | 0.41 to 0.90 s |
+
+None of 2,553 submissions and 4,808 other requests failed for lack of a cluster. The checker had one finding, which is not about replication: it compared the exit status of a `resume` with the outcome of its first cluster,
+although the second one's run had been deleted.
+
+## A leader that restores its packs
+
+`BlockedLeaderTest` once found no leader for 60 s on an overloaded machine. A master that leads while it restores packs ends its term once a peer with the log has been responsive for 2 s without a gap. Responsive meant a reply within
+500 ms, and a probe follows 200 ms after the last. With probes that take 700 ms the test failed at the same line. A follower now counts until a probe fails. The suspected reservation of votes cannot block an election,
+since each candidacy has a higher term. The search also found that Ratis counts a rejected snapshot chunk as pending for good, after which that follower never stands.
