@@ -22,6 +22,7 @@ public final class RuleRepair {
     /** The first set of reserves gets this share of the budget, and each further one twice as much. */
     private static final double FIRST_TRIAL_SHARE = 0.15;
 
+    private static final int REBALANCING_PERIOD = 4;
     private static final int PREFERRED_RANK_COUNT = 3;
 
     /**
@@ -92,6 +93,7 @@ public final class RuleRepair {
     private boolean planRestarts(int trial, WorkBudget budget) {
         preferredHost = NO_HOST;
         boolean concentrates = trial % 2 == 1 || random.nextInt(2) == 0;
+        boolean rebalances = random.nextInt(2) == 0;
         do {
             RestartPlanner planner = new RestartPlanner(layout, random, budget);
             if (concentrates && preferredHost == NO_HOST) {
@@ -104,6 +106,11 @@ public final class RuleRepair {
                 int item = planner.planRestart(failed, RESTART_ATTEMPT_COUNT);
                 if (item != RestartPlanner.NO_ITEM) {
                     reservationCount++;
+                    if (rebalances && model.isRestricted(item) && !budget.isExhausted() && random.nextInt(REBALANCING_PERIOD) > 0) {
+                        // Few hosts accept such items, so their share of each host matters as much as the reserves.
+                        search.exchangeRestrictedItem(item);
+                        break;
+                    }
                     if (!planner.reserveCapacity(failed, preferredHost)) {
                         // No reserve helps if each host that accepts the item holds a member of its groups.
                         if (!budget.isExhausted()) {

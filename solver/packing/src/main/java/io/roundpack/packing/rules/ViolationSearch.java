@@ -148,16 +148,13 @@ final class ViolationSearch {
         int[] members =
                 groups.length == 0 ? new int[] {item} : model.itemsByGroup[groups[random.nextInt(groups.length)]];
         int member = members[random.nextInt(members.length)];
-        List<ActiveHost> targets = layout.hosts.stream()
-                .filter(host -> model.acceptsItem(host.type, member))
-                .toList();
+        List<ActiveHost> targets = listAcceptingHosts(member);
         if (!model.isPinned(member)) {
             int target = targets.get(random.nextInt(targets.size())).index;
             subsetsByHost.set(layout.hostByItem[member], List.of());
             subsetsByHost.set(target, List.of());
             layout.moveItem(member, target);
         }
-        work += 10L * layout.hosts.size();
     }
 
     private void chargeWork(WorkBudget budget) {
@@ -247,6 +244,42 @@ final class ViolationSearch {
                 scoreSwap(source, target);
             }
         }
+        applyBestExchange(source);
+        raiseWeights(source);
+        if (++stepCount % (layout.hosts.size() + 16) == 0) {
+            decayWeights(groupWeights, 1);
+            layout.hosts.forEach(host -> decayWeights(weights[host.index], minOverloadWeight));
+        }
+        return bestTarget != NO_HOST;
+    }
+
+    /** Exchanges the restricted {@code item} for unrestricted ones of a random other host that accepts it, whatever that violates. */
+    void exchangeRestrictedItem(int item) {
+        ActiveHost source = layout.getHost(layout.hostByItem[item]);
+        List<ActiveHost> targets = listAcceptingHosts(item);
+        ActiveHost target = targets.get(random.nextInt(targets.size()));
+        if (target != source) {
+            computeExcesses(source, sourceExcesses);
+            bestScore = Double.POSITIVE_INFINITY;
+            subsetsByHost.set(
+                    target.index,
+                    listSubsets(target).stream()
+                            .filter(subset -> Arrays.stream(subset.listItems()).noneMatch(model::isRestricted))
+                            .toList());
+            var unused = scoreExchanges(source, 0, List.of(new Subset(item, NO_ITEM, model.demands[item], 0)), target);
+            applyBestExchange(source);
+            subsetsByHost.set(source.index, List.of());
+        }
+    }
+
+    private List<ActiveHost> listAcceptingHosts(int item) {
+        work += 10L * layout.hosts.size();
+        return layout.hosts.stream()
+                .filter(host -> model.acceptsItem(host.type, item))
+                .toList();
+    }
+
+    private void applyBestExchange(ActiveHost source) {
         if (bestTarget != NO_HOST) {
             int[] incomingItems = isSwapBest ? layout.getHost(bestTarget).items.toArray() : bestIncoming.listItems();
             for (int item : isSwapBest ? source.items.toArray() : bestOutgoing.listItems()) {
@@ -257,12 +290,6 @@ final class ViolationSearch {
             }
             subsetsByHost.set(bestTarget, List.of());
         }
-        raiseWeights(source);
-        if (++stepCount % (layout.hosts.size() + 16) == 0) {
-            decayWeights(groupWeights, 1);
-            layout.hosts.forEach(host -> decayWeights(weights[host.index], minOverloadWeight));
-        }
-        return bestTarget != NO_HOST;
     }
 
     /** Returns whether {@code target} accepts one of {@code outgoing}. */
