@@ -15,6 +15,7 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [Source formats: RVTools and next-hosts.csv](source-formats.md)
 - [Real host sizes and rules in the model](host-sizes-and-rules.md)
 - [Spread groups and a tolerated failure in the model](failure-rules.md)
+- [Searching under spread groups and restarts](rule-search.md)
 - [Time series](time-series.md)
 
 ## Moves

@@ -106,7 +106,10 @@ public final class RuleRepair {
                 int item = planner.planRestart(failed, RESTART_ATTEMPT_COUNT);
                 if (item != RestartPlanner.NO_ITEM) {
                     reservationCount++;
-                    if (rebalances && model.isRestricted(item) && !budget.isExhausted() && random.nextInt(REBALANCING_PERIOD) > 0) {
+                    if (rebalances
+                            && model.isRestricted(item)
+                            && !budget.isExhausted()
+                            && random.nextInt(REBALANCING_PERIOD) > 0) {
                         // Few hosts accept such items, so their share of each host matters as much as the reserves.
                         search.exchangeRestrictedItem(item);
                         break;
