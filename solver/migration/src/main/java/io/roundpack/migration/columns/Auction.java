@@ -23,6 +23,9 @@ public final class Auction {
     /** From this share of the budget on, few items are held by none or by several. */
     private static final double FREEZE_PROGRESS = 0.65;
 
+    /** Above this mean price, moves matter less than the packing, and the penalties and steps grow with the prices. */
+    private static final double MAX_UNSCALED_PRICE = 35;
+
     private static final int CYCLE_COUNT = 2;
     /** The gain of the scale of the prices, before and after the freeze. */
     private static final double FIRST_SCALE_GAIN = 8;
@@ -45,10 +48,10 @@ public final class Auction {
      * @param reserveCost the moves that it pays for free capacity, in which the last items find room
      */
     public record Pressure(double maxMeanPrice, double reserveCost) {
-        private static final double FIRST_MAX_MEAN_PRICE = 50;
+        private static final double FIRST_MAX_MEAN_PRICE = 30;
         private static final double FIRST_RESERVE_COST = 2;
         private static final double GROWTH = 2;
-        private static final int MAX_ATTEMPT = 7;
+        private static final int MAX_ATTEMPT = 8;
 
         /** Returns a pressure that grows with {@code attempt}, which counts from 0. */
         public static Pressure forAttempt(int attempt) {
@@ -102,15 +105,15 @@ public final class Auction {
             double progress = (double) budget.getUsed() / totalWork;
             double opening = Math.min(1, progress / FREEZE_PROGRESS);
             double closing = Math.max(0, (progress - FREEZE_PROGRESS) / (1 - FREEZE_PROGRESS)) * CYCLE_COUNT % 1;
-            bidding.runSweep(
-                    FIRST_PENALTY
+            double meanPrice = bidding.priceUpdate.computeMeanPrice();
+            double scale = Math.max(1, meanPrice / MAX_UNSCALED_PRICE);
+            bidding.runSweep(scale * FIRST_PENALTY
                             * StrictMath.pow(FREEZE_PENALTY / FIRST_PENALTY, opening * opening)
                             * StrictMath.pow(LAST_PENALTY / FREEZE_PENALTY, closing),
                     EXCHANGE_THRESHOLD * opening);
-            double totalPrice = bidding.priceUpdate.computeMeanPrice() * fleet.getItemCount();
+            double totalPrice = meanPrice * fleet.getItemCount();
             budget.charge(bidding.priceUpdate.updatePrices(
-                    bidding.coverCounts,
-                    FIRST_STEP_SIZE
+                    bidding.coverCounts, scale * FIRST_STEP_SIZE
                             * StrictMath.pow(FREEZE_STEP_SIZE / FIRST_STEP_SIZE, opening)
                             * StrictMath.pow(LAST_STEP_SIZE / FREEZE_STEP_SIZE, closing),
                     opening < 1 ? FIRST_SCALE_GAIN : LAST_SCALE_GAIN,

@@ -23,6 +23,10 @@ final class Bidding {
     /** One sweep in this many searches for patterns. The others select among the known ones. */
     private static final int SWEEPS_PER_SEARCH = 6;
 
+    /** A larger budget has enough sweeps, and gains more by indexing more pairs. */
+    private static final double WORK_PER_PAIR = 100_000;
+
+    private static final double MIN_PAIRS_PER_ITEM = 4;
     private static final int PRICING_STEP_COUNT = 23;
     private static final double PRICING_TOLERANCE = 0.1;
     private static final int MAX_COLUMN_COUNT = 18;
@@ -55,6 +59,7 @@ final class Bidding {
     private final double[] offers;
 
     private final double[] sizeFactors;
+    private final double pairsPerItem;
     private double penalty;
     private int sweep;
 
@@ -77,6 +82,7 @@ final class Bidding {
             relaxation.addColumn(host, patterns[host]);
         }
         relaxation.addCurrentPatterns();
+        pairsPerItem = Math.max(MIN_PAIRS_PER_ITEM, budget.getRemaining() / WORK_PER_PAIR / offers.length);
         sizeFactors = computeSizeFactors();
         priceUpdate = new PriceUpdate(relaxation, sizeFactors);
         priceUpdate.initializePrices(FIRST_MEAN_PRICE);
@@ -106,7 +112,7 @@ final class Bidding {
         }
         random.shuffle(hostOrder, hostOrder.length);
         BundlePricer pricer = sweep++ % SWEEPS_PER_SEARCH == 0
-                ? new BundlePricer(relaxation, offers, PRICING_TOLERANCE, random, budget)
+                ? new BundlePricer(relaxation, offers, pairsPerItem, PRICING_TOLERANCE, random, budget)
                 : null;
         for (int host : hostOrder) {
             addCover(host, -1);

@@ -1,5 +1,8 @@
 package io.roundpack.migration.columns;
 
+import io.roundpack.model.HostSupply;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import static io.roundpack.migration.columns.PackedDemands.LANE_COUNT;
 import static io.roundpack.migration.columns.PackedDemands.getLane;
 
@@ -14,8 +17,7 @@ import java.util.Arrays;
 final class BundleIndex {
     static final int NONE = -1;
 
-    private static final double PAIRS_PER_ITEM = 5;
-    private static final double MAX_PAIR_COUNT = 60_000;
+    private static final double MAX_PAIR_COUNT = 100_000;
     /** The chance of an item that no column moves to be paired, relative to one that moves for certain. */
     private static final double BASE_MOBILITY = 0.03;
 
@@ -26,6 +28,7 @@ final class BundleIndex {
     /** The highest level holds every demand above this multiple of the mean of the paired items. */
     private static final double LEVEL_RANGE = 5;
 
+    private static final int MAX_RESTRICTED_ROW_COUNT = 32;
     private static final int REGRESSION_PASS_COUNT = 20;
 
     /** The items that are paired. The first are the most likely to be left out. */
@@ -53,8 +56,15 @@ final class BundleIndex {
     private final int[] firstWords;
 
     private final float sizeScale;
+    private final HostSupply supply;
+    /** For the first restrictions, the positions that have an item with it. */
+    private final Map<Integer, long[]> restrictedRows = new LinkedHashMap<>();
+    /** The positions that the queries skip, because the present host type does not accept them. */
+    private final long[] barredRow;
 
-    BundleIndex(Relaxation relaxation, double[] itemPrices, SeededRandom random) {
+    private int hostType = HostSupply.UNLIMITED_TYPE;
+
+    BundleIndex(Relaxation relaxation, double[] itemPrices, double pairsPerItem, SeededRandom random) {
         packed = relaxation.model.packed;
         int[] items = new int[relaxation.items.length];
         int itemCount = 0;
@@ -66,7 +76,7 @@ final class BundleIndex {
         items = Arrays.copyOf(items, itemCount);
         sizes = new float[relaxation.prices.length];
         fitLaneWeights(relaxation, items);
-        mobileItems = selectMobileItems(relaxation, items, random);
+        mobileItems = selectMobileItems(relaxation, items, pairsPerItem, random);
 
         int maxCount = itemCount + mobileItems.length * (mobileItems.length - 1) / 2;
         wordCount = maxCount / Long.SIZE + 1;
@@ -78,6 +88,12 @@ final class BundleIndex {
 
         rows = new long[LANE_COUNT * LEVEL_COUNT * wordCount];
         writeRows(count);
+        supply = relaxation.model.fleet.getInstance().getHostSupply();
+        barredRow = new long[wordCount];
+        for (int position = 0; position < count && relaxation.model.restrictedItems.length > 0; position++) {
+            markRestriction(firstItems[position], position);
+            markRestriction(secondItems[position], position);
+        }
         maxPrices = new float[wordCount + 1];
         float[] minSizes = new float[wordCount];
         Arrays.fill(minSizes, Float.POSITIVE_INFINITY);
@@ -102,6 +118,32 @@ final class BundleIndex {
             firstWords[cell] = word;
         }
         work += 3000 + 100L * relaxation.items.length + 24L * maxCount;
+    }
+
+    private void markRestriction(int item, int position) {
+        int restriction = item == NONE ? HostSupply.UNRESTRICTED : supply.getRestriction(item);
+        work += 2;
+        if (restriction != HostSupply.UNRESTRICTED
+                && (restrictedRows.size() < MAX_RESTRICTED_ROW_COUNT || restrictedRows.containsKey(restriction))) {
+            restrictedRows.computeIfAbsent(restriction, unused -> new long[wordCount])[position >> 6] |= 1L << position;
+            work += 10;
+        }
+    }
+
+    /** Makes the queries skip most bundles that {@code newHostType} does not accept. Those tend to have the highest prices. */
+    void selectHostType(int newHostType) {
+        if (newHostType != hostType && !restrictedRows.isEmpty()) {
+            hostType = newHostType;
+            Arrays.fill(barredRow, 0);
+            restrictedRows.forEach((restriction, row) -> {
+                if (!supply.isTypeAllowed(restriction, newHostType)) {
+                    for (int word = 0; word < wordCount; word++) {
+                        barredRow[word] |= row[word];
+                    }
+                }
+                work += 10 + wordCount / 4;
+            });
+        }
     }
 
     /** Fits the prices by least squares with non-negative weights. Any such weights give correct results. */
@@ -141,7 +183,7 @@ final class BundleIndex {
     }
 
     /** Draws the items to pair, preferably those that the relaxation's solution does not keep on their origins. */
-    private int[] selectMobileItems(Relaxation relaxation, int[] items, SeededRandom random) {
+    private int[] selectMobileItems(Relaxation relaxation, int[] items, double pairsPerItem, SeededRandom random) {
         double[] mobilities = new double[relaxation.prices.length];
         double[] coverages = new double[mobilities.length];
         for (int host : relaxation.hosts) {
@@ -162,7 +204,7 @@ final class BundleIndex {
         }
         Arrays.sort(keys);
         int[] selected = new int
-                [Math.min(items.length, (int) Math.sqrt(2 * Math.min(MAX_PAIR_COUNT, PAIRS_PER_ITEM * items.length)))];
+                [Math.min(items.length, (int) Math.sqrt(2 * Math.min(MAX_PAIR_COUNT, pairsPerItem * items.length)))];
         Arrays.setAll(selected, index -> (int) keys[index]);
         return selected;
     }
@@ -274,8 +316,7 @@ final class BundleIndex {
         int found = NONE;
         int candidateCount = 0;
         for (long mask = -1L << start; found == NONE && maxPrices[word] > minPrice; word++, mask = -1L) {
-            long candidates = mask
-                    & rows[row0 + word]
+            long candidates = mask & ~barredRow[word] & rows[row0 + word]
                     & rows[row1 + word]
                     & rows[row2 + word]
                     & rows[row3 + word]

@@ -64,7 +64,7 @@ final class BundlePricer {
     private long work;
 
     /** @param prices by item. They may change between two searches, and the index keeps the present ones */
-    BundlePricer(Relaxation relaxation, double[] prices, double temperature, SeededRandom random, WorkBudget budget) {
+    BundlePricer(Relaxation relaxation, double[] prices, double pairsPerItem, double temperature, SeededRandom random, WorkBudget budget) {
         this.relaxation = relaxation;
         this.temperature = temperature;
         this.random = random;
@@ -74,7 +74,7 @@ final class BundlePricer {
         column = new MutableColumn(model);
         isBarred = new boolean[relaxation.prices.length];
         profits = prices;
-        index = new BundleIndex(relaxation, prices, random);
+        index = new BundleIndex(relaxation, prices, pairsPerItem, random);
     }
 
     void searchHost(int host, int stepCount) {
@@ -111,6 +111,7 @@ final class BundlePricer {
 
     private void enterHost(int host) {
         currentHost = host;
+        index.selectHostType(table.getType(host));
         int[] items = model.getOwnItems(host);
         ownItems = new int[items.length];
         int count = 0;

@@ -38,10 +38,10 @@ public final class ShardSearch {
     private static final int MAX_SHARD_SIZE = 5000;
     private static final int MAX_ATTEMPT_COUNT = 4;
 
-    /** That of the first pass. Each further one has this much more, up to a limit. */
+    /** That of the first pass. Each further one has twice as much, up to a limit. */
     private static final long WORK_PER_ITEM = 1_000_000;
 
-    private static final int MAX_WORK_FACTOR = 4;
+    private static final int MAX_WORK_FACTOR = 6;
     /** A complete draft is searched again until its passes have had this share of the work of one. */
     private static final double MIN_WHOLE_PASS_COUNT = 0.3;
 
@@ -122,7 +122,7 @@ public final class ShardSearch {
         for (int index = 0; index < shards.size(); index++) {
             long work = WORK_PER_ITEM * shards.get(index).items.length;
             long budget = Longs.constrainToRange(
-                    limits.minBudget(), Math.min(1 + wholePassCount, MAX_WORK_FACTOR) * work, MAX_WORK_FACTOR * work);
+                    limits.minBudget(), Math.min(1L << wholePassCount, MAX_WORK_FACTOR) * work, MAX_WORK_FACTOR * work);
             ShardTask.Builder task = shards.get(index)
                     .createTask(fleet, vmsByItem, draft)
                     .setTask(MigrationTask.newBuilder()
