@@ -103,7 +103,7 @@ public final class MigrationProblem implements MigrationPhase {
                     limits));
             return new RoundRequest(1, tasks, 0, 0);
         }
-        // All passes of the shards together have one outcome, or none if they end without a plan on their host count.
+        // All passes of the shards together have one outcome.
         int round = effort.usesShards() ? parsed.getOutcomesCount() + 1 : limits.round();
         RoundLimits ownLimits =
                 new RoundLimits(round, limits.slotCount(), limits.minBudget(), limits.suggestedBudget());
@@ -116,7 +116,7 @@ public final class MigrationProblem implements MigrationPhase {
         if (state.hasShardSearch()) {
             return new ShardSearch(fleet, state.getShardSearch());
         }
-        int hostCount = selectMinHostCount(incumbent);
+        int hostCount = selectMinHostCount(state, incumbent);
         int[] hosts = createFindings(state, incumbent, 0)
                 .selectHosts(fleet, hostCount)
                 .listHosts();
@@ -124,7 +124,7 @@ public final class MigrationProblem implements MigrationPhase {
     }
 
     private TaskSelector createSelector(MigrationState state, Solution incumbent, int round) {
-        return new TaskSelector(state, createBounds(state), selectMinHostCount(incumbent), round);
+        return new TaskSelector(state, createBounds(state), selectMinHostCount(state, incumbent), round);
     }
 
     private List<HeuristicTask> toHeuristics(List<MigrationTask> tasks, RoundLimits limits) {
@@ -144,7 +144,7 @@ public final class MigrationProblem implements MigrationPhase {
                         parsed,
                         createFindings(parsed, state.incumbent(), seed),
                         model,
-                        selectMinHostCount(state.incumbent()))
+                        selectMinHostCount(parsed, state.incumbent()))
                 .runTask(task, budget)
                 .toByteString();
     }
@@ -160,8 +160,8 @@ public final class MigrationProblem implements MigrationPhase {
                 && !parsed.getShardSearch().getIsFinished()
                 && parsedResults.stream().allMatch(result -> result.hasShard() || result.hasPartialLeaf());
         MigrationState merged = isPass
-                ? merger.mergeShards(loadShardSearch(parsed, state.incumbent()))
-                : merger.mergeResults(selectMinHostCount(state.incumbent()));
+                ? merger.mergeShards(loadShardSearch(parsed, state.incumbent()), state.lowerBound() >= state.incumbent().objective())
+                : merger.mergeResults(selectMinHostCount(parsed, state.incumbent()));
         return new Solution(new PlanSet(merged, fleet.getRecord()).selectPlan().getMovesCount(), merged.toByteString());
     }
 
@@ -198,7 +198,10 @@ public final class MigrationProblem implements MigrationPhase {
                 .content();
     }
 
-    private int selectMinHostCount(Solution incumbent) {
+    private int selectMinHostCount(MigrationState state, Solution incumbent) {
+        if (state.hasShardSearch()) {
+            return state.getShardSearch().getHostCount();
+        }
         return TradeOffTable.selectMinHostCount(
                 fleet.getRecord().getGoal(), toPlacement(incumbent).computeObjective(fleet.getInstance()));
     }

@@ -1,5 +1,6 @@
 package io.roundpack.migration;
 
+import io.roundpack.migration.proto.Obstacle;
 import io.roundpack.migration.bound.ExactPricing;
 import io.roundpack.migration.bound.MoveBounds;
 import io.roundpack.migration.columns.RelaxationRecords;
@@ -66,19 +67,32 @@ final class ResultMerger {
                 .build();
     }
 
-    /** Every pass yields a plan, on further hosts while items are left out. */
-    MigrationState mergeShards(ShardSearch search) {
+    /**
+     * Every pass yields a plan, on further hosts while items are left out.
+     *
+     * @param isProven whether no placement has fewer hosts than the incumbent
+     */
+    MigrationState mergeShards(ShardSearch search, boolean isProven) {
         ShardSearch merged = search.mergeResults(
                 results.stream().filter(MigrationResult::hasShard).toList());
-        next.setShardSearch(merged.getRecord());
         WorkBudget budget =
                 new WorkBudget(Math.max(ORDERING_BUDGET, SHARD_ORDERING_WORK_PER_ITEM * findings.fleet.getItemCount()));
-        int[] placement = merged.createPlacement();
-        findings.offerPlacement(placement, budget);
+        findings.offerPlacement(merged.createPlacement(), budget);
         int hostCount = merged.getRecord().getHostCount();
-        if (findings.getPlans().plans().isEmpty()
-                || (merged.getRecord().getIsFinished() && findings.hasPlan(hostCount))) {
+        next.setShardSearch(merged.getRecord());
+        if (findings.getPlans().plans().isEmpty()) {
             return mergeResults(hostCount);
+        } else if (merged.getRecord().getIsFinished()) {
+            PlanRecord selected = findings.getPlans().selectPlan();
+            if (findings.hasPlan(hostCount) || merged.getRecord().getIsRestarted()) {
+                return mergeResults(hostCount);
+            } else if (!isProven
+                    && selected.getObstacle() == Obstacle.NO_OBSTACLE
+                    && new Effort(findings.fleet).isNearHostCount(selected.getHostCount(), hostCount)) {
+                next.getShardSearchBuilder().setHostCount(selected.getHostCount()).setIsComplete(true);
+                return mergeResults(selected.getHostCount());
+            }
+            next.setShardSearch(merged.restartSearch(findings.findPlacement(hostCount)).getRecord());
         }
         results.forEach(result -> next.setWorkUnits(next.getWorkUnits() + result.getWorkUnits()));
         joinProofs();

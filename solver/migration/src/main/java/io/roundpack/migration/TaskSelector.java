@@ -109,8 +109,8 @@ final class TaskSelector {
 
     /** Returns up to about {@code taskCount} tasks, or none if further work is unlikely to pay. */
     List<MigrationTask> selectTasks(int taskCount) {
-        if (plans.findPlan(minHostCount).isEmpty()) {
-            return selectFirstTasks(taskCount);
+        if (plans.plans().isEmpty()) {
+            return selectOpenings(Effort.OPENING_COUNT);
         }
         List<MigrationTask> rowTasks = selectRowTasks(taskCount);
         List<MigrationTask> tasks =
@@ -121,11 +121,7 @@ final class TaskSelector {
         }
         // Round 1 is planned again only if it was shortened. A small gap is final only after a round with its whole
         // budget.
-        return tasks.isEmpty() && round == 1 && hasGap() ? selectFirstTasks(taskCount) : tasks;
-    }
-
-    private List<MigrationTask> selectFirstTasks(int taskCount) {
-        return effort.usesShards() ? selectFirstAnnealings(taskCount) : selectOpenings(Effort.OPENING_COUNT);
+        return tasks.isEmpty() && round == 1 && hasGap() ? selectOpenings(Effort.OPENING_COUNT) : tasks;
     }
 
     /** Returns whether the last round has lowered the host count of the plan to deliver. */
@@ -192,6 +188,7 @@ final class TaskSelector {
     /** Annealing hardly improves the plan of an auction, unless it is for memory, which the auction ignores. */
     private boolean isSettledByShards(int hostCount) {
         return state.getShardSearch().getIsComplete()
+                && !state.getShardSearch().getIsRestarted()
                 && state.getShardSearch().getHostCount() == hostCount
                 && fleet.getRecord().getGoal().getMemoryCost() == 0;
     }
@@ -263,21 +260,6 @@ final class TaskSelector {
                                 ? effort.computeCheapHostPrice(minHostCount)
                                 : state.getProofEffort().getMaxHostPrice());
         return createParts(proof, effort.countShardProofParts(freeSlotCount));
-    }
-
-    /** Tries further hosts with a quarter of the tasks. As many start from the incumbent. */
-    private List<MigrationTask> selectFirstAnnealings(int taskCount) {
-        int[] hostCounts = table.listHostCounts(IntStream.of(table.listSteps()));
-        List<MigrationTask> tasks = createImprovements(minHostCount, Math.max(1, taskCount / 4));
-        if (fleet.getHosts().hasTypes()) {
-            // The other tasks of this round may find only plans that need a missing host.
-            tasks.add(createTask(Method.EXECUTABLE, minHostCount));
-        }
-        int tradeOffTaskCount = Math.min(hostCounts.length, Math.max(1, taskCount / 4));
-        for (int task = 0; task < tradeOffTaskCount; task++) {
-            tasks.add(createTask(Method.REPAIR, selectEvery(hostCounts, task, tradeOffTaskCount)));
-        }
-        return addRepairs(tasks, minHostCount, taskCount);
     }
 
     private List<MigrationTask> selectAnnealings(int hostCount, int taskCount) {

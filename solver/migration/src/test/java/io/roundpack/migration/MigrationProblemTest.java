@@ -1,5 +1,6 @@
 package io.roundpack.migration;
 
+import io.roundpack.migration.proto.ShardTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Ints;
@@ -194,6 +195,23 @@ class MigrationProblemTest {
         assertThat(plan.getHostCount()).isLessThanOrEqualTo(phase.incumbent.objective());
         assertThat(phase.fleet.isFeasible(Ints.toArray(plan.getHostsList()))).isTrue();
         assertThat(plan.getMovesCount()).isBetween(phase.computeBound(), phase.computeBound() * 3 / 2);
+    }
+
+    /** Each task claims its whole budget and has none, so no pass places an item. */
+    @Test
+    void stalledShardsGoOnFromTheIncumbent() throws Exception {
+        Phase phase = new Phase(createFleet(3000, 420, 200));
+        for (int pass = 0; pass < 10 && !phase.parseState().getShardSearch().getIsFinished(); pass++) {
+            HeuristicTask task = phase.planRound(1).get(0);
+            ShardTask input = ShardTask.parseFrom(task.input()).toBuilder().setPlannedWork(1).build();
+            phase.runRound(List.of(HeuristicTask.createStandalone(task.kind(), input.toByteString(), 1)));
+        }
+
+        MigrationState state = phase.parseState();
+        assertThat(state.getShardSearch().getIsRestarted()).isTrue();
+        assertThat(state.getPlans(0).getHostCount()).isEqualTo(phase.incumbent.objective());
+        assertThat(phase.fleet.isFeasible(Ints.toArray(state.getPlans(0).getHostsList()))).isTrue();
+        assertThat(phase.planRound(4)).as("the tasks that anneal its plan").isNotEmpty();
     }
 
     private static List<HeuristicTask> shortenTasks(List<HeuristicTask> tasks) {

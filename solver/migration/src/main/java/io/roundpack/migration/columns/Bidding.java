@@ -80,6 +80,7 @@ final class Bidding {
         for (int host : start.activeHosts) {
             toggleHost(host);
             relaxation.addColumn(host, patterns[host]);
+            relaxation.getColumns(host).forEach(column -> column.isPermanent = true);
         }
         relaxation.addCurrentPatterns();
         pairsPerItem = Math.max(MIN_PAIRS_PER_ITEM, budget.getRemaining() / WORK_PER_PAIR / offers.length);
@@ -178,7 +179,7 @@ final class Bidding {
             for (int index = 0; index < columns.size(); index++) {
                 Column column = columns.get(index);
                 double value = column.value + (column.age > 0 && sweep - column.age < RECENT_SWEEP_COUNT ? 1 : 0);
-                if (value < worstValue) {
+                if (value < worstValue && !column.isPermanent) {
                     worstValue = value;
                     worstIndex = index;
                 }

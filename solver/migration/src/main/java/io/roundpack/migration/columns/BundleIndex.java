@@ -28,7 +28,6 @@ final class BundleIndex {
     /** The highest level holds every demand above this multiple of the mean of the paired items. */
     private static final double LEVEL_RANGE = 5;
 
-    private static final int MAX_RESTRICTED_ROW_COUNT = 32;
     private static final int REGRESSION_PASS_COUNT = 20;
 
     /** The items that are paired. The first are the most likely to be left out. */
@@ -56,13 +55,6 @@ final class BundleIndex {
     private final int[] firstWords;
 
     private final float sizeScale;
-    private final HostSupply supply;
-    /** For the first restrictions, the positions that have an item with it. */
-    private final Map<Integer, long[]> restrictedRows = new LinkedHashMap<>();
-    /** The positions that the queries skip, because the present host type does not accept them. */
-    private final long[] barredRow;
-
-    private int hostType = HostSupply.UNLIMITED_TYPE;
 
     BundleIndex(Relaxation relaxation, double[] itemPrices, double pairsPerItem, SeededRandom random) {
         packed = relaxation.model.packed;
@@ -88,12 +80,6 @@ final class BundleIndex {
 
         rows = new long[LANE_COUNT * LEVEL_COUNT * wordCount];
         writeRows(count);
-        supply = relaxation.model.fleet.getInstance().getHostSupply();
-        barredRow = new long[wordCount];
-        for (int position = 0; position < count && relaxation.model.restrictedItems.length > 0; position++) {
-            markRestriction(firstItems[position], position);
-            markRestriction(secondItems[position], position);
-        }
         maxPrices = new float[wordCount + 1];
         float[] minSizes = new float[wordCount];
         Arrays.fill(minSizes, Float.POSITIVE_INFINITY);
@@ -118,32 +104,6 @@ final class BundleIndex {
             firstWords[cell] = word;
         }
         work += 3000 + 100L * relaxation.items.length + 24L * maxCount;
-    }
-
-    private void markRestriction(int item, int position) {
-        int restriction = item == NONE ? HostSupply.UNRESTRICTED : supply.getRestriction(item);
-        work += 2;
-        if (restriction != HostSupply.UNRESTRICTED
-                && (restrictedRows.size() < MAX_RESTRICTED_ROW_COUNT || restrictedRows.containsKey(restriction))) {
-            restrictedRows.computeIfAbsent(restriction, unused -> new long[wordCount])[position >> 6] |= 1L << position;
-            work += 10;
-        }
-    }
-
-    /** Makes the queries skip most bundles that {@code newHostType} does not accept. Those tend to have the highest prices. */
-    void selectHostType(int newHostType) {
-        if (newHostType != hostType && !restrictedRows.isEmpty()) {
-            hostType = newHostType;
-            Arrays.fill(barredRow, 0);
-            restrictedRows.forEach((restriction, row) -> {
-                if (!supply.isTypeAllowed(restriction, newHostType)) {
-                    for (int word = 0; word < wordCount; word++) {
-                        barredRow[word] |= row[word];
-                    }
-                }
-                work += 10 + wordCount / 4;
-            });
-        }
     }
 
     /** Fits the prices by least squares with non-negative weights. Any such weights give correct results. */
@@ -316,7 +276,7 @@ final class BundleIndex {
         int found = NONE;
         int candidateCount = 0;
         for (long mask = -1L << start; found == NONE && maxPrices[word] > minPrice; word++, mask = -1L) {
-            long candidates = mask & ~barredRow[word] & rows[row0 + word]
+            long candidates = mask & rows[row0 + word]
                     & rows[row1 + word]
                     & rows[row2 + word]
                     & rows[row3 + word]

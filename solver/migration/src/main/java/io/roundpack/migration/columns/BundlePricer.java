@@ -111,7 +111,6 @@ final class BundlePricer {
 
     private void enterHost(int host) {
         currentHost = host;
-        index.selectHostType(table.getType(host));
         int[] items = model.getOwnItems(host);
         ownItems = new int[items.length];
         int count = 0;

@@ -14,6 +14,8 @@ public final class Column {
     double weight;
     /** The solves since it last had a weight. */
     int age;
+    /** Whether {@link Bidding} keeps it whatever its value, because it may be too tight to be found again. */
+    boolean isPermanent;
 
     Column(HostModel model, int host, int[] items) {
         this.host = host;

@@ -1,7 +1,5 @@
 package io.roundpack.migration.columns;
 
-import io.roundpack.model.HostSupply;
-
 /**
  * The subgradient step of an {@link Auction}. An item's price rises while no host holds it, and falls while several do. Two
  * common terms do what would take such steps thousands of sweeps: one scales all prices with the value that is left out, and
@@ -13,7 +11,6 @@ final class PriceUpdate {
     /** The step toward the resources, in steps of one item. */
     private static final double RESOURCE_GAIN = 4;
 
-    private static final double RESTRICTION_GAIN = 0.3;
     private static final int REGRESSION_PASS_COUNT = 10;
     /** An item's step grows by this fraction for each consecutive one in the same direction. */
     private static final double ACCELERATION = 0.08;
@@ -112,9 +109,7 @@ final class PriceUpdate {
         double[] weights = fitWeights(errors);
         double meanPrice = computeMeanPrice();
         double growth = scaleGain * (missingPrice / meanPrice / relaxation.items.length + surplusShare);
-        double maxGrowth = Math.min(MAX_GROWTH, maxMeanPrice / meanPrice - 1);
-        double scale = 1 + Math.max(-MAX_GROWTH, Math.min(maxGrowth, growth));
-        scaleRestrictedPrices(coverCounts, scaleGain * RESTRICTION_GAIN, meanPrice * prices.length);
+        double scale = 1 + Math.max(-MAX_GROWTH, Math.min(Math.min(MAX_GROWTH, maxMeanPrice / meanPrice - 1), growth));
         for (int item : relaxation.items) {
             int direction = Math.max(-2, 1 - coverCounts[item]);
             streaks[item] = (direction * streaks[item] > 0 ? streaks[item] : 0) + Integer.signum(direction);
@@ -124,23 +119,6 @@ final class PriceUpdate {
         }
         return (20L + dimensionCount) * relaxation.items.length
                 + (10L + dimensionCount) * REGRESSION_PASS_COUNT * dimensionCount;
-    }
-
-    /** The hosts that accept some items may be scarcer than the others, so the prices of each restriction have a scale of their own. */
-    private void scaleRestrictedPrices(int[] coverCounts, double gain, double totalPrice) {
-        HostSupply supply = model.fleet.getInstance().getHostSupply();
-        double[] prices = relaxation.prices;
-        double[] missingPrices = new double[supply.getRestrictionCount()];
-        double[] totalPrices = new double[missingPrices.length];
-        for (int item : model.restrictedItems) {
-            missingPrices[supply.getRestriction(item)] += (1 - coverCounts[item]) * prices[item];
-            totalPrices[supply.getRestriction(item)] += Math.abs(prices[item]);
-        }
-        for (int item : model.restrictedItems) {
-            int restriction = supply.getRestriction(item);
-            double growth = gain * missingPrices[restriction] / Math.sqrt(1 + totalPrices[restriction] * totalPrice);
-            prices[item] *= 1 + Math.max(-MAX_GROWTH, Math.min(MAX_GROWTH, growth));
-        }
     }
 
     /** Solves the normal equations of least squares, whose right side is {@code errors}, by coordinate descent. */

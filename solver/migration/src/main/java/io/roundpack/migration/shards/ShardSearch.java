@@ -46,9 +46,9 @@ public final class ShardSearch {
     private static final double MIN_WHOLE_PASS_COUNT = 0.3;
 
     /** A pass that leaves more than this share of the unplaced size has stalled. */
-    private static final double STALLED_SHARE = 0.9;
+    private static final double STALLED_SHARE = 0.75;
 
-    private static final int MAX_STALLED_COUNT = 3;
+    private static final int MAX_STALLED_COUNT = 2;
     private static final int MAX_PASS_COUNT = 20;
     private static final int RESERVED_PASS_COUNT = 8;
     private static final double MAX_RESERVE_SHARE = 0.4;
@@ -69,6 +69,16 @@ public final class ShardSearch {
                 fleet,
                 writeDraft(
                         ShardSearchRecord.newBuilder().setHostCount(hostCount), Drafts.keepItems(fleet, activeHosts)));
+    }
+
+    /** Returns the search that has one more pass, from the feasible {@code placement}, whose tight patterns it can keep. */
+    public ShardSearch restartSearch(int[] placement) {
+        int[] activeHosts = Arrays.stream(fleet.getHosts().listActiveHosts(placement)).sorted().toArray();
+        return new ShardSearch(
+                fleet,
+                writeDraft(
+                        record.toBuilder().setIsFinished(false).setIsRestarted(true),
+                        new Draft(fleet, placement, activeHosts)));
     }
 
     private static ShardSearchRecord writeDraft(ShardSearchRecord.Builder record, Draft draft) {
