@@ -68,6 +68,12 @@ final class Findings {
         return plans.findPlan(hostCount).map(PlanGoal::computeMoveCost).orElse(Integer.MAX_VALUE);
     }
 
+    boolean needsTemporaryHost(int hostCount) {
+        return plans.findPlan(hostCount)
+                .filter(plan -> plan.getTemporaryHostCount() > 0)
+                .isPresent();
+    }
+
     boolean isOptimal(int hostCount) {
         return computeCost(hostCount) <= computeBound(hostCount);
     }

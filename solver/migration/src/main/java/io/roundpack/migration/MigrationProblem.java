@@ -160,7 +160,9 @@ public final class MigrationProblem implements MigrationPhase {
                 && !parsed.getShardSearch().getIsFinished()
                 && parsedResults.stream().allMatch(result -> result.hasShard() || result.hasPartialLeaf());
         MigrationState merged = isPass
-                ? merger.mergeShards(loadShardSearch(parsed, state.incumbent()), state.lowerBound() >= state.incumbent().objective())
+                ? merger.mergeShards(
+                        loadShardSearch(parsed, state.incumbent()),
+                        state.lowerBound() >= state.incumbent().objective())
                 : merger.mergeResults(selectMinHostCount(parsed, state.incumbent()));
         return new Solution(new PlanSet(merged, fleet.getRecord()).selectPlan().getMovesCount(), merged.toByteString());
     }

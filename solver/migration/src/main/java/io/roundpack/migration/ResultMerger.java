@@ -1,15 +1,16 @@
 package io.roundpack.migration;
 
-import io.roundpack.migration.proto.Obstacle;
 import io.roundpack.migration.bound.ExactPricing;
 import io.roundpack.migration.bound.MoveBounds;
 import io.roundpack.migration.columns.RelaxationRecords;
 import io.roundpack.migration.proto.MigrationResult;
 import io.roundpack.migration.proto.MigrationState;
 import io.roundpack.migration.proto.MigrationTask;
+import io.roundpack.migration.proto.Obstacle;
 import io.roundpack.migration.proto.PlanRecord;
 import io.roundpack.migration.proto.RelaxationRecord;
 import io.roundpack.migration.proto.RoundOutcome;
+import io.roundpack.migration.proto.ShardSearchRecord;
 import io.roundpack.migration.shards.ShardSearch;
 import io.roundpack.records.moves.MoveCertificate;
 import io.roundpack.search.WorkBudget;
@@ -28,6 +29,8 @@ final class ResultMerger {
     private static final long ORDERING_BUDGET = WorkBudget.UNITS_PER_SECOND / 5;
 
     private static final long SHARD_ORDERING_WORK_PER_ITEM = 20_000;
+    /** Once a pass exceeds the limit on moves this many times, no further one brings as few hosts within it. */
+    private static final double HOPELESS_MOVE_RATIO = 1.5;
     /** Further tasks add more size than quality to the warm start. */
     private static final int MAX_MERGED_RELAXATION_COUNT = 8;
 
@@ -82,6 +85,11 @@ final class ResultMerger {
         next.setShardSearch(merged.getRecord());
         if (findings.getPlans().plans().isEmpty()) {
             return mergeResults(hostCount);
+        }
+        PlanRecord tightest = findings.getPlans().plans().get(0);
+        if (tightest.getMovesCount()
+                > HOPELESS_MOVE_RATIO * findings.getPlans().goal().getMaxMoves()) {
+            return finishShards(tightest.getHostCount());
         } else if (merged.getRecord().getIsFinished()) {
             PlanRecord selected = findings.getPlans().selectPlan();
             if (findings.hasPlan(hostCount) || merged.getRecord().getIsRestarted()) {
@@ -89,10 +97,10 @@ final class ResultMerger {
             } else if (!isProven
                     && selected.getObstacle() == Obstacle.NO_OBSTACLE
                     && new Effort(findings.fleet).isNearHostCount(selected.getHostCount(), hostCount)) {
-                next.getShardSearchBuilder().setHostCount(selected.getHostCount()).setIsComplete(true);
-                return mergeResults(selected.getHostCount());
+                return finishShards(selected.getHostCount());
             }
-            next.setShardSearch(merged.restartSearch(findings.findPlacement(hostCount)).getRecord());
+            next.setShardSearch(
+                    merged.restartSearch(findings.findPlacement(hostCount)).getRecord());
         }
         results.forEach(result -> next.setWorkUnits(next.getWorkUnits() + result.getWorkUnits()));
         joinProofs();
@@ -101,6 +109,17 @@ final class ResultMerger {
                 .clearCertificates()
                 .addAllCertificates(findings.getBounds().certificates())
                 .build();
+    }
+
+    /** The later rounds attend to {@code hostCount} and above, instead of the incumbent's host count. */
+    private MigrationState finishShards(int hostCount) {
+        ShardSearchRecord.Builder search = next.getShardSearchBuilder();
+        search.setHostCount(Math.max(hostCount, search.getHostCount()))
+                .clearHosts()
+                .clearActiveHosts()
+                .setIsFinished(true)
+                .setIsComplete(true);
+        return mergeResults(search.getHostCount());
     }
 
     private List<MigrationResult> listParts(MigrationTask.Method method) {

@@ -65,6 +65,7 @@ final class TaskRunner {
                 }
             }
             case AUCTION, ROW -> runAuction(task.getHostCounts(0), task.getPartIndex(), budget);
+            case ACYCLIC -> avoidTemporaryHosts(task.getHostCounts(0), budget);
             case TRADE_OFF -> closeGap(task.getHostCounts(0), true, budget);
             case MEMORY -> new MemorySearch(findings).reduceMemory(task.getHostCounts(0), budget);
             case EXECUTABLE -> new ExecutableSearch(findings, minHostCount).searchPlans(budget);
@@ -156,6 +157,13 @@ final class TaskRunner {
             runAuction(hostCount, hasFewMoves ? 1 : 2, sliceBudget(budget, hasFewMoves ? SHORT_AUCTION_SHARE : 1));
         }
         findings.ensurePlan(hostCount, budget);
+        avoidTemporaryHosts(hostCount, budget);
+    }
+
+    private void avoidTemporaryHosts(int hostCount, WorkBudget budget) {
+        if (findings.needsTemporaryHost(hostCount) && !budget.isExhausted()) {
+            new AuctionSearch(findings, model.get()).avoidTemporaryHosts(hostCount, budget);
+        }
     }
 
     private void runAuction(int hostCount, int attempt, WorkBudget budget) {

@@ -43,6 +43,8 @@ final class TaskSelector {
 
     /** Auctions end within a few moves of each other, so further tasks gain little. */
     private static final int SEARCH_TASK_COUNT = 4;
+
+    private static final int ACYCLIC_TASK_COUNT = 2;
     /** A gain that pays for fewer tasks does not pay for the time of a round. */
     private static final int MIN_PAYING_TASK_COUNT = 2;
     /** Above this multiple of the cheap price of a host, a proof at that price runs beside the one without a limit. */
@@ -222,6 +224,9 @@ final class TaskSelector {
             tasks.add(createTask(Method.AUCTION, hostCount).toBuilder()
                     .setPartIndex(index + 2 * (round - 2))
                     .build());
+        }
+        if (plans.findPlan(hostCount).orElseThrow().getTemporaryHostCount() > 0) {
+            tasks.addAll(Collections.nCopies(ACYCLIC_TASK_COUNT, createTask(Method.ACYCLIC, hostCount)));
         }
         if (round > 2) {
             // Where no auction places every item, annealing is the only way to fewer moves than the incumbent's.

@@ -1,6 +1,5 @@
 package io.roundpack.migration;
 
-import io.roundpack.migration.proto.ShardTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Ints;
@@ -14,6 +13,7 @@ import io.roundpack.migration.proto.MigrationRecord;
 import io.roundpack.migration.proto.MigrationState;
 import io.roundpack.migration.proto.MigrationTask;
 import io.roundpack.migration.proto.PlanRecord;
+import io.roundpack.migration.proto.ShardTask;
 import io.roundpack.migration.shards.ShardFunction;
 import io.roundpack.model.PackingRecords;
 import io.roundpack.model.Placement;
@@ -203,14 +203,17 @@ class MigrationProblemTest {
         Phase phase = new Phase(createFleet(3000, 420, 200));
         for (int pass = 0; pass < 10 && !phase.parseState().getShardSearch().getIsFinished(); pass++) {
             HeuristicTask task = phase.planRound(1).get(0);
-            ShardTask input = ShardTask.parseFrom(task.input()).toBuilder().setPlannedWork(1).build();
+            ShardTask input = ShardTask.parseFrom(task.input()).toBuilder()
+                    .setPlannedWork(1)
+                    .build();
             phase.runRound(List.of(HeuristicTask.createStandalone(task.kind(), input.toByteString(), 1)));
         }
 
         MigrationState state = phase.parseState();
         assertThat(state.getShardSearch().getIsRestarted()).isTrue();
         assertThat(state.getPlans(0).getHostCount()).isEqualTo(phase.incumbent.objective());
-        assertThat(phase.fleet.isFeasible(Ints.toArray(state.getPlans(0).getHostsList()))).isTrue();
+        assertThat(phase.fleet.isFeasible(Ints.toArray(state.getPlans(0).getHostsList())))
+                .isTrue();
         assertThat(phase.planRound(4)).as("the tasks that anneal its plan").isNotEmpty();
     }
 

@@ -96,6 +96,16 @@ public final class Auction {
         bidding = new Bidding(relaxation, start, random, budget);
     }
 
+    /**
+     * Lets items move only to hosts of a higher rank. Such moves form no cycle: from the highest rank down, each host's items
+     * leave before others arrive, so no item waits on a third host.
+     *
+     * @param ranks distinct, for every host of the auction
+     */
+    public void rankHosts(double[] ranks) {
+        relaxation.hostRanks = ranks.clone();
+    }
+
     /** Returns the best draft, which is the start unless it finds a better one. It ends early at a cost of {@code moveBound}. */
     public Draft findDraft(Pressure pressure, int moveBound, CostFunction function) {
         costFunction = function;
@@ -107,13 +117,17 @@ public final class Auction {
             double closing = Math.max(0, (progress - FREEZE_PROGRESS) / (1 - FREEZE_PROGRESS)) * CYCLE_COUNT % 1;
             double meanPrice = bidding.priceUpdate.computeMeanPrice();
             double scale = Math.max(1, meanPrice / MAX_UNSCALED_PRICE);
-            bidding.runSweep(scale * FIRST_PENALTY
+            bidding.runSweep(
+                    scale
+                            * FIRST_PENALTY
                             * StrictMath.pow(FREEZE_PENALTY / FIRST_PENALTY, opening * opening)
                             * StrictMath.pow(LAST_PENALTY / FREEZE_PENALTY, closing),
                     EXCHANGE_THRESHOLD * opening);
             double totalPrice = meanPrice * fleet.getItemCount();
             budget.charge(bidding.priceUpdate.updatePrices(
-                    bidding.coverCounts, scale * FIRST_STEP_SIZE
+                    bidding.coverCounts,
+                    scale
+                            * FIRST_STEP_SIZE
                             * StrictMath.pow(FREEZE_STEP_SIZE / FIRST_STEP_SIZE, opening)
                             * StrictMath.pow(LAST_STEP_SIZE / FREEZE_STEP_SIZE, closing),
                     opening < 1 ? FIRST_SCALE_GAIN : LAST_SCALE_GAIN,

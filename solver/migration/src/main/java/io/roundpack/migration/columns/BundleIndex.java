@@ -1,8 +1,5 @@
 package io.roundpack.migration.columns;
 
-import io.roundpack.model.HostSupply;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import static io.roundpack.migration.columns.PackedDemands.LANE_COUNT;
 import static io.roundpack.migration.columns.PackedDemands.getLane;
 
@@ -276,7 +273,8 @@ final class BundleIndex {
         int found = NONE;
         int candidateCount = 0;
         for (long mask = -1L << start; found == NONE && maxPrices[word] > minPrice; word++, mask = -1L) {
-            long candidates = mask & rows[row0 + word]
+            long candidates = mask
+                    & rows[row0 + word]
                     & rows[row1 + word]
                     & rows[row2 + word]
                     & rows[row3 + word]

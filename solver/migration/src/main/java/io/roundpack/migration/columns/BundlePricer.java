@@ -64,7 +64,13 @@ final class BundlePricer {
     private long work;
 
     /** @param prices by item. They may change between two searches, and the index keeps the present ones */
-    BundlePricer(Relaxation relaxation, double[] prices, double pairsPerItem, double temperature, SeededRandom random, WorkBudget budget) {
+    BundlePricer(
+            Relaxation relaxation,
+            double[] prices,
+            double pairsPerItem,
+            double temperature,
+            SeededRandom random,
+            WorkBudget budget) {
         this.relaxation = relaxation;
         this.temperature = temperature;
         this.random = random;
@@ -261,7 +267,10 @@ final class BundlePricer {
     }
 
     private boolean isAllowed(int item) {
-        return !column.contains(item) && !isBarred[item] && table.acceptsItem(currentHost, item);
+        return !column.contains(item)
+                && !isBarred[item]
+                && table.acceptsItem(currentHost, item)
+                && relaxation.followsRanks(item, currentHost);
     }
 
     /** Completes the step with the best bundle above {@code minPrice}, and returns whether there is one. */

@@ -125,7 +125,7 @@ final class EjectionChains {
                 return false;
             }
         }
-        return fleet.getHosts().acceptsItem(host, item);
+        return fleet.getHosts().acceptsItem(host, item) && relaxation.followsRanks(item, host);
     }
 
     private void applyChain(int lastItem, int lastHost) {

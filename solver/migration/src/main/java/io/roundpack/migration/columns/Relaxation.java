@@ -1,6 +1,7 @@
 package io.roundpack.migration.columns;
 
 import com.google.common.primitives.Ints;
+import io.roundpack.migration.fleet.Fleet;
 import io.roundpack.migration.fleet.HostTable;
 import io.roundpack.migration.fleet.Indexes;
 import io.roundpack.model.HostSupply;
@@ -39,6 +40,9 @@ public final class Relaxation {
     final int[] hosts;
     /** By item. A price may be slightly below its floor. */
     final double[] prices;
+
+    /** By host; empty for no order. New columns then take only items whose origins have a lower rank than their host. */
+    double[] hostRanks = {};
 
     double hostPrice;
     double maxHostPrice = MAX_PRICE;
@@ -106,6 +110,14 @@ public final class Relaxation {
 
     public int getObjective() {
         return objective;
+    }
+
+    boolean followsRanks(int item, int host) {
+        if (hostRanks.length == 0) {
+            return true;
+        }
+        int origin = model.fleet.getOrigin(item);
+        return origin == Fleet.NO_HOST || hostRanks[origin] <= hostRanks[host];
     }
 
     public boolean hasPrices() {

@@ -73,7 +73,9 @@ public final class ShardSearch {
 
     /** Returns the search that has one more pass, from the feasible {@code placement}, whose tight patterns it can keep. */
     public ShardSearch restartSearch(int[] placement) {
-        int[] activeHosts = Arrays.stream(fleet.getHosts().listActiveHosts(placement)).sorted().toArray();
+        int[] activeHosts = Arrays.stream(fleet.getHosts().listActiveHosts(placement))
+                .sorted()
+                .toArray();
         return new ShardSearch(
                 fleet,
                 writeDraft(
