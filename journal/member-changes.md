@@ -64,6 +64,15 @@ Masters, workers and clients ran in network namespaces on 32 cores with a load a
 None of 2,553 submissions and 4,808 other requests failed for lack of a cluster. The checker had one finding, which is not about replication: it compared the exit status of a `resume` with the outcome of its first cluster,
 although the second one's run had been deleted.
 
+A second seed ran while the load average was between 50 and 325. No request failed, but four of its six handovers paused for 1.4 to 1.9 s, and the others for 0.9 s. Additions paused for at most 0.7 s.
+The pause is probably longest on a successor that has never led, whose code for submissions is cold. That was not profiled.
+
+With 14 faults during and after six changes, at sizes from one to four, none of 665 acknowledged submissions was lost. The checker had one finding in each of these two runs: a `cancel` that overlapped a `resume`,
+and a `resume` that overlapped a `delete`.
+
+One client process submitted 4,000 easy nights at once to three masters on 32 quiet cores. It finished 82, 100 and 95 per second, against 100, 115 and 121 with 0.7.0. The client is the bottleneck, and the comparison includes
+every change since that release, so the cause of the difference is not known. Five masters were measured only on the busy machine, once: 31 nights per second and 37 ms of the leader's CPU for each, against 32 and 37 ms with three masters of 0.7.0.
+
 ## A leader that restores its packs
 
 `BlockedLeaderTest` once found no leader for 60 s on an overloaded machine. A master that leads while it restores packs ends its term once a peer with the log has been responsive for 2 s without a gap. Responsive meant a reply within
