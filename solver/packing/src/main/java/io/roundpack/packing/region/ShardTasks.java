@@ -34,8 +34,8 @@ import java.util.function.BinaryOperator;
 public final class ShardTasks implements TaskKind {
     public static final String NAME = "shards";
 
-    /** In hosts. */
-    private static final int MIN_ROUND_GAIN = 2;
+    /** A round that gains less than this share of the remaining gap shows that the bound is the weaker side. */
+    private static final double MIN_GAIN_PER_GAP = 0.25;
 
     /** A round that lowers the objective by at most this share counts as stalled. */
     private static final double MAX_STALLED_GAIN_SHARE = 0.00005;
@@ -105,7 +105,7 @@ public final class ShardTasks implements TaskKind {
                     .setIdleRoundCount(isIdle ? hints.getRegion().getIdleRoundCount() + 1 : 0);
         } else if (!hints.hasRootLp()
                 && hints.getGap() > 0
-                && gain < MIN_ROUND_GAIN * instance.getHostSupply().getMeanCost()) {
+                && gain < MIN_GAIN_PER_GAP * (hints.getGap() - gain)) {
             WarmStart start = createRootStart(
                     conclusion.root, PricedHost.fromRecord(hints.getRegion().getPlacement()));
             hints.getRootLpBuilder().setWarmStart(WarmStartRecords.toRecord(start));
