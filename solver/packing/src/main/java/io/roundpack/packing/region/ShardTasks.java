@@ -103,9 +103,7 @@ public final class ShardTasks implements TaskKind {
                     && conclusion.frontier.boundTrees().isEmpty();
             hints.getRegionBuilder()
                     .setIdleRoundCount(isIdle ? hints.getRegion().getIdleRoundCount() + 1 : 0);
-        } else if (!hints.hasRootLp()
-                && hints.getGap() > 0
-                && gain < MIN_GAIN_PER_GAP * (hints.getGap() - gain)) {
+        } else if (!hints.hasRootLp() && hints.getGap() > 0 && gain < MIN_GAIN_PER_GAP * (hints.getGap() - gain)) {
             WarmStart start = createRootStart(
                     conclusion.root, PricedHost.fromRecord(hints.getRegion().getPlacement()));
             hints.getRootLpBuilder().setWarmStart(WarmStartRecords.toRecord(start));

@@ -1,0 +1,95 @@
+# Searching a large night on shards
+
+## Problem
+
+Input above 20,000 VMs was refused. The LP and one dive cost about 0.4 ms for each VM on one core, and every task repeated them for the whole
+instance, so more workers gave more attempts but no earlier result. The conflicts of 100,000 types took a bit matrix of over 1 GB, and first fit looked
+only at the newest 1,001 hosts.
+
+Unless stated, the figures are single runs of the tasks in one process, on hosting nights of seed 1. Their times are work units for each slot, without
+dispatch and without the class bound. The constants were tuned on these nights.
+
+## What a shard is
+
+Dividing the *items* needs a quota of each host type, and a shard with restrictions may then have no placement. Dividing the *hosts* of a feasible
+placement cannot fail, keeps pins and restrictions without a rule, and lets the merge use any subset of the results. Its cost is that every shard
+must end on a whole number of hosts.
+
+A shard's problem is in its task's input, about 2 MB for a whole round at 100,000 VMs. Lists of item ids would be smaller, but each of 400 workers would
+fetch and decode the whole problem first.
+
+## The partition
+
+`database-replicas` with 10,000 VMs, whose optimum is about 2,328, in shards of 500:
+
+| Partition | 8 rounds at 0.4 ms per VM | 16 rounds at 0.2 ms |
+|---|---|---|
+| Equal mixes | 2,350 | |
+| Only the most wasteful 30%, in equal mixes (16 rounds) | 2,343 | |
+| Clusters by the item of the highest price | 2,340 | |
+| Contiguous by waste | 2,334 | 2,336 |
+| Two shards by waste, the rest in equal mixes | | 2,336 |
+| Two shards by waste, the rest in clusters by the highest price | | 2,335 |
+| Two shards by waste, the rest in clusters by an item drawn by price (chosen) | | 2,333 |
+| For comparison: equal mixes of 2,500, 4 rounds | 2,336 | |
+
+With equal mixes, each shard keeps 0.85 of a host that it cannot round away. The shards by waste collect those fractions. Clusters then gain what larger
+shards would: on `analytics` they reach 2,078, against 2,081 by waste alone. Averaging an item's price over the rounds changed nothing (2,336 against
+2,335), so the hints hold only the last one.
+
+## The size
+
+The guess was that large shards always win, which would make many workers useless. With clusters, that holds only below about 1,000 VMs.
+
+| `database-replicas`, 100,000 VMs | After round 1 | Later | Core-seconds |
+|---|---|---|---|
+| 8 slots | 23,402 at 5 s | 23,293 at 25 s, 23,277 at 45 s | 352 |
+| 32 slots | 23,404 at 1.3 s | 23,292 at 6.3 s, 23,279 at 12.5 s | 393 |
+| 100 slots | 23,563 at 0.4 s | 23,295 at 4 s | 392 |
+
+`analytics` with 100,000 VMs had 20,844, 20,900 and 21,130 hosts after four rounds with shards of 3,000, 1,000 and 300. So a shard has at least 1,000
+items, and the placement gains little from more than 100 workers for each 100,000 VMs. The driver's 0.3 s for a round is then as long as the tasks.
+
+Late gains do need large shards. On `analytics` with 20,000 VMs, shards of 2,500 reach 4,258 in 12 s, and one task with the whole instance 4,255 in 30 s,
+for an LP of 4,254.3. So stalled rounds double the shards; that rule was not measured alone. The volume bound is 4,203, so nearly all of the gap is the bound's.
+
+## The dive
+
+The steps of the staged dive, 0.03, left the prices behind. On `cloud-noise` with 20,000 VMs and four host types, round 1 reached 2,457 hosts, and 2,412
+with steps of 0.15. A first step of 0.6 in the LP alone gave 2,456. Giving the LP 15% or 50% of the budget instead of 35% was worse.
+
+A dive loses next to nothing before its last 150 items. So a shard that needs one host more could pass those items on, if its LP has gained a fraction of
+a host (commit 62c848f1, removed by the next). `analytics` then had 4,257 instead of 4,258 hosts with 8 slots, and 4,261 either way with 20: a late
+shard's LP gains about 0.03, which is no more than the dive loses.
+
+## Many items per host
+
+| Night | Items per host | LP and dive | Local search |
+|---|---|---|---|
+| `series-noise`, 20,000 | 10 | 1,954 | 1,955 |
+| `vps-resident`, 30,000 | 16 | 1,869 | 1,837 |
+| 14,000 VMs with 48 samples | 29 | 493 | 487, the bound |
+
+Local search stops at its shard's volume bound with the free room spread over all hosts, and the next rounds then had nothing to do. A sequential fill
+now collects that room. It must aim one host below the bound: aimed at the bound, `vps-shared` with 30,000 VMs stayed at 723 hosts instead of 722.
+
+## From which size
+
+At 10,000 VMs, shards come within a host of their last result in 2 to 4 s of work. But after eight rounds the class bound was still 1 to 3 hosts short on five of six
+nights, some of which the LP of the whole instance proves. So up to 20,000 items, shards only precede that LP and start it with their prices.
+
+The 27 hosting nights of seed 42, with 8 workers, a deadline of 30 s and five runs at once on 32 hardware threads, which made work units take 2.3 times as long:
+
+| Search | Proven | Fewer hosts than the other | Worker-seconds |
+|---|---|---|---|
+| Whole instance only | 11 | 0 nights | 1,657 |
+| Shards first | 14 | 9 nights, by up to 9 hosts | 2,729 |
+
+Nights that round 1 had proven take up to 10 s longer. The shards then still ran until a round gained less than two hosts, and now stop earlier where the bound is far away.
+The limit of 4,000 items is four shards, and was not measured.
+
+## Not built
+
+- One LP for the whole region, divided by columns. An item is in about four columns, so the parts overlap, and their solutions grow fourfold in each round.
+- Waste by the prices of the class bound, which are the same in all shards.
+- Thresholds of the whole region as the costs of a shard's host types. With costs, a shard now trades host types only within its quota.
