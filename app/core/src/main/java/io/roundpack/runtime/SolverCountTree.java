@@ -4,6 +4,7 @@ import io.roundpack.engine.tree.TreeRecords;
 import io.roundpack.model.Instance;
 import io.roundpack.packing.bound.CertificateTrees;
 import io.roundpack.packing.node.RootTypes;
+import io.roundpack.packing.tree.TreeNode;
 import io.roundpack.records.ledger.StepRecord;
 import io.roundpack.records.packing.BoundCertificate;
 import io.roundpack.records.packing.CountProofStep;
@@ -15,8 +16,9 @@ import java.util.function.Consumer;
 public final class SolverCountTree implements CountTreeProducer {
     private final CertificateTrees.ProofWriter tree;
 
-    public SolverCountTree(Instance instance, BoundCertificate certificate) {
-        tree = CertificateTrees.createProofWriter(new RootTypes(instance).getNode(), certificate);
+    public SolverCountTree(Instance instance, List<StepRecord> nodePath, BoundCertificate certificate) {
+        TreeNode node = TreeNode.createRoot(new RootTypes(instance).getNode()).followPath(TreeRecords.decodePath(nodePath));
+        tree = CertificateTrees.createProofWriter(node.getProblem(), certificate);
     }
 
     @Override

@@ -44,11 +44,11 @@ public final class CertificateTrees {
         return certificate.hasHostTypes() || certificate.getPrices().hasCountBranching();
     }
 
-    /** Returns the source of the proof streams of a root certificate that {@link #hasCountTrees has count trees}. */
-    public static ProofWriter createProofWriter(PackingNode root, BoundCertificate certificate) {
+    /** Returns the source of the proof streams of a certificate that {@link #hasCountTrees has count trees}. */
+    public static ProofWriter createProofWriter(PackingNode node, BoundCertificate certificate) {
         return certificate.hasHostTypes()
-                ? new ClaimTrees(root, certificate.getHostTypes())::writeProof
-                : new CountTree(root, certificate)::writeProof;
+                ? new ClaimTrees(node, certificate.getHostTypes())::writeProof
+                : new CountTree(node, certificate)::writeProof;
     }
 
     public static Subtree getRootChildren(BoundCertificate certificate) {

@@ -99,6 +99,7 @@ final class CountProverTasks implements TaskKind {
                 .map(TaskSummary::getCountProver)
                 .reduce((first, second) -> first.toBuilder()
                         .setHasUnfinishedTree(first.getHasUnfinishedTree() || second.getHasUnfinishedTree())
+                        .setHasProofOnClasses(first.getHasProofOnClasses() || second.getHasProofOnClasses())
                         .setLacksCatalogue(first.getLacksCatalogue() && second.getLacksCatalogue())
                         .setFailedRoundCount(Math.min(first.getFailedRoundCount(), second.getFailedRoundCount()))
                         .build())
@@ -111,6 +112,7 @@ final class CountProverTasks implements TaskKind {
             CountProverRecord.Builder history = conclusion.hints.getCountProverBuilder();
             history.setRoundCount(history.getRoundCount() + 1)
                     .setHasUnfinishedTree(summary.getCountProver().getHasUnfinishedTree())
+                    .setHasProofOnClasses(history.getHasProofOnClasses() || summary.getCountProver().getHasProofOnClasses())
                     .setLacksCatalogue(summary.getCountProver().getLacksCatalogue())
                     .setFailedRoundCount(
                             summary.getCountProver().getFailedRoundCount() * (history.getFailedRoundCount() + 1));

@@ -111,6 +111,7 @@ final class RootLpSolver {
         task.summary
                 .getCountProverBuilder()
                 .setHasUnfinishedTree(!isFinished)
+                .setHasProofOnClasses(prover.getBound() >= minBound && prover.hasCatalogue())
                 .setLacksCatalogue(lacksCatalogue)
                 .setFailedRoundCount(proposal.isPresent() ? 0 : 1);
         return prover;

@@ -9,7 +9,7 @@ import java.util.Optional;
 
 /** Chooses the pair of types that a node branches on. */
 final class BranchingRule {
-    private static final double MIN_BALANCE = 0.02;
+    static final double MIN_BALANCE = 0.02;
     /** Above one half, because Together is searched first and moves the LP more than Apart does. */
     private static final double BEST_FRACTION = 0.6;
 
@@ -20,8 +20,8 @@ final class BranchingRule {
         return selectFromLp(solution).or(() -> findCompatiblePair(problem));
     }
 
-    /** Prefers pairs that share a fractional number of hosts, then high-priced pairs that share a whole one. */
-    private static Optional<TypePair> selectFromLp(WarmStart solution) {
+    /** Returns the fractional number of hosts that each pair shares in {@code solution}, where that is positive. */
+    static Map<TypePair, Double> countSharedHosts(WarmStart solution) {
         Map<TypePair, Double> sharedHosts = new LinkedHashMap<>();
         for (WarmStart.Column column : solution.getColumns()) {
             Pattern pattern = column.pattern();
@@ -37,10 +37,15 @@ final class BranchingRule {
                 }
             }
         }
+        return sharedHosts;
+    }
+
+    /** Prefers pairs that share a fractional number of hosts, then high-priced pairs that share a whole one. */
+    private static Optional<TypePair> selectFromLp(WarmStart solution) {
         double[] prices = solution.copyPrices();
         TypePair bestPair = null;
         double bestScore = -1;
-        for (Map.Entry<TypePair, Double> entry : sharedHosts.entrySet()) {
+        for (Map.Entry<TypePair, Double> entry : countSharedHosts(solution).entrySet()) {
             double fraction = entry.getValue() % 1;
             double balance = Math.min(fraction / BEST_FRACTION, (1 - fraction) / (1 - BEST_FRACTION));
             double price =

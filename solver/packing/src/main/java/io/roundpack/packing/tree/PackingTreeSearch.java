@@ -27,6 +27,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +54,7 @@ public final class PackingTreeSearch {
     private final Deque<SolvedNode> ancestors = new ArrayDeque<>();
 
     private @Nullable PoolBrancher pool;
+    private @Nullable CountNodeSolver countSolver;
 
     public PackingTreeSearch(
             TreeNode root,
@@ -67,6 +69,13 @@ public final class PackingTreeSearch {
         this.incumbent = incumbent;
         this.random = random;
         this.usesHeuristics = usesHeuristics;
+    }
+
+    /** Makes the nodes without a pool use count trees, whose patterns go to {@code rootColumns}. The hosts must be identical. */
+    public void enableCountTrees(Consumer<Pattern> rootColumns) {
+        if (countSolver == null) {
+            countSolver = new CountNodeSolver(root.getProblem(), random, rootColumns);
+        }
     }
 
     public MainTreeResult search(OpenSubtree input, WorkBudget budget, CertificateSink certificates) {
@@ -196,6 +205,10 @@ public final class PackingTreeSearch {
                 closeLeaf(node);
                 return;
             }
+            if (countSolver != null) {
+                visitWithCountTrees(countSolver, node, ancestor.solution());
+                return;
+            }
             long minWork = NodeSolver.estimateWork(problem);
             // A node with host types cannot leave its trees to the frontier, so it needs its own budget for them.
             long nodeWork = Math.max(
@@ -220,9 +233,20 @@ public final class PackingTreeSearch {
                         path, certificate.getBound(), certificate.toByteString(), claimed.rootChildren()));
                 waiting.add(new OpenSubtree(open.subtree(), open.visitCount() + 1));
             } else if (outcome instanceof NodeSolver.Unproven unproven) {
-                branchNode(node, unproven.solution());
+                branchNode(node, unproven.solution(), Optional.empty());
             } else {
-                branchNode(node, node.adaptStart(ancestor.solution()));
+                branchNode(node, node.adaptStart(ancestor.solution()), Optional.empty());
+            }
+        }
+
+        private void visitWithCountTrees(CountNodeSolver solver, TreeNode node, WarmStart start) {
+            int cutoff = incumbent.getHostCount();
+            NodeSolver.Outcome outcome = solver.solveNode(node, start, cutoff, budget);
+            if (outcome instanceof NodeSolver.Proven proven) {
+                closeNode(node.getPath(), proven.certificate());
+            } else {
+                WarmStart solution = ((NodeSolver.Unproven) outcome).solution();
+                branchNode(node, solution, solver.selectPair(node, solution, cutoff, budget));
             }
         }
 
@@ -260,7 +284,7 @@ public final class PackingTreeSearch {
             closed.add(new ClosedSubtree(Subtree.ofNode(path), certificate.getBound()));
         }
 
-        private void branchNode(TreeNode node, WarmStart solution) {
+        private void branchNode(TreeNode node, WarmStart solution, Optional<TypePair> selectedPair) {
             PackingNode problem = node.getProblem();
             if (usesHeuristics) {
                 offerPlacement(node, FirstFitDecreasing.repairPatterns(problem, solution.roundColumns()));
@@ -270,7 +294,7 @@ public final class PackingTreeSearch {
                 ancestors.removeLast();
             }
             pushChildren(
-                    node.getPath(), BranchingRule.selectPair(problem, solution).orElseThrow());
+                    node.getPath(), selectedPair.or(() -> BranchingRule.selectPair(problem, solution)).orElseThrow());
         }
 
         private void pushChildren(List<Step> parentPath, TypePair pair) {

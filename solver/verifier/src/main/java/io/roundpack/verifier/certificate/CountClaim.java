@@ -15,12 +15,16 @@ import java.util.stream.Stream;
 /** The claims of a certificate with {@code count_branching}, which the streams of docs/count-tree.md prove. */
 public final class CountClaim implements Claim {
     private final Instance instance;
+    /** The path of the certificate's node in the packing tree. */
+    private final List<StepRecord> nodePath;
+
     private final BoundCertificate certificate;
     /** One for each child of the root. */
     private final List<Envelope> envelopes;
 
-    CountClaim(Instance instance, BoundCertificate certificate, List<Envelope> envelopes) {
+    CountClaim(Instance instance, List<StepRecord> nodePath, BoundCertificate certificate, List<Envelope> envelopes) {
         this.instance = instance;
+        this.nodePath = nodePath;
         this.certificate = certificate;
         this.envelopes = envelopes;
     }
@@ -38,7 +42,7 @@ public final class CountClaim implements Claim {
      */
     public long provePaths(CountTreeProducer.Factory producers, List<List<StepRecord>> paths) {
         return callProducer(() -> {
-            CountTreeProducer producer = producers.openTree(instance, certificate);
+            CountTreeProducer producer = producers.openTree(instance, nodePath, certificate);
             Map<Integer, CountNode> roots = new HashMap<>();
             long stepCount = 0;
             for (List<StepRecord> path :
@@ -69,7 +73,7 @@ public final class CountClaim implements Claim {
         Envelope envelope = envelopes.get(claimIndex);
         Knapsack knapsack = envelope.createKnapsack();
         return new CountNode(
-                knapsack, new CountRows(instance, knapsack, envelope.argument().getCountBranching()));
+                knapsack, new CountRows(instance, nodePath, knapsack, envelope.argument().getCountBranching()));
     }
 
     /** A producer may fail in any way on a false certificate. That is a verdict, which a batch job must not retry. */

@@ -6,6 +6,7 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.primitives.Ints;
 import io.roundpack.model.Instance;
+import io.roundpack.records.ledger.StepRecord;
 import io.roundpack.records.packing.CountBranching;
 import io.roundpack.records.packing.CountRow;
 import java.util.Arrays;
@@ -28,11 +29,16 @@ final class CountRows {
     private final Map<Integer, int[]> positionsByGroup = new HashMap<>();
 
     /** Requires a {@code branching} that {@link PriceArguments} accepts. */
-    CountRows(Instance instance, Knapsack knapsack, CountBranching branching) {
-        this(instance, TypeTable.groupItems(instance), knapsack, branching);
+    CountRows(Instance instance, List<StepRecord> nodePath, Knapsack knapsack, CountBranching branching) {
+        this(instance, TypeTable.groupItems(instance), nodePath, knapsack, branching);
     }
 
     CountRows(Instance instance, int[] typeByItem, Knapsack knapsack, CountBranching branching) {
+        this(instance, typeByItem, List.of(), knapsack, branching);
+    }
+
+    private CountRows(
+            Instance instance, int[] typeByItem, List<StepRecord> nodePath, Knapsack knapsack, CountBranching branching) {
         listedRows = branching.getRowsList();
         scaledCapacities = new long[instance.getDimensionCount()];
         scaledDemands = new int[scaledCapacities.length][];
@@ -45,10 +51,7 @@ final class CountRows {
                     .mapToInt(demands -> Math.toIntExact(demands[dimension] >> shift))
                     .toArray();
         }
-        int[] itemByType = new int[typeByItem.length];
-        for (int item = 0; item < typeByItem.length; item++) {
-            itemByType[typeByItem[item]] = item;
-        }
+        int[] itemByType = selectItems(typeByItem, nodePath);
         SetMultimap<Integer, Integer> members = HashMultimap.create();
         for (int position = 0; position < knapsack.types.length; position++) {
             for (int group : instance.copyConflictGroups(itemByType[knapsack.types[position]])) {
@@ -56,6 +59,21 @@ final class CountRows {
             }
         }
         members.asMap().forEach((group, positions) -> positionsByGroup.put(group, Ints.toArray(positions)));
+    }
+
+    /** Returns for each type of the node an item whose groups it has. A composite has those of its first member. */
+    private static int[] selectItems(int[] typeByItem, List<StepRecord> nodePath) {
+        int typeCount = Ints.max(typeByItem) + 1;
+        int[] itemByType = new int[typeCount + nodePath.size()];
+        for (int item = 0; item < typeByItem.length; item++) {
+            itemByType[typeByItem[item]] = item;
+        }
+        for (StepRecord step : nodePath) {
+            if (TypeTable.isTogether(step)) {
+                itemByType[typeCount++] = itemByType[TypeTable.getFirstType(step)];
+            }
+        }
+        return itemByType;
     }
 
     int getListedRowCount() {

@@ -12,7 +12,8 @@ public interface CountTreeProducer {
     /** Must be thread-safe. */
     @FunctionalInterface
     interface Factory {
-        CountTreeProducer openTree(Instance instance, BoundCertificate certificate);
+        /** @param nodePath the path of the certificate's node in the packing tree */
+        CountTreeProducer openTree(Instance instance, List<StepRecord> nodePath, BoundCertificate certificate);
     }
 
     /** Writes the steps from the root node along {@code path}, and those of the subtree at its end. */

@@ -48,6 +48,6 @@ final class HostTypeArguments {
         checkCondition(
                 envelopes.stream().allMatch(envelope -> envelope.argument().hasCountBranching()),
                 "either all claims of a certificate must have count_branching, or none");
-        return Optional.of(new CountClaim(pricedInstance, certificate, envelopes));
+        return Optional.of(new CountClaim(pricedInstance, List.of(), certificate, envelopes));
     }
 }

@@ -111,8 +111,8 @@ public final class PackingRules {
         int bound = certificate.getBound();
         checkCondition(claim.getBound() <= bound, "bound %d rests on a certificate for %d", claim.getBound(), bound);
         checkCondition(
-                claim.getNodeCount() == 0 || countCountTrees(certificate) == 0,
-                "a certificate with count_branching must belong to the root, not to a node at depth %d",
+                claim.getNodeCount() == 0 || !HostTypeArguments.hasCountTrees(certificate.getHostTypes()),
+                "a certificate for host types with count_branching must belong to the root, not to a node at depth %d",
                 claim.getNodeCount());
         checkCondition(
                 claim.getNodeCount() == 0 || certificate.getItemClassesCount() == 0,
@@ -135,7 +135,7 @@ public final class PackingRules {
                 Envelope envelope = PriceArguments.deriveClaim(types, certificate.getPrices(), bound);
                 yield Optional.of(
                         certificate.getPrices().hasCountBranching()
-                                ? new CountClaim(pricedInstance, certificate, List.of(envelope))
+                                ? new CountClaim(pricedInstance, claim.getNodeList(), certificate, List.of(envelope))
                                 : envelope.createKnapsack());
             }
             case POOL -> {

@@ -101,7 +101,7 @@ class CountProofTest {
                 PriceArguments.deriveClaim(new TypeTable(INSTANCE), argument, 2).createKnapsack();
         long[] costs = {100, 100};
 
-        new CountRows(INSTANCE, knapsack, argument.getCountBranching()).subtractWeights(2, 3, new int[] {0, 2}, costs);
+        new CountRows(INSTANCE, List.of(), knapsack, argument.getCountBranching()).subtractWeights(2, 3, new int[] {0, 2}, costs);
 
         assertThat(costs).containsExactly(100, 85);
     }
@@ -155,11 +155,25 @@ class CountProofTest {
                 .hasMessageContaining(expectedMessage);
     }
 
-    @Test
-    void rejectsACountTreeBelowTheRoot() {
-        assertThatThrownBy(
-                        () -> PackingRulesTest.proveCertificate(new PackingRules(INSTANCE), "apart(0,2)", CERTIFICATE))
-                .hasMessageContaining("must belong to the root");
+    /** Only type 1 is in the group, whose row is 2. Type 3 is the composite. */
+    @ParameterizedTest
+    @CsvSource({"0, 1, 0", "1, 2, 1", "0, 2, 0"})
+    void compositeIsInTheGroupsOfItsFirstMember(int firstType, int secondType, long expectedWeight) throws IOException {
+        Instance instance = new Instance(new long[] {11}, new long[][] {{1}, {2}, {3}}, new int[][] {{}, {0}, {}});
+        List<StepRecord> nodePath = List.of(StepRecord.newBuilder()
+                .setBranching((long) firstType << Integer.SIZE | secondType)
+                .setChildCount(2)
+                .build());
+        PriceArgument argument =
+                TextFormat.parse("prices:[0,0,0,9] order:3 count_branching {rows {end:1}}", PriceArgument.class);
+        Knapsack knapsack = PriceArguments.deriveClaim(new TypeTable(instance).followPath(nodePath), argument, 2)
+                .createKnapsack();
+        long[] costs = {0};
+
+        new CountRows(instance, nodePath, knapsack, argument.getCountBranching())
+                .subtractWeights(2, -1, new int[] {0}, costs);
+
+        assertThat(costs).containsExactly(expectedWeight);
     }
 
     @Property(tries = 3_000, seed = "3", shrinking = ShrinkingMode.OFF)
@@ -215,7 +229,7 @@ class CountProofTest {
         GreedyProducer(Instance instance, Knapsack knapsack, CountBranching branching, Random random) {
             this.knapsack = knapsack;
             this.random = random;
-            rows = new CountRows(instance, knapsack, branching);
+            rows = new CountRows(instance, List.of(), knapsack, branching);
             proof = new CountProof(new CountNode(knapsack, rows), List.of());
             for (int depth = 0; depth < RANDOM_DEPTH; depth++) {
                 long subject = random.nextInt(2 * rows.getListedRowCount() + 1) % (rows.getListedRowCount() + 1);
@@ -286,7 +300,7 @@ class CountProofTest {
         Knapsack knapsack =
                 PriceArguments.deriveClaim(new TypeTable(INSTANCE), argument, 2).createKnapsack();
         return new CountProof(
-                new CountNode(knapsack, new CountRows(INSTANCE, knapsack, argument.getCountBranching())), path);
+                new CountNode(knapsack, new CountRows(INSTANCE, List.of(), knapsack, argument.getCountBranching())), path);
     }
 
     /** Checks steps in text format that semicolons separate. */

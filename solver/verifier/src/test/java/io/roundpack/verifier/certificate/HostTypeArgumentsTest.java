@@ -163,7 +163,7 @@ class HostTypeArgumentsTest {
         List<Integer> claimIndexes = new ArrayList<>();
 
         Throwable failure = catchThrowable(() -> claim.provePaths(
-                (instance, unused) -> (path, sink) -> {
+                (instance, nodePath, unused) -> (path, sink) -> {
                     claimIndexes.add(path.get(0).getChildIndex());
                     sink.accept(capacityStep);
                 },

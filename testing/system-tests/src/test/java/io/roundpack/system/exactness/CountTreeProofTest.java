@@ -16,7 +16,15 @@ import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.certificate.CountClaim;
 import io.roundpack.verifier.certificate.PackingRules;
 import java.math.RoundingMode;
+import com.google.common.primitives.Ints;
+import io.roundpack.packing.node.PackingNode;
+import io.roundpack.packing.node.Pattern;
+import io.roundpack.packing.pricing.PriceVector;
+import io.roundpack.records.ledger.StepRecord;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -69,6 +77,75 @@ class CountTreeProofTest {
                 .isInstanceOf(VerificationException.class);
     }
 
+    @Test
+    void provesExactlyTheBoundsThatBruteForceAllowsBelowTheRoot() {
+        for (int seed = 0; seed < 2 * SEED_COUNT; seed++) {
+            try {
+                checkInnerNode(new Random(new SplittableRandom(seed).nextLong()));
+            } catch (RuntimeException | AssertionError e) {
+                throw new AssertionError("seed " + seed + ": " + e, e);
+            }
+        }
+    }
+
+    private static void checkInnerNode(Random random) {
+        Instance instance = generateInstance(random);
+        PackingNode node = new RootTypes(instance).getNode();
+        List<StepRecord> nodePath = new ArrayList<>();
+        for (int attempt = 0; attempt < 8; attempt++) {
+            int second = random.nextInt(node.getTypeCount());
+            int first = random.nextInt(second + 1);
+            if (node.isFeasible(Pattern.of(first, second))) {
+                int childIndex = random.nextInt(2);
+                node = childIndex == 0 ? node.applyTogether(first, second) : node.applyApart(first, second);
+                nodePath.add(StepRecord.newBuilder()
+                        .setBranching((long) first << Integer.SIZE | second)
+                        .setChildCount(2)
+                        .setChildIndex(childIndex)
+                        .build());
+            }
+        }
+        long[] prices = new long[node.getTypeCount()];
+        for (int type = 0; type < prices.length; type++) {
+            prices[type] = node.getCount(type) == 0
+                    ? 0
+                    : 1 + (long) (1e6 * node.getRelativeDemand(type, 0) * random.nextDouble(0.9, 1));
+        }
+        long total = new PriceVector(node, prices).computeTotal();
+        int bound = (int) LongMath.divide(total, findBestDualValue(node, prices, new int[0]), RoundingMode.CEILING);
+        PriceArgument argument = createArgument(prices, random);
+
+        if (bound >= 2) {
+            assertThat(proveNodeBound(instance, nodePath, argument, bound)).isPositive();
+        }
+        assertThatThrownBy(() -> proveNodeBound(instance, nodePath, argument, bound + 1))
+                .isInstanceOf(VerificationException.class);
+    }
+
+    private static long proveNodeBound(Instance instance, List<StepRecord> nodePath, PriceArgument argument, int bound) {
+        BoundCertificate certificate =
+                BoundCertificate.newBuilder().setBound(bound).setPrices(argument).build();
+        CountClaim claim = (CountClaim) new PackingRules(instance)
+                .checkArithmetic(NodeCertificate.newBuilder()
+                        .addAllNode(nodePath)
+                        .setCertificate(certificate.toByteString())
+                        .build())
+                .orElseThrow();
+        return claim.provePaths(SolverCountTree::new, List.of(List.of()));
+    }
+
+    /** Returns the highest dual value that feasible extensions add to the ascending types of {@code prefix}. */
+    private static long findBestDualValue(PackingNode node, long[] prices, int[] prefix) {
+        long bestDualValue = 0;
+        for (int type = prefix.length == 0 ? 0 : prefix[prefix.length - 1]; type < prices.length; type++) {
+            int[] extended = Ints.concat(prefix, new int[] {type});
+            if (node.isFeasible(Pattern.of(extended))) {
+                bestDualValue = Math.max(bestDualValue, prices[type] + findBestDualValue(node, prices, extended));
+            }
+        }
+        return bestDualValue;
+    }
+
     private static long proveBound(Instance instance, PriceArgument argument, int bound, int pathCount) {
         BoundCertificate certificate = BoundCertificate.newBuilder()
                 .setBound(bound)
@@ -85,12 +162,15 @@ class CountTreeProofTest {
     }
 
     private static PriceArgument createArgument(long[] prices, Random random) {
-        PriceArgument.Builder argument = PriceArgument.newBuilder()
-                .addAllPrices(Longs.asList(prices))
-                .addAllOrder(IntStream.range(0, prices.length).boxed().toList());
+        List<Integer> order = IntStream.range(0, prices.length)
+                .filter(type -> prices[type] > 0)
+                .boxed()
+                .toList();
+        PriceArgument.Builder argument =
+                PriceArgument.newBuilder().addAllPrices(Longs.asList(prices)).addAllOrder(order);
         for (int count = 1 + random.nextInt(4); count > 0; count--) {
-            int start = random.nextInt(prices.length);
-            int end = random.nextInt(start, prices.length) + 1;
+            int start = random.nextInt(order.size());
+            int end = random.nextInt(start, order.size()) + 1;
             argument.getCountBranchingBuilder()
                     .addRows(CountRow.newBuilder()
                             .setStart(start)

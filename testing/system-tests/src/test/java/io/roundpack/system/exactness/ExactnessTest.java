@@ -47,10 +47,10 @@ class ExactnessTest {
         checkRuns(family, mode, random -> RandomSupplies.addHostSupply(family.generateInstance(random), random));
     }
 
-    /** Pools and deferred pricing trees need identical hosts. */
+    /** Pools, count trees at nodes and deferred pricing trees need identical hosts. */
     static Stream<Arguments> listHostTypeCombinations() {
         return listCombinations()
-                .filter(arguments -> !Set.of(SolverMode.POOL_TREE, SolverMode.DEFERRED_PRICING)
+                .filter(arguments -> !Set.of(SolverMode.POOL_TREE, SolverMode.COUNT_BRANCHING, SolverMode.DEFERRED_PRICING)
                         .contains(arguments.get()[1]));
     }
 

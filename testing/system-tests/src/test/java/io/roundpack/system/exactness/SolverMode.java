@@ -26,6 +26,8 @@ enum SolverMode {
     TREES_ONLY,
     /** The packing tree runs on pattern pools, with no search for placements beside it. */
     POOL_TREE,
+    /** The trees alone, with count trees and strong branching at the packing tree's nodes. */
+    COUNT_BRANCHING,
     /** Budgets of a few work units make every subtree cross many rounds. */
     TINY_BUDGETS,
     TREES_ONLY_WITH_TINY_BUDGETS,
@@ -41,6 +43,9 @@ enum SolverMode {
     private static final int MAX_ROUND = 20_000;
 
     SearchTaskFunction createTaskFunction() {
+        if (this == COUNT_BRANCHING) {
+            return new SearchTaskFunction("test", problem -> new CountBranchingProblem(PackingProblem.parse(problem)));
+        }
         return this == DEFERRED_PRICING || this == FAULTY
                 ? new SearchTaskFunction("test", problem -> new DeferredPricingProblem(PackingProblem.parse(problem)))
                 : new SearchTaskFunction("test", PackingProblem::parse);
@@ -51,6 +56,9 @@ enum SolverMode {
     }
 
     SolverParameters getParameters() {
+        if (this == COUNT_BRANCHING) {
+            return SolverParameters.newBuilder().setMaxSmallTypeCount(0).build();
+        }
         if (this != POOL_TREE) {
             return SolverParameters.getDefaultInstance();
         }

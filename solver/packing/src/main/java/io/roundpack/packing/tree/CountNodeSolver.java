@@ -1,0 +1,177 @@
+package io.roundpack.packing.tree;
+
+import io.roundpack.packing.bound.CountProver;
+import io.roundpack.packing.bound.Proposal;
+import io.roundpack.packing.count.CountTree;
+import io.roundpack.packing.lp.ColumnGeneration;
+import io.roundpack.packing.lp.PriceExcess;
+import io.roundpack.packing.lp.WarmStart;
+import io.roundpack.packing.node.PackingNode;
+import io.roundpack.packing.node.Pattern;
+import io.roundpack.packing.node.SeededRandom;
+import io.roundpack.records.packing.BoundCertificate;
+import io.roundpack.search.BoundTreeResult;
+import io.roundpack.search.WorkBudget;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Solves the nodes of an instance with size classes and identical hosts: a count tree closes a node, and strong branching
+ * splits it. A node costs about a second at 1,000 types, whatever the budget. See journal/slow-proofs.md.
+ */
+final class CountNodeSolver {
+    private static final int MAX_PASS_COUNT = 8;
+    private static final int MAX_UNFINISHED_PASS_COUNT = 2;
+    private static final long PASS_WORK_PER_TYPE = 500_000;
+    /** A certificate's tree may take this many times the work of the pass that repaired its prices. */
+    private static final int TREE_WORK_RATIO = 3;
+
+    private static final int ITERATION_COUNT = 8;
+    private static final int TRIAL_ITERATION_COUNT = 3;
+    private static final int MOVE_COUNT = 3;
+    private static final int UPDATE_COUNT = 12;
+    /** A decision moves the prices of its types far, so the first steps below it are long. */
+    private static final double FIRST_STEP_SIZE = 0.6;
+
+    private static final double RESTART_STEP_SIZE = 0.2;
+    private static final double FINAL_STEP_SIZE = 0.002;
+    private static final int KEPT_COLUMNS_PER_TYPE = 4;
+    private static final int COLUMN_ADAPTATION_WORK = 500;
+
+    /** The least excess of the LP over the refuted host count for which a proof is attempted, and one that makes it cheap. */
+    private static final double MIN_SLACK = 0.001;
+
+    private static final double AMPLE_SLACK = 0.02;
+    private static final int MAX_CANDIDATE_COUNT = 16;
+    /** Keeps a child that gains nothing from hiding the gain of its sibling. */
+    private static final double MIN_GAIN = 2e-4;
+
+    private final int rootTypeCount;
+    private final SeededRandom random;
+    private final Consumer<Pattern> rootColumns;
+    /** What the count trees of this task have found, over the root's types. */
+    private final Set<Pattern> violatedPatterns = new LinkedHashSet<>();
+
+    /** Creates a solver that reports the patterns which its count trees find to {@code rootColumns}. */
+    CountNodeSolver(PackingNode root, SeededRandom random, Consumer<Pattern> rootColumns) {
+        rootTypeCount = root.getTypeCount();
+        this.random = random;
+        this.rootColumns = rootColumns;
+    }
+
+    /** Returns {@link NodeSolver.Proven} or {@link NodeSolver.Unproven}. {@code start} belongs to an ancestor of {@code node}. */
+    NodeSolver.Outcome solveNode(TreeNode node, WarmStart start, int cutoff, WorkBudget budget) {
+        PackingNode problem = node.getProblem();
+        ColumnGeneration lp = createLp(node, start, budget);
+        WarmStart known = new WarmStart(List.of(), new double[rootTypeCount]).addPatterns(violatedPatterns);
+        node.adaptStart(known).getColumns().forEach(column -> lp.addColumn(column.pattern()));
+        improveLp(lp, FIRST_STEP_SIZE, ITERATION_COUNT, budget);
+        Optional<BoundCertificate> certificate = Optional.empty();
+        int unfinishedCount = 0;
+        for (int pass = 0; pass < MAX_PASS_COUNT && unfinishedCount < MAX_UNFINISHED_PASS_COUNT; pass++) {
+            if (lp.getObjective() >= cutoff - 1 + MIN_SLACK) {
+                CountProver prover = new CountProver(problem, cutoff - 1, random);
+                long passWork = PASS_WORK_PER_TYPE * problem.getTypeCount();
+                WorkBudget passBudget = new WorkBudget(passWork);
+                unfinishedCount += prover.attemptProof(lp, cutoff, passBudget) ? 0 : 1;
+                WorkBudget treeBudget = new WorkBudget(TREE_WORK_RATIO * passWork);
+                certificate = prover.createProposal(passBudget)
+                        .map(Proposal::certificate)
+                        .filter(proposed -> isClosed(problem, proposed, treeBudget));
+                budget.charge(passBudget.getUsed() + treeBudget.getUsed());
+            } else if (pass > 0) {
+                break;
+            }
+            if (certificate.isPresent()) {
+                break;
+            }
+            improveLp(lp, RESTART_STEP_SIZE, ITERATION_COUNT, budget);
+        }
+        lp.getViolatedPatterns().stream()
+                .map(node::expandComposites)
+                .filter(violatedPatterns::add)
+                .forEach(rootColumns);
+        return certificate.isPresent()
+                ? new NodeSolver.Proven(certificate.get())
+                : new NodeSolver.Unproven(
+                        lp.createSnapshot(KEPT_COLUMNS_PER_TYPE).addPatterns(lp.getViolatedPatterns()));
+    }
+
+    /** The tree is searched anew from its certificate, so nothing that the repair did is trusted. */
+    private static boolean isClosed(PackingNode problem, BoundCertificate certificate, WorkBudget budget) {
+        return new CountTree(problem, certificate).search(CountTree.ROOT_CHILDREN, budget, pattern -> {})
+                        instanceof BoundTreeResult.Searched searched
+                && searched.open().isEmpty();
+    }
+
+    /** Returns the fractional pair whose children raise the LP most, or nothing if {@code solution} has none. */
+    Optional<TypePair> selectPair(TreeNode node, WarmStart solution, int cutoff, WorkBudget budget) {
+        double objective = solution.computeObjective(node.getProblem());
+        double maxGain = Math.max(AMPLE_SLACK / 2, cutoff - 1 + AMPLE_SLACK - objective);
+        Optional<TypePair> best = Optional.empty();
+        double bestScore = 0;
+        for (TypePair pair : listCandidates(node, solution, budget)) {
+            double score = 1;
+            // Apart gains less, so it decides first whether the pair can still be the best.
+            for (int childIndex : new int[] {TypePair.APART, TypePair.TOGETHER}) {
+                if (childIndex == TypePair.APART || score * maxGain > bestScore) {
+                    ColumnGeneration lp =
+                            createLp(node.followPath(List.of(pair.toStep(childIndex))), solution, budget);
+                    improveLp(lp, FIRST_STEP_SIZE, TRIAL_ITERATION_COUNT, budget);
+                    score *= Math.max(MIN_GAIN, Math.min(maxGain, lp.getObjective() - objective));
+                } else {
+                    score = 0;
+                }
+            }
+            if (score > bestScore) {
+                bestScore = score;
+                best = Optional.of(pair);
+            }
+            if (bestScore >= maxGain * maxGain) {
+                break;
+            }
+        }
+        return best;
+    }
+
+    /** A decision on a type with many substitutes gains nothing, so both prices must be far from linear. */
+    private static List<TypePair> listCandidates(TreeNode node, WarmStart solution, WorkBudget budget) {
+        double[] excesses = PriceExcess.computeExcesses(node.getProblem(), solution.copyPrices(), budget);
+        return BranchingRule.countSharedHosts(solution).entrySet().stream()
+                .filter(entry -> computeBalance(entry.getValue()) > BranchingRule.MIN_BALANCE)
+                .sorted(Comparator.comparingDouble(entry -> -computeBalance(entry.getValue())
+                        * Math.sqrt(Math.abs(excesses[entry.getKey().first()]
+                                * excesses[entry.getKey().second()]))))
+                .limit(MAX_CANDIDATE_COUNT)
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    private static double computeBalance(double hostCount) {
+        return Math.abs(hostCount - Math.rint(hostCount));
+    }
+
+    private ColumnGeneration createLp(TreeNode node, WarmStart start, WorkBudget budget) {
+        budget.charge((long) COLUMN_ADAPTATION_WORK * start.getColumns().size());
+        return new ColumnGeneration(node.getProblem(), node.adaptStart(start), random);
+    }
+
+    private static void improveLp(ColumnGeneration lp, double firstStepSize, int iterationCount, WorkBudget budget) {
+        // A pass of pricing would skip walks under an exhausted budget.
+        WorkBudget unlimited = new WorkBudget(Long.MAX_VALUE);
+        for (int iteration = 0; iteration < iterationCount; iteration++) {
+            double progress = iteration / (iterationCount - 1.0);
+            lp.generateColumns(MOVE_COUNT, unlimited);
+            lp.solveMaster(
+                    firstStepSize * StrictMath.pow(FINAL_STEP_SIZE / firstStepSize, progress * progress),
+                    UPDATE_COUNT,
+                    unlimited);
+        }
+        budget.charge(unlimited.getUsed());
+    }
+}
