@@ -17,7 +17,8 @@ public final class SolverCountTree implements CountTreeProducer {
     private final CertificateTrees.ProofWriter tree;
 
     public SolverCountTree(Instance instance, List<StepRecord> nodePath, BoundCertificate certificate) {
-        TreeNode node = TreeNode.createRoot(new RootTypes(instance).getNode()).followPath(TreeRecords.decodePath(nodePath));
+        TreeNode node =
+                TreeNode.createRoot(new RootTypes(instance).getNode()).followPath(TreeRecords.decodePath(nodePath));
         tree = CertificateTrees.createProofWriter(node.getProblem(), certificate);
     }
 

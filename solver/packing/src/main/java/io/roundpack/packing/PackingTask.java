@@ -12,7 +12,7 @@ import io.roundpack.packing.node.RootTypes;
 import io.roundpack.packing.pool.CutProof;
 import io.roundpack.packing.strategy.Strategy;
 import io.roundpack.packing.strategy.TaskContext;
-import io.roundpack.packing.tasks.Escalation;
+import io.roundpack.packing.tasks.PackingTreeTasks;
 import io.roundpack.packing.tree.PackingTreeSearch;
 import io.roundpack.packing.tree.TreeNode;
 import io.roundpack.records.packing.BoundCertificate;
@@ -87,9 +87,8 @@ final class PackingTask implements SearchTask {
     @Override
     public MainTreeResult searchMainTree(OpenSubtree subtree, WorkBudget budget, CertificateSink certificates) {
         long usedWork = budget.getUsed();
-        if (Escalation.usesCountTrees(context.root, context.parameters, context.getHints())) {
-            treeSearch.enableCountTrees(context::addRootColumn);
-        }
+        PackingTreeTasks.selectNodePricing(context.root, context.parameters, context.getHints(), initialHostCount)
+                .ifPresent(pricing -> treeSearch.enableStrongBranching(pricing, context::addRootColumn));
         MainTreeResult result = treeSearch.search(subtree, budget, certificates);
         context.addWork(budget.getUsed() - usedWork);
         return result;

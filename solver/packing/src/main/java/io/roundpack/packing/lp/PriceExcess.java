@@ -64,7 +64,8 @@ public final class PriceExcess {
             for (int column = 0; column < demands.length; column++) {
                 error -= products[row][column] * coefficients[column];
             }
-            coefficients[row] = products[row][row] > 0 ? Math.max(0, coefficients[row] + error / products[row][row]) : 0;
+            coefficients[row] =
+                    products[row][row] > 0 ? Math.max(0, coefficients[row] + error / products[row][row]) : 0;
         }
     }
 

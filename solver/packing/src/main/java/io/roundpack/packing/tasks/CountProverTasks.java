@@ -112,7 +112,8 @@ final class CountProverTasks implements TaskKind {
             CountProverRecord.Builder history = conclusion.hints.getCountProverBuilder();
             history.setRoundCount(history.getRoundCount() + 1)
                     .setHasUnfinishedTree(summary.getCountProver().getHasUnfinishedTree())
-                    .setHasProofOnClasses(history.getHasProofOnClasses() || summary.getCountProver().getHasProofOnClasses())
+                    .setHasProofOnClasses(history.getHasProofOnClasses()
+                            || summary.getCountProver().getHasProofOnClasses())
                     .setLacksCatalogue(summary.getCountProver().getLacksCatalogue())
                     .setFailedRoundCount(
                             summary.getCountProver().getFailedRoundCount() * (history.getFailedRoundCount() + 1));

@@ -4,9 +4,6 @@ import com.google.common.primitives.Doubles;
 import io.roundpack.packing.dive.StagedDive;
 import io.roundpack.packing.hints.CountProverRecord;
 import io.roundpack.packing.hints.Phase;
-import io.roundpack.packing.hints.SearchHints;
-import io.roundpack.packing.node.PackingNode;
-import io.roundpack.records.packing.SolverParameters;
 import io.roundpack.packing.strategy.PlanningContext;
 import io.roundpack.packing.strategy.Rule;
 import io.roundpack.packing.strategy.TaskKind;
@@ -80,23 +77,10 @@ public final class Escalation {
     /** With more host types, the LP takes many rounds to settle. */
     private static final int MAX_LP_HOST_TYPE_COUNT = 200;
 
-    /** With more types, a node with count trees takes longer than a round. */
-    private static final int MAX_COUNT_BRANCHING_TYPE_COUNT = 3000;
-    /** A few levels of branching move the LP by about this many hosts. */
-    private static final double MAX_COUNT_BRANCHING_DISTANCE = 0.04;
-
     private Escalation() {}
 
     public static List<String> getKindNames() {
         return RULES.stream().map(rule -> rule.kind().getName()).distinct().toList();
-    }
-
-    /** Returns whether the packing tree's nodes use count trees, because those have worked at the root. */
-    public static boolean usesCountTrees(PackingNode root, SolverParameters parameters, SearchHints hints) {
-        return hints.getCountProver().getHasProofOnClasses()
-                && !root.hasHostTypes()
-                && root.getTypeCount() > parameters.getMaxSmallTypeCount()
-                && root.getTypeCount() <= MAX_COUNT_BRANCHING_TYPE_COUNT;
     }
 
     /** For a kind whose certificates have one threshold for all hosts. */
@@ -175,11 +159,15 @@ public final class Escalation {
         int roundCount = context.hints().getSearchRoundCount();
         int typeCount = context.root().getTypeCount();
         if (typeCount <= context.parameters().getMaxSmallTypeCount()) {
-            return roundCount == 0 ? 0 : 2.3;
+            if (!PackingTreeTasks.hasManyPatterns(context.root(), context.getHostCount())) {
+                return roundCount == 0 ? 0 : 2.3;
+            }
+            // Branching hardly moves such an LP, and each split on early prices doubles the tree.
+            boolean isPromising = PackingTreeTasks.usesStrongBranching(context) && !hasLargePatterns(context);
+            return !isLateSearch(context) ? 0 : isPromising ? 2.3 : 0.2;
         }
-        if (usesCountTrees(context.root(), context.parameters(), context.hints())
+        if (PackingTreeTasks.usesStrongBranching(context)
                 && isLateSearch(context)
-                && Math.abs(context.getHostCount() - 1 - context.getLpEstimate()) < MAX_COUNT_BRANCHING_DISTANCE
                 && !PoolTreeTasks.needsRoot(context)) {
             return 1;
         }

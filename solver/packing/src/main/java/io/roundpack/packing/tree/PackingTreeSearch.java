@@ -54,7 +54,7 @@ public final class PackingTreeSearch {
     private final Deque<SolvedNode> ancestors = new ArrayDeque<>();
 
     private @Nullable PoolBrancher pool;
-    private @Nullable CountNodeSolver countSolver;
+    private @Nullable StrongNodeSolver strongSolver;
 
     public PackingTreeSearch(
             TreeNode root,
@@ -71,10 +71,10 @@ public final class PackingTreeSearch {
         this.usesHeuristics = usesHeuristics;
     }
 
-    /** Makes the nodes without a pool use count trees, whose patterns go to {@code rootColumns}. The hosts must be identical. */
-    public void enableCountTrees(Consumer<Pattern> rootColumns) {
-        if (countSolver == null) {
-            countSolver = new CountNodeSolver(root.getProblem(), random, rootColumns);
+    /** Solves the nodes without a pool by a {@link StrongNodeSolver}, whose patterns go to {@code rootColumns}. The hosts must be identical. */
+    public void enableStrongBranching(NodePricing pricing, Consumer<Pattern> rootColumns) {
+        if (strongSolver == null) {
+            strongSolver = new StrongNodeSolver(pricing, root.getProblem(), random, rootColumns);
         }
     }
 
@@ -205,8 +205,8 @@ public final class PackingTreeSearch {
                 closeLeaf(node);
                 return;
             }
-            if (countSolver != null) {
-                visitWithCountTrees(countSolver, node, ancestor.solution());
+            if (strongSolver != null) {
+                visitWithStrongBranching(strongSolver, node, ancestor.solution());
                 return;
             }
             long minWork = NodeSolver.estimateWork(problem);
@@ -239,7 +239,7 @@ public final class PackingTreeSearch {
             }
         }
 
-        private void visitWithCountTrees(CountNodeSolver solver, TreeNode node, WarmStart start) {
+        private void visitWithStrongBranching(StrongNodeSolver solver, TreeNode node, WarmStart start) {
             int cutoff = incumbent.getHostCount();
             NodeSolver.Outcome outcome = solver.solveNode(node, start, cutoff, budget);
             if (outcome instanceof NodeSolver.Proven proven) {
@@ -294,7 +294,10 @@ public final class PackingTreeSearch {
                 ancestors.removeLast();
             }
             pushChildren(
-                    node.getPath(), selectedPair.or(() -> BranchingRule.selectPair(problem, solution)).orElseThrow());
+                    node.getPath(),
+                    selectedPair
+                            .or(() -> BranchingRule.selectPair(problem, solution))
+                            .orElseThrow());
         }
 
         private void pushChildren(List<Step> parentPath, TypePair pair) {

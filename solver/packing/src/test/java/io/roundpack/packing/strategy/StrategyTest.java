@@ -275,6 +275,17 @@ class StrategyTest {
         assertThat(conclusion.abandonedTrees()).hasSize(expectedAbandonedCount);
     }
 
+    @ParameterizedTest
+    @CsvSource({"198.99, true, true", "199.01, true, true", "198.9, true, false", "198.99, false, false"})
+    void thePackingTreeStartsEarlyWhereCountTreesCanCloseItsNodes(
+            double lpEstimate, boolean hasProofOnClasses, boolean expectsTree) throws IOException {
+        RoundRequest request = planRound(4, 8, 0, 199, """
+                phase: SEARCH search_round_count: 2 root_lp {objective: %s} count_prover {has_proof_on_classes: %s}
+                """.formatted(lpEstimate, hasProofOnClasses));
+
+        assertThat(request.mainTreeSlotCount() > 0).isEqualTo(expectsTree);
+    }
+
     @Test
     void oneSlotIsSharedOverTheRounds() {
         assertThat(IntStream.range(0, 100)

@@ -73,7 +73,8 @@ public final class CountClaim implements Claim {
         Envelope envelope = envelopes.get(claimIndex);
         Knapsack knapsack = envelope.createKnapsack();
         return new CountNode(
-                knapsack, new CountRows(instance, nodePath, knapsack, envelope.argument().getCountBranching()));
+                knapsack,
+                new CountRows(instance, nodePath, knapsack, envelope.argument().getCountBranching()));
     }
 
     /** A producer may fail in any way on a false certificate. That is a verdict, which a batch job must not retry. */

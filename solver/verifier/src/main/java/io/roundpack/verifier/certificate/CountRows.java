@@ -38,7 +38,11 @@ final class CountRows {
     }
 
     private CountRows(
-            Instance instance, int[] typeByItem, List<StepRecord> nodePath, Knapsack knapsack, CountBranching branching) {
+            Instance instance,
+            int[] typeByItem,
+            List<StepRecord> nodePath,
+            Knapsack knapsack,
+            CountBranching branching) {
         listedRows = branching.getRowsList();
         scaledCapacities = new long[instance.getDimensionCount()];
         scaledDemands = new int[scaledCapacities.length][];

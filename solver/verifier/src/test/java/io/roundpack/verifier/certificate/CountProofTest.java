@@ -101,7 +101,8 @@ class CountProofTest {
                 PriceArguments.deriveClaim(new TypeTable(INSTANCE), argument, 2).createKnapsack();
         long[] costs = {100, 100};
 
-        new CountRows(INSTANCE, List.of(), knapsack, argument.getCountBranching()).subtractWeights(2, 3, new int[] {0, 2}, costs);
+        new CountRows(INSTANCE, List.of(), knapsack, argument.getCountBranching())
+                .subtractWeights(2, 3, new int[] {0, 2}, costs);
 
         assertThat(costs).containsExactly(100, 85);
     }
@@ -300,7 +301,8 @@ class CountProofTest {
         Knapsack knapsack =
                 PriceArguments.deriveClaim(new TypeTable(INSTANCE), argument, 2).createKnapsack();
         return new CountProof(
-                new CountNode(knapsack, new CountRows(INSTANCE, List.of(), knapsack, argument.getCountBranching())), path);
+                new CountNode(knapsack, new CountRows(INSTANCE, List.of(), knapsack, argument.getCountBranching())),
+                path);
     }
 
     /** Checks steps in text format that semicolons separate. */

@@ -4,10 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.math.LongMath;
+import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.roundpack.model.Instance;
+import io.roundpack.packing.node.PackingNode;
+import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.node.RootTypes;
+import io.roundpack.packing.pricing.PriceVector;
 import io.roundpack.records.ledger.NodeCertificate;
+import io.roundpack.records.ledger.StepRecord;
 import io.roundpack.records.packing.BoundCertificate;
 import io.roundpack.records.packing.CountRow;
 import io.roundpack.records.packing.PriceArgument;
@@ -16,18 +21,13 @@ import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.certificate.CountClaim;
 import io.roundpack.verifier.certificate.PackingRules;
 import java.math.RoundingMode;
-import com.google.common.primitives.Ints;
-import io.roundpack.packing.node.PackingNode;
-import io.roundpack.packing.node.Pattern;
-import io.roundpack.packing.pricing.PriceVector;
-import io.roundpack.records.ledger.StepRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -122,9 +122,12 @@ class CountTreeProofTest {
                 .isInstanceOf(VerificationException.class);
     }
 
-    private static long proveNodeBound(Instance instance, List<StepRecord> nodePath, PriceArgument argument, int bound) {
-        BoundCertificate certificate =
-                BoundCertificate.newBuilder().setBound(bound).setPrices(argument).build();
+    private static long proveNodeBound(
+            Instance instance, List<StepRecord> nodePath, PriceArgument argument, int bound) {
+        BoundCertificate certificate = BoundCertificate.newBuilder()
+                .setBound(bound)
+                .setPrices(argument)
+                .build();
         CountClaim claim = (CountClaim) new PackingRules(instance)
                 .checkArithmetic(NodeCertificate.newBuilder()
                         .addAllNode(nodePath)

@@ -50,7 +50,8 @@ class ExactnessTest {
     /** Pools, count trees at nodes and deferred pricing trees need identical hosts. */
     static Stream<Arguments> listHostTypeCombinations() {
         return listCombinations()
-                .filter(arguments -> !Set.of(SolverMode.POOL_TREE, SolverMode.COUNT_BRANCHING, SolverMode.DEFERRED_PRICING)
+                .filter(arguments -> !Set.of(
+                                SolverMode.POOL_TREE, SolverMode.COUNT_BRANCHING, SolverMode.DEFERRED_PRICING)
                         .contains(arguments.get()[1]));
     }
 

@@ -1,8 +1,7 @@
 package io.roundpack.packing.tree;
 
-import io.roundpack.packing.bound.CountProver;
+import io.roundpack.packing.bound.CertificateTrees;
 import io.roundpack.packing.bound.Proposal;
-import io.roundpack.packing.count.CountTree;
 import io.roundpack.packing.lp.ColumnGeneration;
 import io.roundpack.packing.lp.PriceExcess;
 import io.roundpack.packing.lp.WarmStart;
@@ -21,19 +20,20 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * Solves the nodes of an instance with size classes and identical hosts: a count tree closes a node, and strong branching
- * splits it. A node costs about a second at 1,000 types, whatever the budget. See journal/slow-proofs.md.
+ * Solves nodes for identical hosts where the LP is next to an integer: the root's provers close a node, and strong branching
+ * splits it. A node costs seconds, whatever the budget. See journal/slow-proofs.md.
  */
-final class CountNodeSolver {
+final class StrongNodeSolver {
     private static final int MAX_PASS_COUNT = 8;
-    private static final int MAX_UNFINISHED_PASS_COUNT = 2;
-    private static final long PASS_WORK_PER_TYPE = 500_000;
-    /** A certificate's tree may take this many times the work of the pass that repaired its prices. */
-    private static final int TREE_WORK_RATIO = 3;
+    private static final int MAX_FAILED_PASS_COUNT = 2;
+    /** In multiples of the work of one pass: what a certificate's tree may take, and after what a node starts no further pass. */
+    private static final int TREE_WORK_RATIO = 2;
 
-    private static final int ITERATION_COUNT = 8;
-    private static final int TRIAL_ITERATION_COUNT = 3;
-    private static final int MOVE_COUNT = 3;
+    private static final int NODE_WORK_RATIO = 3;
+
+    /** The share of a node's iterations that a trial of strong branching gets. */
+    private static final double TRIAL_SHARE = 0.375;
+
     private static final int UPDATE_COUNT = 12;
     /** A decision moves the prices of its types far, so the first steps below it are long. */
     private static final double FIRST_STEP_SIZE = 0.6;
@@ -51,14 +51,16 @@ final class CountNodeSolver {
     /** Keeps a child that gains nothing from hiding the gain of its sibling. */
     private static final double MIN_GAIN = 2e-4;
 
+    private final NodePricing pricing;
     private final int rootTypeCount;
     private final SeededRandom random;
     private final Consumer<Pattern> rootColumns;
-    /** What the count trees of this task have found, over the root's types. */
+    /** What the exact searches of this task have found, over the root's types. */
     private final Set<Pattern> violatedPatterns = new LinkedHashSet<>();
 
-    /** Creates a solver that reports the patterns which its count trees find to {@code rootColumns}. */
-    CountNodeSolver(PackingNode root, SeededRandom random, Consumer<Pattern> rootColumns) {
+    /** Creates a solver that reports the patterns which exact pricing finds to {@code rootColumns}. */
+    StrongNodeSolver(NodePricing pricing, PackingNode root, SeededRandom random, Consumer<Pattern> rootColumns) {
+        this.pricing = pricing;
         rootTypeCount = root.getTypeCount();
         this.random = random;
         this.rootColumns = rootColumns;
@@ -70,19 +72,22 @@ final class CountNodeSolver {
         ColumnGeneration lp = createLp(node, start, budget);
         WarmStart known = new WarmStart(List.of(), new double[rootTypeCount]).addPatterns(violatedPatterns);
         node.adaptStart(known).getColumns().forEach(column -> lp.addColumn(column.pattern()));
-        improveLp(lp, FIRST_STEP_SIZE, ITERATION_COUNT, budget);
+        improveLp(lp, FIRST_STEP_SIZE, pricing.iterationCount, budget);
         Optional<BoundCertificate> certificate = Optional.empty();
-        int unfinishedCount = 0;
-        for (int pass = 0; pass < MAX_PASS_COUNT && unfinishedCount < MAX_UNFINISHED_PASS_COUNT; pass++) {
+        long passWork = pricing.passWorkPerType * problem.getTypeCount();
+        long endWork = budget.getUsed() + NODE_WORK_RATIO * passWork;
+        int failedCount = 0;
+        for (int pass = 0;
+                pass < MAX_PASS_COUNT && failedCount < MAX_FAILED_PASS_COUNT && budget.getUsed() < endWork;
+                pass++) {
             if (lp.getObjective() >= cutoff - 1 + MIN_SLACK) {
-                CountProver prover = new CountProver(problem, cutoff - 1, random);
-                long passWork = PASS_WORK_PER_TYPE * problem.getTypeCount();
                 WorkBudget passBudget = new WorkBudget(passWork);
-                unfinishedCount += prover.attemptProof(lp, cutoff, passBudget) ? 0 : 1;
+                NodePricing.Attempt attempt = pricing.attemptProof(problem, lp, cutoff, random, passBudget);
+                failedCount += attempt.mayRetry() ? 0 : 1;
                 WorkBudget treeBudget = new WorkBudget(TREE_WORK_RATIO * passWork);
-                certificate = prover.createProposal(passBudget)
+                certificate = attempt.proposal()
                         .map(Proposal::certificate)
-                        .filter(proposed -> isClosed(problem, proposed, treeBudget));
+                        .filter(proposed -> isClosed(problem, proposed, lp, treeBudget));
                 budget.charge(passBudget.getUsed() + treeBudget.getUsed());
             } else if (pass > 0) {
                 break;
@@ -90,7 +95,7 @@ final class CountNodeSolver {
             if (certificate.isPresent()) {
                 break;
             }
-            improveLp(lp, RESTART_STEP_SIZE, ITERATION_COUNT, budget);
+            improveLp(lp, RESTART_STEP_SIZE, pricing.iterationCount, budget);
         }
         lp.getViolatedPatterns().stream()
                 .map(node::expandComposites)
@@ -103,8 +108,10 @@ final class CountNodeSolver {
     }
 
     /** The tree is searched anew from its certificate, so nothing that the repair did is trusted. */
-    private static boolean isClosed(PackingNode problem, BoundCertificate certificate, WorkBudget budget) {
-        return new CountTree(problem, certificate).search(CountTree.ROOT_CHILDREN, budget, pattern -> {})
+    private static boolean isClosed(
+            PackingNode problem, BoundCertificate certificate, ColumnGeneration lp, WorkBudget budget) {
+        return CertificateTrees.createSearcher(problem, certificate)
+                                .search(CertificateTrees.getRootChildren(certificate), budget, lp::addViolatedPattern)
                         instanceof BoundTreeResult.Searched searched
                 && searched.open().isEmpty();
     }
@@ -120,9 +127,8 @@ final class CountNodeSolver {
             // Apart gains less, so it decides first whether the pair can still be the best.
             for (int childIndex : new int[] {TypePair.APART, TypePair.TOGETHER}) {
                 if (childIndex == TypePair.APART || score * maxGain > bestScore) {
-                    ColumnGeneration lp =
-                            createLp(node.followPath(List.of(pair.toStep(childIndex))), solution, budget);
-                    improveLp(lp, FIRST_STEP_SIZE, TRIAL_ITERATION_COUNT, budget);
+                    ColumnGeneration lp = createLp(node.followPath(List.of(pair.toStep(childIndex))), solution, budget);
+                    improveLp(lp, FIRST_STEP_SIZE, (int) (TRIAL_SHARE * pricing.iterationCount), budget);
                     score *= Math.max(MIN_GAIN, Math.min(maxGain, lp.getObjective() - objective));
                 } else {
                     score = 0;
@@ -161,12 +167,12 @@ final class CountNodeSolver {
         return new ColumnGeneration(node.getProblem(), node.adaptStart(start), random);
     }
 
-    private static void improveLp(ColumnGeneration lp, double firstStepSize, int iterationCount, WorkBudget budget) {
+    private void improveLp(ColumnGeneration lp, double firstStepSize, int iterationCount, WorkBudget budget) {
         // A pass of pricing would skip walks under an exhausted budget.
         WorkBudget unlimited = new WorkBudget(Long.MAX_VALUE);
         for (int iteration = 0; iteration < iterationCount; iteration++) {
             double progress = iteration / (iterationCount - 1.0);
-            lp.generateColumns(MOVE_COUNT, unlimited);
+            lp.generateColumns(pricing.moveCount, unlimited);
             lp.solveMaster(
                     firstStepSize * StrictMath.pow(FINAL_STEP_SIZE / firstStepSize, progress * progress),
                     UPDATE_COUNT,
