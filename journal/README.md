@@ -59,6 +59,7 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 ## The solver's strategy
 
 - [An explicit strategy](strategy.md)
+- [The nights that hold up a midnight](slow-proofs.md)
 - [Which kinds of task and which solvers earn their lines](solver-portfolio.md)
 - [The start of a hard night](hard-night-start.md)
 - [Slots follow measured use](measured-use.md)
