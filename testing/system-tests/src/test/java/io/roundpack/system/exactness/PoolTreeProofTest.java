@@ -116,6 +116,8 @@ class PoolTreeProofTest {
         ProblemRecord problem = PackingRecords.toRecord(instance).toBuilder()
                 .setParameters(SolverMode.POOL_TREE.getParameters().toBuilder()
                         .setMaxBudget(1)
+                        // A tree that is out of reach would otherwise start on 8 slots.
+                        .setUseAllWorkers(slotCount > 8)
                         .setMaxPoolGap(maxPoolGap)
                         .setPoolRootBudget(2)
                         .setPoolTreeBudget(1))
