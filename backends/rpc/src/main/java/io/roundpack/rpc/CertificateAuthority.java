@@ -1,6 +1,7 @@
 package io.roundpack.rpc;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.base.Ascii;
@@ -71,9 +72,13 @@ public final class CertificateAuthority {
         AtomicFiles.createDirectories(outputDirectory);
         output.checkDirectory();
         return applyChange(() -> {
-            AtomicFiles.writeFile(output.getTrustFile(), Files.readAllBytes(files.getTrustFile()));
+            // While one authority replaces another, the holder must trust both.
+            if (!Files.exists(output.getTrustFile())
+                    || !Files.readString(output.getTrustFile(), ISO_8859_1).contains(authority.formatCertificate())) {
+                AtomicFiles.writeFile(output.getTrustFile(), Files.readAllBytes(files.getTrustFile()));
+            }
             if (Files.exists(files.getRevocationFile())) {
-                AtomicFiles.writeFile(output.getRevocationFile(), Files.readAllBytes(files.getRevocationFile()));
+                addRevokedSerials(output, readRevokedSerials());
             }
             return writeIdentity(authority, output, name, role, team);
         });
@@ -97,9 +102,7 @@ public final class CertificateAuthority {
                     holder.role() != Role.AUTHORITY,
                     "The serial number (%s) is that of the authority. Replace the authority instead.",
                     serial);
-            Set<String> serials = new TreeSet<>(readRevokedSerials());
-            serials.add(normalizedSerial);
-            AtomicFiles.writeFile(files.getRevocationFile(), (String.join("\n", serials) + "\n").getBytes(US_ASCII));
+            addRevokedSerials(files, Set.of(normalizedSerial));
             return holder;
         });
     }
@@ -128,6 +131,12 @@ public final class CertificateAuthority {
 
     public Path getRevocationFile() {
         return files.getRevocationFile();
+    }
+
+    private static void addRevokedSerials(CredentialFiles output, Set<String> addedSerials) throws IOException {
+        Set<String> serials = new TreeSet<>(TlsSnapshot.readRevokedSerials(output.getRevocationFile()));
+        serials.addAll(addedSerials);
+        AtomicFiles.writeFile(output.getRevocationFile(), (String.join("\n", serials) + "\n").getBytes(US_ASCII));
     }
 
     private Path getIssuedFile() {

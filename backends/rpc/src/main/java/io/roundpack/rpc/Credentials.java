@@ -66,13 +66,13 @@ public final class Credentials {
         return tlsSource == null ? Caller.EPHEMERAL : tlsSource.getSnapshot().holder();
     }
 
-    /** Throws unless these credentials have {@code role}, so that a process fails at its start and not in every call. */
-    public void checkRole(Role role) throws IOException {
-        Role ownRole = getHolder().role();
-        if (!ownRole.includes(role)) {
-            throw new IOException("The credentials have the role " + ownRole.formatName() + ", expected "
-                    + role.formatName() + ". Create them with roundpack credentials issue --role " + role.formatName()
-                    + ".");
+    /**
+     * Throws unless these credentials have {@code role}, so that a process fails at its start and not in every call. From
+     * then on a replacement without that role is ignored.
+     */
+    public void requireRole(Role role) throws IOException {
+        if (tlsSource != null) {
+            tlsSource.requireRole(role);
         }
     }
 

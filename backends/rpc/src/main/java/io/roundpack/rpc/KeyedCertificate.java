@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
+import java.security.Signature;
 import java.security.cert.CertificateEncodingException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
@@ -39,6 +40,19 @@ record KeyedCertificate(X509Certificate certificate, PrivateKey privateKey) {
                                     Base64.getMimeDecoder().decode(key.group(1)))));
         } catch (GeneralSecurityException | IllegalArgumentException e) {
             throw new IOException("The credentials file " + file + " is damaged: " + e.getMessage(), e);
+        }
+    }
+
+    /** Returns whether {@code privateKey} belongs to {@code certificate}. Otherwise every handshake fails. */
+    boolean hasMatchingKey() {
+        try {
+            Signature signature = Signature.getInstance("SHA256withECDSA");
+            signature.initSign(privateKey);
+            byte[] emptyMessageSignature = signature.sign();
+            signature.initVerify(certificate.getPublicKey());
+            return signature.verify(emptyMessageSignature);
+        } catch (GeneralSecurityException e) {
+            return false;
         }
     }
 

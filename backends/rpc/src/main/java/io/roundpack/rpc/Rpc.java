@@ -125,6 +125,8 @@ public final class Rpc {
                 .channelType(Transport.getChannelType(), InetSocketAddress.class)
                 .overrideAuthority(getServerName(serverRole))
                 .intercept(follower.stream().toArray(ClientInterceptor[]::new))
+                .intercept(credentials.getTlsSource().map(SessionServerCheck::new).stream()
+                        .toArray(ClientInterceptor[]::new))
                 .proxyDetector(targetAddress -> null)
                 .disableServiceConfigLookUp()
                 .disableRetry()

@@ -2,8 +2,10 @@ package io.roundpack.rpc;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,6 +19,9 @@ final class TlsSource {
     private volatile long nextPollNanos;
     /** That of the last attempt to read the files. Guarded by this. */
     private List<Map<String, Object>> version;
+
+    /** The roles that every later certificate must have. Guarded by this. */
+    private final Set<Role> requiredRoles = EnumSet.noneOf(Role.class);
 
     TlsSource(CredentialFiles files) throws IOException {
         this.files = files;
@@ -34,12 +39,26 @@ final class TlsSource {
         return snapshot;
     }
 
-    private synchronized void reloadChangedFiles() {
+    /** Throws unless the present certificate has {@code role}, and accepts no later one without it. */
+    synchronized void requireRole(Role role) throws IOException {
+        checkRole(snapshot, role);
+        requiredRoles.add(role);
+    }
+
+    synchronized void reloadChangedFiles() {
         try {
             List<Map<String, Object>> currentVersion = files.readVersion();
             if (!currentVersion.equals(version)) {
                 version = currentVersion;
-                snapshot = TlsSnapshot.readFiles(files);
+                TlsSnapshot next = TlsSnapshot.readFiles(files);
+                for (Role role : requiredRoles) {
+                    checkRole(next, role);
+                }
+                if (!next.identity().hasMatchingKey()) {
+                    throw new IOException(
+                            "The private key in " + files.getIdentityFile() + " does not match its certificate.");
+                }
+                snapshot = next;
                 LOGGER.info(
                         "Reloaded the credentials: serial number {}, {} revoked certificates",
                         snapshot.holder().serial(),
@@ -47,6 +66,15 @@ final class TlsSource {
             }
         } catch (IOException e) {
             LOGGER.error("The previous credentials stay in use. {}", e.getMessage());
+        }
+    }
+
+    private static void checkRole(TlsSnapshot snapshot, Role role) throws IOException {
+        Role ownRole = snapshot.holder().role();
+        if (!ownRole.includes(role)) {
+            throw new IOException("The credentials have the role " + ownRole.formatName() + ", expected "
+                    + role.formatName() + ". Create them with roundpack credentials issue --role " + role.formatName()
+                    + ".");
         }
     }
 }

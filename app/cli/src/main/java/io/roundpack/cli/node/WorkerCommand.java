@@ -95,7 +95,7 @@ public final class WorkerCommand implements Callable<Integer> {
         NodeLifecycle lifecycle = new NodeLifecycle();
         metrics.startEndpoint();
         Credentials credentials = Credentials.readFiles(cluster.credentialsDirectory());
-        credentials.checkRole(Role.WORKER);
+        credentials.requireRole(Role.WORKER);
         try (Worker worker = Worker.start(options, credentials, IdleWarmUp.start(function), Worker::haltProcess);
                 MasterDiscovery unused = new MasterDiscovery(worker, options.masters(), credentials)) {
             lifecycle.awaitStopRequest();

@@ -82,7 +82,7 @@ public final class MasterNode implements Closeable {
             MeterRegistry registry,
             CrashPoints crashPoints)
             throws IOException {
-        credentials.checkRole(Role.MASTER);
+        credentials.requireRole(Role.MASTER);
         Closer resources = Closer.create();
         try {
             Replica replica = resources.register(Replica.open(options.replica(), credentials));

@@ -144,11 +144,21 @@ final class RunService extends RunServiceGrpc.RunServiceImplBase implements Rpc.
         String team = Caller.getCurrent().team();
         Deadline deadline =
                 statusReporter.clock().resolveDeadline(request.getRemainingMillis(), request.getLatestDeadline());
+        Action accessCheck = createAccessCheck(request.getDefinition().getRunId());
+        // A submission changes no existing run. Checking afterwards saves a new run a linearizable read.
         serveCall(
                 submissionBudget,
                 request,
                 response,
-                () -> writeAsLeader(() -> supervisor.submitRun(request, team, deadline)));
+                () -> writeAsLeader(() -> {
+                    try {
+                        supervisor.submitRun(request, team, deadline);
+                    } catch (WriteRejectedException e) {
+                        accessCheck.run();
+                        throw e;
+                    }
+                    accessCheck.run();
+                }));
     }
 
     @Override

@@ -33,6 +33,7 @@ import io.roundpack.service.client.ClusterClient;
 import io.roundpack.service.proto.RunRequest;
 import io.roundpack.service.proto.RunServiceGrpc;
 import io.roundpack.service.proto.RunStatus;
+import io.roundpack.store.replicated.BackupFile;
 import io.roundpack.store.replicated.ReplicaOptions;
 import io.roundpack.store.replicated.proto.BackupGrpc;
 import io.roundpack.store.replicated.proto.MemberAdminGrpc;
@@ -173,6 +174,24 @@ class AccessTest {
                     .hasMessage("Run blue-run does not belong to the team red.");
             assertThat(admin.getRunStatus("blue-run").hasStop()).isFalse();
         }
+    }
+
+    @Test
+    void submissionOfAnotherTeamsRunIsRefused() throws IOException {
+        submitRun(issueCredentials("red", Role.CLIENT, "red"), "red-run");
+        Credentials blue = issueCredentials("blue", Role.CLIENT, "blue");
+
+        assertThatThrownBy(() -> submitRun(blue, "red-run"))
+                .hasMessage("Run red-run does not belong to the team blue.");
+    }
+
+    @Test
+    void refusedBackupIsNotRepeated() throws IOException {
+        Credentials red = issueCredentials("red", Role.CLIENT, "red");
+
+        assertThatThrownBy(() -> BackupFile.downloadBackup(address, red, directory.resolve("backup")))
+                .isExactlyInstanceOf(IOException.class)
+                .hasMessage("Credentials with the role client may not call ReadBackup.");
     }
 
     @Test

@@ -8,7 +8,6 @@ import com.google.common.hash.HashingOutputStream;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.ManagedChannel;
-import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.roundpack.rpc.Credentials;
 import io.roundpack.rpc.Rpc;
@@ -50,10 +49,11 @@ public final class BackupFile {
                 throw new FileAlreadyExistsException(file.toString());
             }
         } catch (StatusRuntimeException e) {
-            String message = "Cannot read a backup from master " + leader + ": " + e.getMessage();
-            throw e.getStatus().getCode() == Status.Code.UNIMPLEMENTED
-                    ? new IOException(message + ". Upgrade the masters first.", e)
-                    : new NotLeaderException(message);
+            throw switch (e.getStatus().getCode()) {
+                case PERMISSION_DENIED, UNAUTHENTICATED ->
+                    new IOException(e.getStatus().getDescription(), e);
+                default -> new NotLeaderException("Cannot read a backup from master " + leader + ": " + e.getMessage());
+            };
         } finally {
             channel.shutdownNow();
         }
