@@ -47,6 +47,7 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [The exact-pricing kernel](pricing-kernel.md)
 - [Making the root pricing tree small](pricing-tree-size.md)
 - [Dividing the discount of a pricing tree](discount-shares.md)
+- [A bound for regions from item classes](class-bound.md)
 - [Count trees](count-tree.md)
 - [A count tree that is a function of its certificate](count-tree-replay.md)
 - [A packing tree that closes gaps](pool-tree.md)
