@@ -33,8 +33,10 @@ import java.util.stream.IntStream;
  */
 public final class DividedRepair {
     /** The sizes of subtrees are unknown and differ widely, so each part gets many. */
-    private static final int NODES_PER_PART = 16;
+    private static final int NODES_PER_PART = 12;
 
+    private static final int MIN_NODE_COUNT = 200;
+    private static final int PATH_WORK = 2000;
     private static final int SPLIT_DESCENT = 2;
     private static final double MAX_SPLIT_SHARE = 0.3;
     private static final int LOAD_WORK_PER_TYPE = 1000;
@@ -67,20 +69,13 @@ public final class DividedRepair {
         List<CountNodePath> nodes =
                 record.getOpenNodesList().stream().sorted(DEPTH_FIRST_ORDER).toList();
         WorkBudget splitBudget = budget.createSlice((long) (MAX_SPLIT_SHARE * (double) budget.getRemaining()));
-        while (partCount > 1
-                && !nodes.isEmpty()
-                && nodes.size() < NODES_PER_PART * partCount
-                && !splitBudget.isExhausted()) {
-            nodes = repairNodes(nodes, SPLIT_DESCENT, splitBudget);
-        }
-        List<CountNodePath> ownNodes = new ArrayList<>();
-        for (int index = partIndex; index < nodes.size(); index += partCount) {
-            ownNodes.add(nodes.get(index));
+        if (partCount > 1) {
+            nodes = splitNodes(nodes, splitBudget);
         }
         long initialWork = budget.getUsed();
         DividedRepairRecord.Builder result = partIndex == 0 ? record.toBuilder() : DividedRepairRecord.newBuilder();
         result.clearOpenNodes()
-                .addAllOpenNodes(repairNodes(ownNodes, Integer.MAX_VALUE, budget))
+                .addAllOpenNodes(repairNodes(selectShare(nodes, partIndex), 0, Integer.MAX_VALUE, budget))
                 .setWork(budget.getUsed() - initialWork + (partIndex == 0 ? splitBudget.getUsed() : 0));
         long[] prices = Longs.toArray(record.getCut().getPricesList());
         for (LoadedClaim claim : claims.values()) {
@@ -94,22 +89,51 @@ public final class DividedRepair {
         return result.build();
     }
 
-    private List<CountNodePath> repairNodes(List<CountNodePath> nodes, int maxDescent, WorkBudget budget) {
+    /** Most of a count tree lies below a few of its nodes, so only those of at least the mean size are split. */
+    private List<CountNodePath> splitNodes(List<CountNodePath> initialNodes, WorkBudget budget) {
+        List<CountNodePath> nodes = initialNodes;
+        while (!nodes.isEmpty() && nodes.size() < MIN_NODE_COUNT + NODES_PER_PART * partCount && !budget.isExhausted()) {
+            double totalSize = 0;
+            double maxSize = 0;
+            for (CountNodePath node : nodes) {
+                totalSize += node.getEstimatedSize();
+                maxSize = Math.max(maxSize, node.getEstimatedSize());
+            }
+            nodes = repairNodes(nodes, Math.min(maxSize, totalSize / nodes.size()), SPLIT_DESCENT, budget);
+        }
+        return nodes;
+    }
+
+    /** Deals the nodes by descending size, and returns those of one part in depth-first order. */
+    private List<CountNodePath> selectShare(List<CountNodePath> nodes, int partIndex) {
+        List<CountNodePath> ranking = nodes.stream()
+                .sorted(Comparator.comparingDouble(node -> -node.getEstimatedSize()))
+                .toList();
+        return IntStream.iterate(partIndex, rank -> rank < ranking.size(), rank -> rank + partCount)
+                .mapToObj(ranking::get)
+                .sorted(DEPTH_FIRST_ORDER)
+                .toList();
+    }
+
+    /** Returns the nodes that stay open, among them all below {@code minSize}. */
+    private List<CountNodePath> repairNodes(List<CountNodePath> nodes, double minSize, int maxDescent, WorkBudget budget) {
         List<CountNodePath> open = new ArrayList<>();
         for (CountNodePath node : nodes) {
-            if (budget.isExhausted()) {
+            if (node.getEstimatedSize() < minSize || budget.isExhausted()) {
                 open.add(node);
                 continue;
             }
+            budget.charge(PATH_WORK);
             LoadedClaim claim = claims.computeIfAbsent(node.getClaimIndex(), index -> loadClaim(index, budget));
             List<Step> path = IntStream.range(0, node.getBranchingsCount())
                     .mapToObj(depth -> new Step(node.getBranchings(depth), 2, node.getChildIndexes(depth)))
                     .toList();
-            for (List<Step> openPath : claim.repair.repairSubtree(path, maxDescent, budget, claim.violatedPatterns)) {
-                CountNodePath.Builder openNode = CountNodePath.newBuilder().setClaimIndex(node.getClaimIndex());
-                openPath.forEach(
-                        step -> openNode.addBranchings(step.branching()).addChildIndexes(step.childIndex()));
-                open.add(openNode.build());
+            for (SubtreeRepair.OpenNode openNode : claim.repair.repairSubtree(path, maxDescent, budget, claim.violatedPatterns)) {
+                CountNodePath.Builder openPath = CountNodePath.newBuilder()
+                        .setClaimIndex(node.getClaimIndex())
+                        .setEstimatedSize((float) openNode.estimatedSize());
+                openNode.path().forEach(step -> openPath.addBranchings(step.branching()).addChildIndexes(step.childIndex()));
+                open.add(openPath.build());
             }
         }
         return open;
@@ -154,7 +178,7 @@ public final class DividedRepair {
                 .anyMatch(node -> node.getBranchingsCount() >= SubtreeRepair.MAX_DEPTH);
     }
 
-    /** Returns the certificate of a repair without open nodes, if it has a bound above {@code lowerBound}, at most {@code maxBound}. */
+    /** Returns the certificate of the present prices, if its bound is above {@code lowerBound}. It is true once no node is open. */
     public static Optional<BoundCertificate> createCertificate(
             PackingNode root, DividedRepairRecord record, int lowerBound, int maxBound) {
         WorkBudget budget = new WorkBudget(Long.MAX_VALUE);

@@ -21,12 +21,14 @@ final class ClassBoundPlan {
     private static final int MAX_PART_COUNT = 64;
     private static final long OPENING_WORK_PER_ITEM = 150_000;
     private static final long MAX_OPENING_WORK = 3 * WorkBudget.UNITS_PER_SECOND;
-    private static final long LP_WORK_PER_CLASS = 200_000;
+    static final long LP_WORK_PER_CLASS = 200_000;
 
     /** Several times the usual work of a tree, since its parts are uneven. */
     private static final long REPAIR_WORK_PER_CLASS = 2_500_000;
 
-    private static final int GROWTH_FACTOR = 4;
+    private static final int GROWTH_FACTOR = 2;
+    private static final int FAST_GROWTH_FACTOR = 8;
+    private static final double FAST_GAIN_RATIO = 2.5;
 
     /** The limit on the classes, and so on the round's length, rises by this many with each refinement. */
     private static final int CLASSES_PER_GENERATION = 8000;
@@ -46,16 +48,12 @@ final class ClassBoundPlan {
     /** It also gives up at most this share of what the estimate exceeds the bound by. */
     private static final double SHORTFALL_SHARE = 0.25;
 
-    /** Finer classes lose more to repairs, so the last refinement must have gained this share of the last repair's loss. */
-    private static final double MIN_GAIN_SHARE = 1.5;
+    /** The classes are refined once a repair has come within this share of the slack of their LP estimate. */
+    private static final double SETTLED_SLACK_SHARE = 0.5;
 
-    private static final double FAST_GAIN_SHARE = 4;
-    private static final int MAX_STALLED_REPAIR_COUNT = 6;
-    private static final int MAX_STALLED_REFINEMENT_COUNT = 4;
+    private static final int MAX_STALLED_REPAIR_COUNT = 8;
+    private static final int MAX_STALLED_REFINEMENT_COUNT = 5;
     private static final int MAX_FAILED_REPAIR_COUNT = 3;
-
-    /** After this many repairs without a higher bound, the classes are refined whatever that gained before. */
-    private static final int REFINEMENT_PERIOD = 2;
 
     /** No affordable refinement lifts an LP that is below this share of the bound. */
     private static final double MIN_OBJECTIVE_SHARE = 0.96;
@@ -119,7 +117,9 @@ final class ClassBoundPlan {
                 round);
         long usefulPartCount =
                 state.hasRepair() ? MAX_PART_COUNT : 1 + REPAIR_WORK_PER_CLASS * classCount / round.getMaxTaskBudget();
-        int partCount = needsRepair() ? (int) Longs.min(slotCount - lpTaskCount, usefulPartCount, MAX_PART_COUNT) : 0;
+        // The LP of classes that have just grown is rough, and its repair would delay that of the next one.
+        boolean awaitsLp = !state.hasRepair() && state.getHasGrown() && needsRefinement() && lpTaskCount > 0;
+        int partCount = needsRepair() && !awaitsLp ? (int) Longs.min(slotCount - lpTaskCount, usefulPartCount, MAX_PART_COUNT) : 0;
         ClassRepairPart.Builder part = ClassRepairPart.newBuilder()
                 .setCount(partCount)
                 .setTarget(selectTarget())
@@ -145,10 +145,7 @@ final class ClassBoundPlan {
         if (slotCount == 1) {
             return state.hasRepair() || !state.getHasRepairStarted() ? 0 : 1;
         }
-        // An LP that no repair has used yet can wait for the running one.
-        return state.hasRepair() && !state.getHasRepairStarted() && !needsRefinement()
-                ? 0
-                : Math.min(MAX_LP_TASK_COUNT, (slotCount + 2) / 3);
+        return Math.min(MAX_LP_TASK_COUNT, (slotCount + 2) / 3);
     }
 
     private boolean needsRepair() {
@@ -162,24 +159,42 @@ final class ClassBoundPlan {
         return !state.getLp().getIsExact()
                 && objective > MIN_OBJECTIVE_SHARE * claimedBound
                 && state.getFailedRepairCount() == 0
+                && state.getStalledRepairCount() < MAX_STALLED_REPAIR_COUNT
                 && state.getStalledRefinementCount() < MAX_STALLED_REFINEMENT_COUNT;
     }
 
     private boolean needsRefinement() {
-        return mayRefine()
-                && (!needsRepair()
-                        || state.getRefinementGain() >= MIN_GAIN_SHARE * state.getRepairLoss()
-                        || (state.getStalledRepairCount() >= REFINEMENT_PERIOD && !state.hasRepair()));
+        if (!mayRefine()) {
+            return false;
+        }
+        if (!needsRepair()) {
+            // Finer classes have no lower LP, so this one has not converged.
+            return state.getRefinementGain() >= 0 || state.getIsPolished();
+        }
+        // Less than one host cannot be told from the error of the estimate.
+        double settledLoss = Math.max(context.getMeanCost(), SETTLED_SLACK_SHARE * MAX_SLACK * objective);
+        return computeGainRatio() >= 1 || (state.getHasSettled() && state.getRepairLoss() < settledLoss);
     }
 
+    /** Returns the gain of the last refinement, relative to what the first repair of new classes will lose. */
+    private double computeGainRatio() {
+        double loss = state.getFirstRepairLoss() > 0 ? state.getFirstRepairLoss() : state.getRepairLoss();
+        return state.getRefinementGain() / Math.max(loss, MAX_SLACK * objective);
+    }
+
+    /** @param taskBudget 0 if the round may be as long as the classes need */
     private int selectClassCount(long taskBudget) {
+        if (state.getHasGrown() && !state.getIsPolished()) {
+            // New classes gain as much again once their prices have reassigned the items.
+            return classCount;
+        }
         long maxCount = Longs.min(
-                Math.max(CLASSES_PER_GENERATION * (state.getLp().getGeneration() + 1L), taskBudget / LP_WORK_PER_CLASS),
+                (long) classCount * (computeGainRatio() >= FAST_GAIN_RATIO ? FAST_GROWTH_FACTOR : GROWTH_FACTOR),
+                taskBudget > 0
+                        ? taskBudget / LP_WORK_PER_CLASS
+                        : CLASSES_PER_GENERATION * (state.getLp().getGeneration() + 2L),
                 MAX_CLASSES_PER_SLOT * (context.limits().slotCount() + 1L),
-                MAX_CLASS_COUNT,
-                (long) classCount
-                        * (state.getRefinementGain() >= FAST_GAIN_SHARE * state.getRepairLoss() ? GROWTH_FACTOR : 2),
-                taskBudget > 0 ? taskBudget / LP_WORK_PER_CLASS : MAX_CLASS_COUNT);
+                MAX_CLASS_COUNT);
         return (int) Math.max(classCount, maxCount);
     }
 

@@ -29,6 +29,9 @@ import java.util.Optional;
 public final class ClassBoundTasks implements TaskKind {
     public static final String NAME = "class_bound";
 
+    /** A round that is shortened further keeps the classes, since it could not solve the LP of new ones. */
+    private static final long MIN_REFINEMENT_WORK_PER_CLASS = ClassBoundPlan.LP_WORK_PER_CLASS / 3;
+
     private static final int SHARED_COLUMNS_PER_CLASS = 5;
 
     /** A repair is abandoned beyond these limits. The work is some tens of times the usual. */
@@ -73,7 +76,8 @@ public final class ClassBoundTasks implements TaskKind {
             solver.proveBound(step.getClaimedBound(), step.getSlack());
         } else if (!step.hasClassCount()) {
             solver.openClasses(step.getClaimedBound());
-        } else if (step.getClassCount() > 0) {
+        } else if (step.getClassCount() > 0
+                && budget.getRemaining() >= MIN_REFINEMENT_WORK_PER_CLASS * step.getClassCount()) {
             solver.refineClasses(step.getClassCount());
         } else {
             solver.polishSolution();
@@ -172,16 +176,22 @@ public final class ClassBoundTasks implements TaskKind {
             state.setSlopes(result.getSlopes()).setRefinementGain(result.getRefinementGain());
         }
         if (result.getLp().getGeneration() > state.getLp().getGeneration()) {
-            state.setRefinementGain(
-                            result.getLp().getObjective() - state.getLp().getObjective())
+            boolean hasGrown = result.getLp().getWarmStart().getPricesCount()
+                    > state.getLp().getWarmStart().getPricesCount();
+            double gain = result.getLp().getObjective() - state.getLp().getObjective();
+            state.setRefinementGain(gain + (state.getHasGrown() && !hasGrown ? state.getRefinementGain() : 0))
+                    .setHasGrown(hasGrown)
+                    .clearHasSettled()
                     .clearStalledRepairCount()
                     .setStalledRefinementCount(state.getStalledRefinementCount() + 1);
         }
         if (result.hasLp()) {
-            state.setLp(result.getLp()).clearHasRepairStarted();
+            state.setIsPolished(result.getLp().getGeneration() == state.getLp().getGeneration())
+                    .setLp(result.getLp())
+                    .clearHasRepairStarted();
         }
         if (result.getTreeWork() > 0) {
-            state.setTreeWork(result.getTreeWork());
+            state.setTreeWork(result.getTreeWork()).setHasSettled(true);
             recordBound(result.getLp().getObjective(), result.getProposal(), state, conclusion);
         }
         if (result.hasRepair() && repairedGeneration == state.getLp().getGeneration()) {
@@ -205,14 +215,20 @@ public final class ClassBoundTasks implements TaskKind {
                         + result.getRepair().getWork())
                 .build();
         ClassRepairRecord record = state.getRepairBuilder().setRepair(repair).build();
-        if (repair.getOpenNodesCount() == 0) {
+        Optional<BoundCertificate> certificate = createCertificate(record, conclusion);
+        // Prices only fall, so a repair that no longer promises a higher bound ends at once.
+        if (repair.getOpenNodesCount() == 0 || certificate.isEmpty()) {
             state.clearRepair()
                     .clearFailedRepairCount()
-                    .setTreeWork((double) repair.getWork()
-                            / Math.max(1, repair.getCut().getPricesCount()));
-            proposeBound(record, state, conclusion);
+                    .setHasSettled(record.getGeneration() == state.getLp().getGeneration());
+            RootProof.Builder proposal = RootProof.newBuilder().setWork((double) repair.getWork());
+            certificate.ifPresent(value -> proposal.setCertificate(value.toBuilder().addAllItemClasses(record.getItemClassesList())));
+            recordBound(record.getObjective(), proposal.build(), state, conclusion);
         } else if (isTooLarge(repair)) {
             state.clearRepair().setFailedRepairCount(state.getFailedRepairCount() + 1);
+        }
+        if (repair.hasCut()) {
+            state.setTreeWork((double) repair.getWork() / repair.getCut().getPricesCount());
         }
     }
 
@@ -225,23 +241,18 @@ public final class ClassBoundTasks implements TaskKind {
                 || DividedRepair.isTooDeep(repair);
     }
 
-    private void proposeBound(ClassRepairRecord record, ClassBoundRecord.Builder state, Conclusion conclusion) {
-        Optional<BoundCertificate> certificate = record.getRepair().hasCut()
-                ? DividedRepair.createCertificate(
-                        ItemClasses.roundDown(
-                                        instance,
-                                        Ints.toArray(record.getItemClassesList()),
-                                        new WorkBudget(Long.MAX_VALUE))
-                                .createProofNode(conclusion.root),
-                        record.getRepair(),
-                        getClaimedBound(conclusion),
-                        conclusion.state.incumbent().objective())
-                : Optional.empty();
-        RootProof.Builder proposal =
-                RootProof.newBuilder().setWork((double) record.getRepair().getWork());
-        certificate.ifPresent(
-                value -> proposal.setCertificate(value.toBuilder().addAllItemClasses(record.getItemClassesList())));
-        recordBound(record.getObjective(), proposal.build(), state, conclusion);
+    /** Returns the certificate of the present prices of {@code record}, unless its bound is already claimed. */
+    private Optional<BoundCertificate> createCertificate(ClassRepairRecord record, Conclusion conclusion) {
+        if (!record.getRepair().hasCut()) {
+            return Optional.empty();
+        }
+        ItemClasses classes = ItemClasses.roundDown(
+                instance, Ints.toArray(record.getItemClassesList()), new WorkBudget(Long.MAX_VALUE));
+        return DividedRepair.createCertificate(
+                classes.createProofNode(conclusion.root),
+                record.getRepair(),
+                getClaimedBound(conclusion),
+                conclusion.state.incumbent().objective());
     }
 
     /** @param proposal what a repair of an LP with {@code objective} has reached; it may lack a certificate */
@@ -253,6 +264,9 @@ public final class ClassBoundTasks implements TaskKind {
             state.setStalledRepairCount(state.getStalledRepairCount() + 1);
         }
         state.setRepairLoss(objective - getClaimedBound(conclusion));
+        if (state.hasProposal() && state.getFirstRepairLoss() == 0) {
+            state.setFirstRepairLoss(state.getRepairLoss());
+        }
     }
 
     private static int getClaimedBound(Conclusion conclusion) {

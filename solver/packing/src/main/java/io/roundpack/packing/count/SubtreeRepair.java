@@ -27,6 +27,8 @@ public final class SubtreeRepair {
 
     private static final int MIN_DISCOUNT_COUNT = 100;
 
+    private static final double MIN_EXCESS = 1e-5;
+
     private final PriceVector prices;
     private final CountSearch search;
     private final long threshold;
@@ -43,6 +45,9 @@ public final class SubtreeRepair {
      *     the LP solutions of its nodes, since noise in their prices is what keeps those nodes open
      */
     public record Goal(long threshold, long hostValue, long maxDiscount) {}
+
+    /** @param estimatedSize in proportion to the guessed work of the subtree */
+    public record OpenNode(List<Step> path, double estimatedSize) {}
 
     /** Creates one of {@code partCount} repairs that share the discount of {@code goal}. It modifies the prices of {@code knapsack}. */
     public SubtreeRepair(Knapsack knapsack, List<CountRow> rows, Goal goal, int partCount) {
@@ -66,11 +71,11 @@ public final class SubtreeRepair {
      * Repairs the subtree at {@code path}, which omits the step to the root node. Calls in depth-first order share their ancestors.
      *
      * @param maxDescent the nodes this far below {@code path} stay open; positive
-     * @return the paths of the open nodes, in depth-first order
+     * @return the open nodes, in depth-first order
      */
-    public List<List<Step>> repairSubtree(
+    public List<OpenNode> repairSubtree(
             List<Step> path, int maxDescent, WorkBudget budget, Consumer<Pattern> violatedPatterns) {
-        List<List<Step>> open = new ArrayList<>();
+        List<OpenNode> open = new ArrayList<>();
         boolean isOpen = moveToNode(path, violatedPatterns);
         while (isOpen && search.depth < MAX_DEPTH && !budget.isExhausted()) {
             CountSearch.Outcome outcome = search.evaluateNode();
@@ -80,8 +85,8 @@ public final class SubtreeRepair {
             } else if (isBranched && search.nodeCount >= nextDiscountNode && remainingDiscountCount > 0) {
                 applyDiscount();
             } else if (isBranched && search.depth + 1 - path.size() >= maxDescent) {
-                open.add(createChildPath(search.depth, 0));
-                open.add(createChildPath(search.depth, 1));
+                open.add(createChild(search.depth, 0));
+                open.add(createChild(search.depth, 1));
                 isOpen = search.moveToNext(CountSearch.Outcome.CLOSED, path.size());
             } else {
                 isOpen = search.moveToNext(outcome, path.size());
@@ -90,10 +95,10 @@ public final class SubtreeRepair {
         }
         search.chargeWork(budget);
         if (isOpen) {
-            open.add(copyPath(search.depth));
+            open.add(new OpenNode(copyPath(search.depth), estimateSize(search.depth)));
             for (int depth = search.depth - 1; depth >= path.size(); depth--) {
                 if (search.getFrame(depth).childIndex == 0) {
-                    open.add(createChildPath(depth, 1));
+                    open.add(createChild(depth, 1));
                 }
             }
         }
@@ -133,11 +138,18 @@ public final class SubtreeRepair {
         nextDiscountNode = search.nodeCount + NODES_PER_DISCOUNT;
     }
 
-    /** Returns the path of a child of the current path's node at {@code depth}. */
-    private List<Step> createChildPath(int depth, int childIndex) {
+    /** Returns a child of the current path's node at {@code depth}. */
+    private OpenNode createChild(int depth, int childIndex) {
         List<Step> path = copyPath(depth + 1);
         path.set(depth, path.get(depth).withChildIndex(childIndex));
-        return path;
+        return new OpenNode(path, estimateSize(depth));
+    }
+
+    /** The work of a subtree grows with the types that are left, and with the excess of its LP over the threshold. */
+    private double estimateSize(int depth) {
+        NodeLp lp = search.getFrame(depth).lp;
+        double excess = lp.objective - (double) threshold / PriceVector.HOST_DUAL_VALUE;
+        return (1 + lp.columns.size()) * Math.sqrt(excess > MIN_EXCESS ? excess : MIN_EXCESS);
     }
 
     private List<Step> copyPath(int length) {
