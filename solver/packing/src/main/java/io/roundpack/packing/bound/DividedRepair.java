@@ -32,12 +32,11 @@ import java.util.stream.IntStream;
  * and each then repairs its share of them. The least price of any part holds for the shares of all.
  */
 public final class DividedRepair {
-    /** The sizes of subtrees are unknown and differ widely, so each part gets many. */
-    private static final int NODES_PER_PART = 12;
+    /** The estimates are rough, so the splitting goes on until a part could hold this many of the largest node. */
+    private static final int NODES_PER_PART = 16;
 
-    private static final int MIN_NODE_COUNT = 200;
     private static final int PATH_WORK = 2000;
-    private static final int SPLIT_DESCENT = 2;
+    private static final double SPLIT_SIZE_RATIO = 0.4;
     private static final double MAX_SPLIT_SHARE = 0.3;
     private static final int LOAD_WORK_PER_TYPE = 1000;
 
@@ -75,7 +74,7 @@ public final class DividedRepair {
         long initialWork = budget.getUsed();
         DividedRepairRecord.Builder result = partIndex == 0 ? record.toBuilder() : DividedRepairRecord.newBuilder();
         result.clearOpenNodes()
-                .addAllOpenNodes(repairNodes(selectShare(nodes, partIndex), 0, Integer.MAX_VALUE, budget))
+                .addAllOpenNodes(repairNodes(selectShare(nodes, partIndex), 0, 0, budget))
                 .setWork(budget.getUsed() - initialWork + (partIndex == 0 ? splitBudget.getUsed() : 0));
         long[] prices = Longs.toArray(record.getCut().getPricesList());
         for (LoadedClaim claim : claims.values()) {
@@ -89,17 +88,23 @@ public final class DividedRepair {
         return result.build();
     }
 
-    /** Most of a count tree lies below a few of its nodes, so only those of at least the mean size are split. */
+    /** Most of a count tree lies below a few of its nodes, so each pass splits only the largest ones. */
     private List<CountNodePath> splitNodes(List<CountNodePath> initialNodes, WorkBudget budget) {
         List<CountNodePath> nodes = initialNodes;
-        while (!nodes.isEmpty() && nodes.size() < MIN_NODE_COUNT + NODES_PER_PART * partCount && !budget.isExhausted()) {
+        while (!nodes.isEmpty() && !budget.isExhausted()) {
             double totalSize = 0;
             double maxSize = 0;
             for (CountNodePath node : nodes) {
                 totalSize += node.getEstimatedSize();
                 maxSize = Math.max(maxSize, node.getEstimatedSize());
             }
-            nodes = repairNodes(nodes, Math.min(maxSize, totalSize / nodes.size()), SPLIT_DESCENT, budget);
+            if (maxSize * NODES_PER_PART * partCount < totalSize) {
+                break;
+            }
+            // Roots have no estimate, and the first pass only evaluates them.
+            nodes = maxSize == 0
+                    ? repairNodes(nodes, 0, Double.POSITIVE_INFINITY, budget)
+                    : repairNodes(nodes, SPLIT_SIZE_RATIO * maxSize, SPLIT_SIZE_RATIO * maxSize, budget);
         }
         return nodes;
     }
@@ -115,8 +120,8 @@ public final class DividedRepair {
                 .toList();
     }
 
-    /** Returns the nodes that stay open, among them all below {@code minSize}. */
-    private List<CountNodePath> repairNodes(List<CountNodePath> nodes, double minSize, int maxDescent, WorkBudget budget) {
+    /** Returns the nodes that stay open, among them all below {@code minSize} and the children of those below {@code minSplitSize}. */
+    private List<CountNodePath> repairNodes(List<CountNodePath> nodes, double minSize, double minSplitSize, WorkBudget budget) {
         List<CountNodePath> open = new ArrayList<>();
         for (CountNodePath node : nodes) {
             if (node.getEstimatedSize() < minSize || budget.isExhausted()) {
@@ -128,7 +133,7 @@ public final class DividedRepair {
             List<Step> path = IntStream.range(0, node.getBranchingsCount())
                     .mapToObj(depth -> new Step(node.getBranchings(depth), 2, node.getChildIndexes(depth)))
                     .toList();
-            for (SubtreeRepair.OpenNode openNode : claim.repair.repairSubtree(path, maxDescent, budget, claim.violatedPatterns)) {
+            for (SubtreeRepair.OpenNode openNode : claim.repair.repairSubtree(path, minSplitSize, budget, claim.violatedPatterns)) {
                 CountNodePath.Builder openPath = CountNodePath.newBuilder()
                         .setClaimIndex(node.getClaimIndex())
                         .setEstimatedSize((float) openNode.estimatedSize());

@@ -35,6 +35,13 @@ final class ClassBoundPlan {
 
     private static final int MAX_CLASS_COUNT = 48_000;
 
+    /** See {@link #hasRoughPricing}. A tree must then fit one task, which gets several times its work. */
+    private static final double ROUGH_LOSS_SHARE = 0.0009;
+
+    private static final int MAX_ROUGH_CLASS_COUNT = 12_000;
+    private static final double PROVER_WORK_RATIO = 2.5;
+    private static final double MAX_PROVER_WORK = 10.0 * WorkBudget.UNITS_PER_SECOND;
+
     /** The trees must close, and be checked, on the run's slots. */
     private static final int MAX_CLASSES_PER_SLOT = 4000;
 
@@ -89,10 +96,22 @@ final class ClassBoundPlan {
             return Math.min(
                     MAX_OPENING_WORK, OPENING_WORK_PER_ITEM * context.root().countItems());
         }
-        // An LP that promises nothing must not slow the other kinds.
-        return objective > claimedBound
-                ? LP_WORK_PER_CLASS * (needsRefinement() ? selectClassCount(0) : classCount)
-                : 0;
+        if (objective <= claimedBound) {
+            // An LP that promises nothing must not slow the other kinds.
+            return 0;
+        }
+        long lpWork = LP_WORK_PER_CLASS * (needsRefinement() ? selectClassCount(0) : classCount);
+        return hasRoughPricing() && !needsRefinement()
+                ? Math.max(lpWork, (long) Math.min(MAX_PROVER_WORK, PROVER_WORK_RATIO * state.getTreeWork() * classCount))
+                : lpWork;
+    }
+
+    /**
+     * Returns whether the heuristic pricing misses many patterns. Each part of a divided repair would then find the same overpriced
+     * classes again, so tasks repair whole trees instead.
+     */
+    private boolean hasRoughPricing() {
+        return state.getFirstRepairLoss() > ROUGH_LOSS_SHARE * objective;
     }
 
     void addTasks(int slotCount, RoundDraft round) {
@@ -118,7 +137,7 @@ final class ClassBoundPlan {
         long usefulPartCount =
                 state.hasRepair() ? MAX_PART_COUNT : 1 + REPAIR_WORK_PER_CLASS * classCount / round.getMaxTaskBudget();
         // The LP of classes that have just grown is rough, and its repair would delay that of the next one.
-        boolean awaitsLp = !state.hasRepair() && state.getHasGrown() && needsRefinement() && lpTaskCount > 0;
+        boolean awaitsLp = !state.hasRepair() && (state.getHasGrown() || hasRoughPricing()) && needsRefinement() && lpTaskCount > 0;
         int partCount = needsRepair() && !awaitsLp ? (int) Longs.min(slotCount - lpTaskCount, usefulPartCount, MAX_PART_COUNT) : 0;
         ClassRepairPart.Builder part = ClassRepairPart.newBuilder()
                 .setCount(partCount)
@@ -135,7 +154,7 @@ final class ClassBoundPlan {
 
     /** A task that repairs whole trees passes their counterexamples to its LP at once. */
     private boolean fitsTree(long taskBudget) {
-        return state.getTreeWork() * classCount < MAX_TREE_SHARE * (double) taskBudget;
+        return hasRoughPricing() || state.getTreeWork() * classCount < MAX_TREE_SHARE * (double) taskBudget;
     }
 
     private int countLpTasks(int slotCount) {
@@ -194,7 +213,7 @@ final class ClassBoundPlan {
                         ? taskBudget / LP_WORK_PER_CLASS
                         : CLASSES_PER_GENERATION * (state.getLp().getGeneration() + 2L),
                 MAX_CLASSES_PER_SLOT * (context.limits().slotCount() + 1L),
-                MAX_CLASS_COUNT);
+                hasRoughPricing() ? MAX_ROUGH_CLASS_COUNT : MAX_CLASS_COUNT);
         return (int) Math.max(classCount, maxCount);
     }
 

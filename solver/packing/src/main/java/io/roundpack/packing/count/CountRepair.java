@@ -47,7 +47,7 @@ public final class CountRepair {
     public boolean repairPrices(
             long threshold, long maxDiscount, WorkBudget budget, Consumer<Pattern> violatedPatterns) {
         return new SubtreeRepair(search, new SubtreeRepair.Goal(threshold, hostValue, maxDiscount), 1)
-                .repairSubtree(List.of(), Integer.MAX_VALUE, budget, violatedPatterns)
+                .repairSubtree(List.of(), 0, budget, violatedPatterns)
                 .isEmpty();
     }
 

@@ -29,6 +29,9 @@ public final class SubtreeRepair {
 
     private static final double MIN_EXCESS = 1e-5;
 
+    /** Child 0 forces an item into the pattern, which leaves it fewer choices. */
+    private static final double FIRST_CHILD_SHARE = 0.4;
+
     private final PriceVector prices;
     private final CountSearch search;
     private final long threshold;
@@ -70,11 +73,11 @@ public final class SubtreeRepair {
     /**
      * Repairs the subtree at {@code path}, which omits the step to the root node. Calls in depth-first order share their ancestors.
      *
-     * @param maxDescent the nodes this far below {@code path} stay open; positive
+     * @param minSize the children of a node stay open if its estimated size is below this
      * @return the open nodes, in depth-first order
      */
     public List<OpenNode> repairSubtree(
-            List<Step> path, int maxDescent, WorkBudget budget, Consumer<Pattern> violatedPatterns) {
+            List<Step> path, double minSize, WorkBudget budget, Consumer<Pattern> violatedPatterns) {
         List<OpenNode> open = new ArrayList<>();
         boolean isOpen = moveToNode(path, violatedPatterns);
         while (isOpen && search.depth < MAX_DEPTH && !budget.isExhausted()) {
@@ -84,7 +87,7 @@ public final class SubtreeRepair {
                 repairCounterexample(violatedPatterns);
             } else if (isBranched && search.nodeCount >= nextDiscountNode && remainingDiscountCount > 0) {
                 applyDiscount();
-            } else if (isBranched && search.depth + 1 - path.size() >= maxDescent) {
+            } else if (isBranched && minSize > 0 && estimateSize(search.depth) < minSize) {
                 open.add(createChild(search.depth, 0));
                 open.add(createChild(search.depth, 1));
                 isOpen = search.moveToNext(CountSearch.Outcome.CLOSED, path.size());
@@ -142,7 +145,7 @@ public final class SubtreeRepair {
     private OpenNode createChild(int depth, int childIndex) {
         List<Step> path = copyPath(depth + 1);
         path.set(depth, path.get(depth).withChildIndex(childIndex));
-        return new OpenNode(path, estimateSize(depth));
+        return new OpenNode(path, estimateSize(depth) * (childIndex == 0 ? FIRST_CHILD_SHARE : 1));
     }
 
     /** The work of a subtree grows with the types that are left, and with the excess of its LP over the threshold. */
