@@ -55,7 +55,16 @@ with 0.03% and 3.6 s with 0.3%. The divided repair reached 23,219 after 29 s.
 
 Dividing has a price where the heuristic pricer misses many patterns. On `cloud-noise`, each part rediscovers violations that a single task would have repaired once: 36 s of work for a tree that takes 0.6 s
 afterwards. With divided repairs alone and classes that always grew fourfold, that night had 14,844 after 27 s. Alternating LP and whole trees on 5,700 classes had 14,860 after 20 s. Both designs are kept, and
-the classes grow only while that gains more than a repair loses.
+the loss of the first repair selects one. The classes grow only while that gains more than this loss. Without that rule, the optimism of the pricer counted as a gain, and `cloud-noise` grew to 34,000 classes that no repair could prove.
+
+| Repair | Parts | Longest task | Work of all tasks |
+|---|---|---|---|
+| `database-replicas-t1`, 16,000 classes | 1 | 5.8 s | 5.8 s |
+| Splitting every node above the mean size, two levels at a time | 4 and 10 | 5.8 s and 4.5 s | 12 s and 24 s |
+| Splitting the largest nodes depth-first | 4 and 10 | 3.9 s and 3.1 s | 15 s and 27 s |
+| `cloud-noise-t1`, 4,000 classes | 1 and 6 | 2.3 s, and 6 s in two rounds | 2.3 s and 41 s |
+
+So a divided repair lets a tree of any size finish, but it is at best twice as fast. With equal depths, one node of 138 held 64% of the work, and every task must walk that spine itself.
 
 Two mistakes showed only in whole runs:
 

@@ -121,7 +121,8 @@ public final class DividedRepair {
     }
 
     /** Returns the nodes that stay open, among them all below {@code minSize} and the children of those below {@code minSplitSize}. */
-    private List<CountNodePath> repairNodes(List<CountNodePath> nodes, double minSize, double minSplitSize, WorkBudget budget) {
+    private List<CountNodePath> repairNodes(
+            List<CountNodePath> nodes, double minSize, double minSplitSize, WorkBudget budget) {
         List<CountNodePath> open = new ArrayList<>();
         for (CountNodePath node : nodes) {
             if (node.getEstimatedSize() < minSize || budget.isExhausted()) {
@@ -133,11 +134,14 @@ public final class DividedRepair {
             List<Step> path = IntStream.range(0, node.getBranchingsCount())
                     .mapToObj(depth -> new Step(node.getBranchings(depth), 2, node.getChildIndexes(depth)))
                     .toList();
-            for (SubtreeRepair.OpenNode openNode : claim.repair.repairSubtree(path, minSplitSize, budget, claim.violatedPatterns)) {
+            for (SubtreeRepair.OpenNode openNode :
+                    claim.repair.repairSubtree(path, minSplitSize, budget, claim.violatedPatterns)) {
                 CountNodePath.Builder openPath = CountNodePath.newBuilder()
                         .setClaimIndex(node.getClaimIndex())
                         .setEstimatedSize((float) openNode.estimatedSize());
-                openNode.path().forEach(step -> openPath.addBranchings(step.branching()).addChildIndexes(step.childIndex()));
+                openNode.path()
+                        .forEach(
+                                step -> openPath.addBranchings(step.branching()).addChildIndexes(step.childIndex()));
                 open.add(openPath.build());
             }
         }

@@ -102,7 +102,8 @@ final class ClassBoundPlan {
         }
         long lpWork = LP_WORK_PER_CLASS * (needsRefinement() ? selectClassCount(0) : classCount);
         return hasRoughPricing() && !needsRefinement()
-                ? Math.max(lpWork, (long) Math.min(MAX_PROVER_WORK, PROVER_WORK_RATIO * state.getTreeWork() * classCount))
+                ? Math.max(
+                        lpWork, (long) Math.min(MAX_PROVER_WORK, PROVER_WORK_RATIO * state.getTreeWork() * classCount))
                 : lpWork;
     }
 
@@ -137,8 +138,13 @@ final class ClassBoundPlan {
         long usefulPartCount =
                 state.hasRepair() ? MAX_PART_COUNT : 1 + REPAIR_WORK_PER_CLASS * classCount / round.getMaxTaskBudget();
         // The LP of classes that have just grown is rough, and its repair would delay that of the next one.
-        boolean awaitsLp = !state.hasRepair() && (state.getHasGrown() || hasRoughPricing()) && needsRefinement() && lpTaskCount > 0;
-        int partCount = needsRepair() && !awaitsLp ? (int) Longs.min(slotCount - lpTaskCount, usefulPartCount, MAX_PART_COUNT) : 0;
+        boolean awaitsLp = !state.hasRepair()
+                && (state.getHasGrown() || hasRoughPricing())
+                && needsRefinement()
+                && lpTaskCount > 0;
+        int partCount = needsRepair() && !awaitsLp
+                ? (int) Longs.min(slotCount - lpTaskCount, usefulPartCount, MAX_PART_COUNT)
+                : 0;
         ClassRepairPart.Builder part = ClassRepairPart.newBuilder()
                 .setCount(partCount)
                 .setTarget(selectTarget())

@@ -222,7 +222,8 @@ public final class ClassBoundTasks implements TaskKind {
                     .clearFailedRepairCount()
                     .setHasSettled(record.getGeneration() == state.getLp().getGeneration());
             RootProof.Builder proposal = RootProof.newBuilder().setWork((double) repair.getWork());
-            certificate.ifPresent(value -> proposal.setCertificate(value.toBuilder().addAllItemClasses(record.getItemClassesList())));
+            certificate.ifPresent(
+                    value -> proposal.setCertificate(value.toBuilder().addAllItemClasses(record.getItemClassesList())));
             recordBound(record.getObjective(), proposal.build(), state, conclusion);
         } else if (isTooLarge(repair)) {
             state.clearRepair().setFailedRepairCount(state.getFailedRepairCount() + 1);
