@@ -94,8 +94,12 @@ final class ClassBoundSolver {
         reportLp(proveBound(lp, claimedBound, OPENING_SLACK), 0, isExact);
     }
 
-    /** The new classes depend only on the hints, so the solutions of all such tasks of a round can be averaged. */
-    void refineClasses(int classCount) {
+    /** The new classes depend only on the hints and the budget, so the solutions of all such tasks of a round can be averaged. */
+    void refineClasses(int maxClassCount) {
+        // The engine may have shortened the round after it was planned.
+        int classCount = (int) Math.max(
+                state.getLp().getWarmStart().getPricesCount(),
+                Math.min(maxClassCount, budget.getRemaining() / ClassBoundPlan.LP_WORK_PER_CLASS));
         PriceSlopes slopes = PriceSlopes.createPrior(instance)
                 .withCells(
                         Ints.toArray(state.getSlopes().getItemCellsList()),

@@ -29,9 +29,6 @@ import java.util.Optional;
 public final class ClassBoundTasks implements TaskKind {
     public static final String NAME = "class_bound";
 
-    /** A round that is shortened further keeps the classes, since it could not solve the LP of new ones. */
-    private static final long MIN_REFINEMENT_WORK_PER_CLASS = ClassBoundPlan.LP_WORK_PER_CLASS / 3;
-
     private static final int SHARED_COLUMNS_PER_CLASS = 5;
 
     /** A repair is abandoned beyond these limits. The work is some tens of times the usual. */
@@ -76,8 +73,7 @@ public final class ClassBoundTasks implements TaskKind {
             solver.proveBound(step.getClaimedBound(), step.getSlack());
         } else if (!step.hasClassCount()) {
             solver.openClasses(step.getClaimedBound());
-        } else if (step.getClassCount() > 0
-                && budget.getRemaining() >= MIN_REFINEMENT_WORK_PER_CLASS * step.getClassCount()) {
+        } else if (step.getClassCount() > 0) {
             solver.refineClasses(step.getClassCount());
         } else {
             solver.polishSolution();
@@ -266,7 +262,7 @@ public final class ClassBoundTasks implements TaskKind {
         }
         state.setRepairLoss(objective - getClaimedBound(conclusion));
         if (state.hasProposal() && state.getFirstRepairLoss() == 0) {
-            state.setFirstRepairLoss(state.getRepairLoss());
+            state.setFirstRepairLoss(Math.max(Double.MIN_NORMAL, state.getRepairLoss()));
         }
     }
 
