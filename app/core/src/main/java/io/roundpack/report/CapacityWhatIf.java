@@ -25,6 +25,8 @@ final class CapacityWhatIf {
     private static final BigDecimal GROWTH_FACTOR = new BigDecimal("1.25");
 
     private final Instance instance;
+    /** By item. */
+    private final double[] sizes;
     /** The emptiest first. */
     private final List<Bin> bins = new ArrayList<>();
 
@@ -46,6 +48,7 @@ final class CapacityWhatIf {
 
     CapacityWhatIf(Plan plan, ResourceSamples samples) {
         instance = plan.getWorkload().getInstance();
+        sizes = IntStream.range(0, instance.getItemCount()).mapToDouble(this::computeSize).toArray();
         Placement placement = plan.getPlacement();
         usedCounts = new int[instance.getHostSupply().getTypeCount()];
         Map<Integer, long[]> capacitiesByType = new HashMap<>();
@@ -59,7 +62,7 @@ final class CapacityWhatIf {
         for (int item = 0; item < instance.getItemCount(); item++) {
             Bin bin = bins.get(placement.getHostOfItem(item));
             changeLoad(bin, item, 1);
-            bin.size += computeSize(item);
+            bin.size += sizes[item];
         }
         bins.sort(Comparator.comparingDouble(bin -> bin.size));
     }
@@ -103,7 +106,7 @@ final class CapacityWhatIf {
 
     private boolean moveItemsOut(Bin source) {
         Map<Integer, Bin> targets = new HashMap<>();
-        source.items.sort(Comparator.comparingDouble(item -> -computeSize(item)));
+        source.items.sort(Comparator.comparingDouble(item -> -sizes[item]));
         for (int item : source.items) {
             Bin target = bins.stream()
                     .filter(bin -> bin != source && canReceive(bin, item))
@@ -121,11 +124,12 @@ final class CapacityWhatIf {
 
     /** Squares make a host with large items, which are hard to place, count as full. */
     private double computeSize(int item) {
-        return IntStream.range(0, instance.getDimensionCount())
-                .mapToDouble(
-                        dimension -> (double) instance.getDemand(item, dimension) / instance.getCapacity(dimension))
-                .map(share -> share * share)
-                .sum();
+        double size = 0;
+        for (int dimension = 0; dimension < instance.getDimensionCount(); dimension++) {
+            double share = (double) instance.getDemand(item, dimension) / instance.getCapacity(dimension);
+            size += share * share;
+        }
+        return size;
     }
 
     private boolean canReceive(Bin bin, int item) {
