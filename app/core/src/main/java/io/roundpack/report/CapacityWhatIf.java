@@ -48,7 +48,9 @@ final class CapacityWhatIf {
 
     CapacityWhatIf(Plan plan, ResourceSamples samples) {
         instance = plan.getWorkload().getInstance();
-        sizes = IntStream.range(0, instance.getItemCount()).mapToDouble(this::computeSize).toArray();
+        sizes = IntStream.range(0, instance.getItemCount())
+                .mapToDouble(this::computeSize)
+                .toArray();
         Placement placement = plan.getPlacement();
         usedCounts = new int[instance.getHostSupply().getTypeCount()];
         Map<Integer, long[]> capacitiesByType = new HashMap<>();
