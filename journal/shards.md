@@ -86,6 +86,8 @@ The 27 hosting nights of seed 42, with 8 workers, a deadline of 30 s and five ru
 | Shards first | 14 | 9 nights, by up to 9 hosts | 2,729 |
 
 Nights that round 1 had proven take up to 10 s longer. The shards then still ran until a round gained less than two hosts, and now stop earlier where the bound is far away.
+Dense nights lost the most: `vps-shared` took 4 s instead of 1 s, and `enterprise-rules` 13 s instead of 3 s. So from 14 items per host on, the opening round comes
+first again, and shards join after it. The table precedes both changes.
 The limit of 4,000 items is four shards, and was not measured.
 
 ## Not built

@@ -32,19 +32,25 @@ public record PlanningContext(
     /** An estimate that rose in its last round may rise by this many times as much again. */
     private static final double REMAINING_RISE_RATIO = 4;
 
+    /** From this number of items per host on, the opening's local search often ends the run, so shards do not precede it. */
+    private static final double MIN_DENSE_PATTERN_SIZE = 14;
+
     /** Returns whether {@code root} is too large for the LP of one task, so that the search runs on shards. */
     public static boolean isRegion(PackingNode root, SolverParameters parameters) {
         return root.countItems() >= parameters.getMinRegionItemCount();
     }
 
-    /** Returns whether the first rounds on {@code root} have only shards, whose placement and prices then start the root LP. */
-    public static boolean startsWithShards(PackingNode root, SolverParameters parameters) {
+    /** Returns whether {@code root} is large enough for shards. They run first, and their placement and prices start the root LP. */
+    public static boolean usesShards(PackingNode root, SolverParameters parameters) {
         return root.countItems() >= parameters.getMinShardedItemCount();
     }
 
     /** Returns whether shards set the length and the width of this round. */
     public boolean isShardedRound() {
-        return isRegion(root, parameters) || (startsWithShards(root, parameters) && !hints.hasRootLp());
+        return isRegion(root, parameters)
+                || (usesShards(root, parameters)
+                        && !hints.hasRootLp()
+                        && (getPhase() != Phase.OPENING || getPatternSize() < MIN_DENSE_PATTERN_SIZE));
     }
 
     public Phase getPhase() {
@@ -142,7 +148,7 @@ public record PlanningContext(
             case RELAXATION, SEARCH ->
                 Math.max(
                         // The LP that shards have started needs fewer iterations.
-                        startsWithShards(root, parameters)
+                        usesShards(root, parameters)
                                 ? scaleBudget(parameters.getMinBudget())
                                 : Budgets.scaleLpBudget(root, parameters.getMinBudget()),
                         Math.min(scaleBudget(parameters.getMaxBudget()), limits.suggestedBudget()));

@@ -24,7 +24,7 @@ public final class RegionRules {
                     new Rule(new RootTreeTasks(), PlanningContext::hasOpenRootTree, 0.5),
                     new Rule(shards, context -> true, 1));
         }
-        if (!PlanningContext.startsWithShards(root, parameters)) {
+        if (!PlanningContext.usesShards(root, parameters)) {
             return Escalation.RULES;
         }
         return Stream.concat(
