@@ -60,6 +60,7 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 ## The solver's strategy
 
 - [An explicit strategy](strategy.md)
+- [Searching a large night on shards](shards.md)
 - [The nights that hold up a midnight](slow-proofs.md)
 - [Which kinds of task and which solvers earn their lines](solver-portfolio.md)
 - [The start of a hard night](hard-night-start.md)
