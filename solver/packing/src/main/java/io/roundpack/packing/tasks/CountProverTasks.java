@@ -11,6 +11,7 @@ import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.strategy.Conclusion;
 import io.roundpack.packing.strategy.PlanningContext;
 import io.roundpack.packing.strategy.RoundDraft;
+import io.roundpack.packing.strategy.Strategy;
 import io.roundpack.packing.strategy.TaskContext;
 import io.roundpack.packing.strategy.TaskKind;
 import io.roundpack.search.WorkBudget;
@@ -45,6 +46,18 @@ final class CountProverTasks implements TaskKind {
     /** A searched count tree may replace a large open tree of the same bound. */
     static int selectMinBound(PlanningContext context) {
         return context.getClaimedBound() + (context.needsProposal() ? 1 : 0);
+    }
+
+    /** Returns whether the open count tree has far outlasted its prover's pass, so that another attempt should find a smaller one. */
+    static boolean mayReplaceTree(PlanningContext context) {
+        RootProof proof = context.hints().getProof();
+        return context.hasOpenRootTree()
+                && proof.getCertificate().getPrices().hasCountBranching()
+                && proof.getCertificate().getItemClassesCount() == 0
+                && !proof.hasMaxRoundCount()
+                && Strategy.hasTreeOfUnknownSize(proof)
+                && proof.getUsedWork()
+                        > context.scaleBudget(context.parameters().getMinBudget());
     }
 
     /** The trees of equal prices differ a hundredfold in size, so more attempts find one that fits. */

@@ -34,6 +34,7 @@ public final class Escalation {
      */
     public static final List<Rule> RULES = List.of(
             new Rule(COUNT_PROVER, Escalation::needsCountProver, 1),
+            new Rule(COUNT_PROVER, requireIdenticalHosts(CountProverTasks::mayReplaceTree), 1),
             new Rule(PRICING_PROVER, requireIdenticalHosts(Escalation::needsPricingProver), 1),
             new Rule(PRICING_PROVER, requireIdenticalHosts(PricingProverTasks::mayReplaceTree), 1),
             new Rule(REPAIR, context -> context.hints().getProof().hasRepair(), 1),
