@@ -167,8 +167,10 @@ public final class Escalation {
             boolean isPromising = PackingTreeTasks.usesStrongBranching(context) && !hasLargePatterns(context);
             return !isLateSearch(context) ? 0 : isPromising ? 2.3 : 0.2;
         }
+        // Above the integer, the provers usually end the run before a node would have.
+        int firstRound = context.mayImproveBound() ? 2 * EARLY_ROUND_COUNT : EARLY_ROUND_COUNT;
         if (PackingTreeTasks.usesStrongBranching(context)
-                && isLateSearch(context)
+                && roundCount >= firstRound
                 && !PoolTreeTasks.needsRoot(context)) {
             return 1;
         }

@@ -277,7 +277,7 @@ class StrategyTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"198.99, true, true", "199.01, true, true", "198.9, true, false", "198.99, false, false"})
+    @CsvSource({"198.99, true, true", "199.01, true, false", "198.9, true, false", "198.99, false, false"})
     void thePackingTreeStartsEarlyWhereCountTreesCanCloseItsNodes(
             double lpEstimate, boolean hasProofOnClasses, boolean expectsTree) throws IOException {
         RoundRequest request = planRound(4, 8, 0, 199, """
