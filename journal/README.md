@@ -27,6 +27,8 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [Prices, dives and a proof for the moves](move-bound.md)
 - [Effort that follows the gap in moves](move-effort.md)
 - [Effort that follows the expected gain in moves](move-return.md)
+- [An auction instead of dives](move-auction.md)
+- [Few moves at every size: shards of the current hosts](move-shards.md)
 - [Memory moved](memory-moved.md)
 - [What a planner decides: prices, sites and host failures](planner-decisions.md)
 - [Moves on hosts of several types](moves-on-host-types.md)

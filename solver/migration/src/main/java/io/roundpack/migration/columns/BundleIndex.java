@@ -9,7 +9,7 @@ import java.util.Arrays;
 /**
  * Finds the bundle with the highest price that fits a residual capacity. A bundle is any one item, or two of those that
  * are the most likely to move. Bundles are sorted by price, and prices are nearly linear in the demands, so a query reads
- * only the few words of a bitmap between the price of its residual and its threshold. See journal/move-pricing.md.
+ * only the few words of a bitmap between the price of its residual and its threshold. See journal/move-auction.md.
  */
 final class BundleIndex {
     static final int NONE = -1;

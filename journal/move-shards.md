@@ -1,0 +1,52 @@
+# Few moves at every size: shards of the current hosts
+
+**Problem.** Above 4,000 items the phase annealed the whole fleet. Where that failed, it delivered the incumbent's loads, which move most VMs: 5,819 rows on a steady night of 10,000.
+Three of eight mixed nights of that size had no usable plan after 120 s. Terms and conditions are those of [move-auction.md](move-auction.md).
+
+## From the incumbent, or from the current placement
+
+| Design | 1,000 VMs | 3,000 | 10,000 | 100,000 |
+|---|---|---|---|---|
+| The incumbent's loads on the nearest hosts, then annealing | 402 on steady `analytics` | 2,857 on steady `analytics` | 5,819 on steady `vps-resident`, on 626 hosts | Not run |
+| **One search from the current placement, on the incumbent's host count** | About 260 | About 1,400, but on 3 more hosts | 838, on 628 hosts | 27,558 on `cloud-noise`, at the incumbent's 14,946 hosts |
+
+The second search selects the hosts too: it exchanges an active host for one that is worth more at its prices. It also found 14,921 hosts on that region, with 34,299 moves, after 2.2 s of work on each of 32 slots,
+where the search for hosts had 14,946 after 140 s on 8 busy workers. It still takes its host count from the incumbent. Proposing incumbents is the next design to try.
+
+The first design remains the fallback, because only it is certain to reach the count. It cannot be sharded well: the origins of a shard's items are nearly all in other shards.
+
+## The size of a shard
+
+| Night of 3,000 VMs | Three shards, dealt anew at random | One shard |
+|---|---|---|
+| `database-replicas` | 555 rows after 8 passes, on one more host | 336 after one |
+| `in-memory` | 554 after 8, on one more host | 435 after one |
+| `memory-optimized` | 416 after 3 | 352 after one |
+
+The guess was that new partners in each pass would make up for a small shard. They do not, for two reasons. A larger pool has tighter patterns. And a VM whose origin is in another shard can never return, so
+moves only accumulate. Shards therefore have at least 2,500 items, the deal keeps hosts together along their moves, and spare slots repeat a shard with other reserves. The auction is linear, so the limit
+of 5,000 only bounds the length of a task. The gain of the clusters alone was not measured.
+
+The deal evens out demand less capacity in each resource, by swaps. Without that, a shard's rounding would waste half a host.
+
+## Results of the first pass
+
+| Night | Rows | Counting bound | Work a slot |
+|---|---|---|---|
+| Four mixed nights of 10,000 VMs, 4 slots | 9,872; one needed a second pass | 8,276 | 3.8 s to 6.3 s |
+| 10,000 VMs with 48 samples | 1,831 | 1,635 | 3.9 s |
+| `cloud-noise`, 100,000 VMs on identical hosts, 32 slots | 27,558 | 9,845 | 3.2 s |
+| The same on four types, a whole run on 8 workers | 25,084 | 16,926 | |
+
+At 100,000 VMs the driver takes 1 s to deal and 2.5 s to merge and order, both cold. A task for the order would add a round, and a deadline could then fall between a pass and its plan.
+
+## When the count is out of reach
+
+With 14,863 hosts, 0.6% above the volume, four passes ended 58, 49, 46 and 42 hosts higher, at 34,300 to 41,033 moves. The incumbent's loads would move nearly all VMs, which is over a thousand moves for each of those hosts.
+So a region keeps a plan within 0.3% of an unproven incumbent. A smaller fleet, and one whose count is proven, still gets the fewest hosts.
+
+## Not built
+
+- A bound above 12,000 items. Each host's count tree reads every item. It needs a proof rule that shares the knapsack of the incoming items among hosts.
+- Prices that pass from one pass to the next. Each auction starts cold, which takes about a tenth of its work.
+- A limit on moves as the auction's own target. A pass would then select its host count, where annealing and auctions on the whole fleet now bisect it.
