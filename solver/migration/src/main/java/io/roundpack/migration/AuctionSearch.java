@@ -42,6 +42,14 @@ record AuctionSearch(Findings findings, HostModel model) {
         }
     }
 
+    /** Searches from the best known placement, which keeps its patterns at hand where they are too tight to be found again. */
+    void improvePlan(int hostCount, int attempt, WorkBudget budget) {
+        Draft start = Drafts.fromPlacement(findings.fleet, findings.findPlacement(hostCount));
+        Draft draft = new Auction(model, start, findings.random, budget)
+                .findDraft(Auction.Pressure.forAttempt(attempt), findings.computeBound(hostCount), Auction.CostFunction.MOVED_VMS);
+        offerDraft(draft, budget);
+    }
+
     /** While the best plan on {@code hostCount} hosts needs a temporary host, searches for one whose moves form no cycle. */
     void avoidTemporaryHosts(int hostCount, WorkBudget budget) {
         while (findings.needsTemporaryHost(hostCount) && !budget.isExhausted()) {

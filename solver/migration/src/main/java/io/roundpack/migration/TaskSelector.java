@@ -228,8 +228,9 @@ final class TaskSelector {
         if (plans.findPlan(hostCount).orElseThrow().getTemporaryHostCount() > 0) {
             tasks.addAll(Collections.nCopies(ACYCLIC_TASK_COUNT, createTask(Method.ACYCLIC, hostCount)));
         }
-        if (round > 2) {
-            // Where no auction places every item, annealing is the only way to fewer moves than the incumbent's.
+        if (round > 2 || 2 * computeCost(hostCount) > fleet.getVms().size()) {
+            // Where no auction places every item, these are the only ways to fewer moves than the incumbent's.
+            tasks.add(createTask(Method.PLAN_AUCTION, hostCount).toBuilder().setPartIndex(round).build());
             tasks.add(createTask(Method.IMPROVEMENT, hostCount));
         }
         return tasks;

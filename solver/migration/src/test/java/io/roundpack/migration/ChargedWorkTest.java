@@ -102,6 +102,7 @@ class ChargedWorkTest {
                 Method.REPAIR,
                 Method.IMPROVEMENT,
                 Method.AUCTION,
+                Method.PLAN_AUCTION,
                 Method.TRADE_OFF,
                 Method.PROOF,
                 Method.BRANCHING);

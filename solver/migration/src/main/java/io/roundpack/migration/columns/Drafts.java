@@ -66,6 +66,11 @@ public final class Drafts {
         return new Draft(fleet, hostByItem, activeHosts);
     }
 
+    /** Returns the complete draft of the feasible {@code placement}. */
+    public static Draft fromPlacement(Fleet fleet, int[] placement) {
+        return new Draft(fleet, placement, Arrays.stream(fleet.getHosts().listActiveHosts(placement)).sorted().toArray());
+    }
+
     /** Returns the pinned items, and then the others from the largest on. */
     private static int[] sortItems(Fleet fleet, IntStream items) {
         record SizedItem(int item, double size) {}

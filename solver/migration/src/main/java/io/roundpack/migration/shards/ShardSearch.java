@@ -73,14 +73,11 @@ public final class ShardSearch {
 
     /** Returns the search that has one more pass, from the feasible {@code placement}, whose tight patterns it can keep. */
     public ShardSearch restartSearch(int[] placement) {
-        int[] activeHosts = Arrays.stream(fleet.getHosts().listActiveHosts(placement))
-                .sorted()
-                .toArray();
         return new ShardSearch(
                 fleet,
                 writeDraft(
                         record.toBuilder().setIsFinished(false).setIsRestarted(true),
-                        new Draft(fleet, placement, activeHosts)));
+                        Drafts.fromPlacement(fleet, placement)));
     }
 
     private static ShardSearchRecord writeDraft(ShardSearchRecord.Builder record, Draft draft) {
