@@ -46,7 +46,10 @@ record AuctionSearch(Findings findings, HostModel model) {
     void improvePlan(int hostCount, int attempt, WorkBudget budget) {
         Draft start = Drafts.fromPlacement(findings.fleet, findings.findPlacement(hostCount));
         Draft draft = new Auction(model, start, findings.random, budget)
-                .findDraft(Auction.Pressure.forAttempt(attempt), findings.computeBound(hostCount), Auction.CostFunction.MOVED_VMS);
+                .findDraft(
+                        Auction.Pressure.forAttempt(attempt),
+                        findings.computeBound(hostCount),
+                        Auction.CostFunction.MOVED_VMS);
         offerDraft(draft, budget);
     }
 

@@ -64,7 +64,9 @@ final class TaskRunner {
                     annealing.improvePlan(task.getHostCounts(0), budget);
                 }
             }
-            case PLAN_AUCTION -> new AuctionSearch(findings, model.get()).improvePlan(task.getHostCounts(0), task.getPartIndex(), budget);
+            case PLAN_AUCTION ->
+                new AuctionSearch(findings, model.get())
+                        .improvePlan(task.getHostCounts(0), task.getPartIndex(), budget);
             case AUCTION, ROW -> runAuction(task.getHostCounts(0), task.getPartIndex(), budget);
             case ACYCLIC -> avoidTemporaryHosts(task.getHostCounts(0), budget);
             case TRADE_OFF -> closeGap(task.getHostCounts(0), true, budget);

@@ -230,7 +230,9 @@ final class TaskSelector {
         }
         if (round > 2 || 2 * computeCost(hostCount) > fleet.getVms().size()) {
             // Where no auction places every item, these are the only ways to fewer moves than the incumbent's.
-            tasks.add(createTask(Method.PLAN_AUCTION, hostCount).toBuilder().setPartIndex(round).build());
+            tasks.add(createTask(Method.PLAN_AUCTION, hostCount).toBuilder()
+                    .setPartIndex(round)
+                    .build());
             tasks.add(createTask(Method.IMPROVEMENT, hostCount));
         }
         return tasks;

@@ -68,7 +68,12 @@ public final class Drafts {
 
     /** Returns the complete draft of the feasible {@code placement}. */
     public static Draft fromPlacement(Fleet fleet, int[] placement) {
-        return new Draft(fleet, placement, Arrays.stream(fleet.getHosts().listActiveHosts(placement)).sorted().toArray());
+        return new Draft(
+                fleet,
+                placement,
+                Arrays.stream(fleet.getHosts().listActiveHosts(placement))
+                        .sorted()
+                        .toArray());
     }
 
     /** Returns the pinned items, and then the others from the largest on. */
