@@ -17,6 +17,7 @@ record AuctionSearch(Findings findings, HostModel model) {
     /** An auction without cycles depends on the luck of its ranks, so several short ones share a budget. */
     private static final long ACYCLIC_WORK_PER_ITEM = 150_000;
 
+    private static final long SETUP_WORK_PER_ITEM = 5000;
     private static final int ACYCLIC_ATTEMPT = 2;
     /** A host that must give up items has a random rank below this, and another one below 1. */
     private static final double MAX_SOURCE_RANK = 0.5;
@@ -59,6 +60,7 @@ record AuctionSearch(Findings findings, HostModel model) {
             Draft start = createStart(hostCount);
             Auction auction = new Auction(
                     model, start, findings.random, budget.createSlice(ACYCLIC_WORK_PER_ITEM * start.hostByItem.length));
+            budget.charge(SETUP_WORK_PER_ITEM * start.hostByItem.length);
             auction.rankHosts(drawRanks(start));
             Draft draft = auction.findDraft(
                     Auction.Pressure.forAttempt(ACYCLIC_ATTEMPT),
