@@ -9,7 +9,9 @@ certificate and the verifier have no second code path.
 
 - The costs are divided by their greatest common divisor. Equal costs then give the same run as `--minimize hosts`, and "one better" is the smallest step that can exist.
 - A record stores `extra_cost`, the cost less 1. Records of runs without costs keep their bytes.
-- A cost of 0 is refused. The number of hosts within an objective would have no limit, and the bound uses that limit.
+- A cost of 0 was refused at first: the number of hosts within an objective would have no limit, and the bound uses that limit. Such a host now stays on and adds the constant 1 to the objective,
+  so no search and no proof rule changed. The other design, not built, multiplies the other costs by the number of such hosts plus 1. It could power them off, but one cost would then have several
+  objectives, and the bound on moves would no longer hold for every plan of that cost.
 - `hosts` and `lower_bound` in `result.json` stay numbers of hosts, because scripts read them as such. Only `gap` changes its unit, since `status` and `--max-gap` are defined by it.
 
 ## The bound

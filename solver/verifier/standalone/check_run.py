@@ -107,7 +107,10 @@ def get_policy_count(instance: dict, option: str) -> int:
 
 
 class HostCosts:
-    """What each host adds to the objective: 1, or its cost. The certificates count in multiples of `unit`."""
+    """What each host adds to the objective: 1, or its cost. The certificates count in multiples of `unit`.
+
+    A host with a cost of 0 stays on, and counts as one unit in them. `offset` is the sum of those units.
+    """
 
     def __init__(self, instance: dict) -> None:
         self.is_minimized, open_hosts = get_policy(instance, "minimize", "hosts") == "cost", list_open_hosts(instance)
@@ -115,9 +118,13 @@ class HostCosts:
                  if self.is_minimized and host["name"] in open_hosts}
         self.scale = 10 ** max((len(text.partition(".")[2]) for text in texts.values()), default=0)
         self.cost_by_host = {host: Fraction(text) for host, text in texts.items()}
-        check_condition(all(cost > 0 for cost in self.cost_by_host.values()), "a host's cost is not positive")
+        zero_cost_hosts = {host for host, cost in self.cost_by_host.items() if cost == 0}
+        check_condition(all(cost >= 0 for cost in self.cost_by_host.values()), "a host's cost is negative")
+        check_condition(zero_cost_hosts <= list_kept_hosts(instance), "a host with a cost of 0 lacks keep_on")
         scaled_costs = [int(cost * self.scale) for cost in self.cost_by_host.values()]
         self.unit = Fraction(reduce(math.gcd, scaled_costs, 0) or 1, self.scale)
+        self.cost_by_host |= dict.fromkeys(zero_cost_hosts, self.unit)
+        self.offset = len(zero_cost_hosts) * self.unit
         self.max_cost = max(self.cost_by_host.values(), default=Fraction(1))
 
     def get_cost(self, host) -> Fraction:
@@ -126,7 +133,7 @@ class HostCosts:
 
     def describe_bound(self, bound: int) -> str:
         if self.is_minimized:
-            return f"The cost is at least {float(bound * self.unit):.15g}"
+            return f"The cost is at least {float(bound * self.unit - self.offset):.15g}"
         return f"At least {bound} hosts are needed"
 
 
@@ -920,7 +927,7 @@ def check_host_type_bound(instance, certificate, rows):
 def check_cost(directory, instance, result, costs: HostCosts) -> int:
     """Checks the cost of the hosts that hosts.csv keeps on, without the spares, and returns the gap."""
     on_hosts = [host for host, action in read_rows(directory / "hosts.csv") if action in ("keep", "power_on", "add")]
-    cost = sum(map(costs.get_cost, on_hosts[:result["hosts"]]))
+    cost = sum(map(costs.get_cost, on_hosts[:result["hosts"]])) - costs.offset
     check_condition(result["cost"] == cost, f"result.json: cost is not that of the hosts ({float(cost)})")
     check_condition(result["cost_lower_bound"] <= cost, "result.json: cost_lower_bound exceeds cost")
     required_hosts = list_kept_hosts(instance) | {host for _, host in read_rows(directory / "placement.csv")}
@@ -1006,7 +1013,7 @@ def check_run(directory):
     else:
         print(check_price_bound(instance, certificate, rows))
     bound = result["cost_lower_bound" if costs.is_minimized else "lower_bound"]
-    if bound > certificate["bound"] * costs.unit:
+    if bound > certificate["bound"] * costs.unit - costs.offset:
         print(f"Not checked: the branching that raises the bound to {float(bound):.15g}.")
 
 

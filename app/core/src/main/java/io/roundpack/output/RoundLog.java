@@ -184,7 +184,7 @@ public final class RoundLog {
         estimates
                 .relaxationValue()
                 .ifPresent(
-                        value -> fields.put("lp_estimate", value * unit.value().doubleValue()));
+                        value -> fields.put("lp_estimate", unit.toEstimate(value)));
     }
 
     private static Map<String, Object> describeTaskKinds(List<TaskKindRecord> taskKinds) {

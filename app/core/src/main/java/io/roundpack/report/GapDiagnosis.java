@@ -26,7 +26,7 @@ public final class GapDiagnosis {
         return Optional.of(String.format(
                 Locale.ROOT,
                 "The LP estimate, which is no bound, is %.2f. %s",
-                lpValue * unit.value().doubleValue(),
+                unit.toEstimate(lpValue),
                 diagnosis));
     }
 }

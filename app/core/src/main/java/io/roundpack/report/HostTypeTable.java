@@ -4,10 +4,13 @@ import io.roundpack.model.Host;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Resource;
 import io.roundpack.model.Workload;
+import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,8 +58,7 @@ record HostTypeTable(List<Row> rows, int hiddenTypeCount) {
         return new Row(
                 hosts.size(),
                 names.stream().filter(countedHosts::contains).count(),
-                workload.getObjectiveUnit()
-                        .formatQuantity(workload.getInstance().getHostSupply().getCost(type)),
+                workload.getObjectiveUnit().isCost() ? formatCosts(hosts) : "",
                 resources.stream()
                         .map(row -> hostResources.get(row.dimension()))
                         .map(resource -> resource.formatQuantity(ResourceRow.floorUsableQuantity(resource)))
@@ -64,5 +66,15 @@ record HostTypeTable(List<Row> rows, int hiddenTypeCount) {
                 String.join(";", labels),
                 names.get(0),
                 String.join(", ", names));
+    }
+
+    /** Hosts with a cost of 0 may share a type with those that cost one unit. */
+    private static String formatCosts(List<Host> hosts) {
+        return hosts.stream()
+                .map(Host::cost)
+                .filter(Objects::nonNull)
+                .map(BigDecimal::toPlainString)
+                .distinct()
+                .collect(Collectors.joining(", "));
     }
 }

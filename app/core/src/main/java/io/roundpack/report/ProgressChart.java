@@ -6,6 +6,7 @@ import io.roundpack.report.RunReport.Round;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.function.ToIntFunction;
 
 /** Hosts and lower bound over time, in the coordinates of an SVG plot area. */
@@ -35,10 +36,10 @@ record ProgressChart(List<Tick> timeTicks, List<Tick> hostTicks, Series hostSeri
             return minPosition + (maxPosition - minPosition) * (value - min) / (max - min);
         }
 
-        List<Tick> createTicks(BigDecimal unit) {
+        List<Tick> createTicks(LongFunction<BigDecimal> toQuantity) {
             List<Tick> ticks = new ArrayList<>();
             for (long value = min; value <= max; value += step) {
-                ticks.add(new Tick(toPosition(value), Resource.formatNumber(unit.multiply(BigDecimal.valueOf(value)))));
+                ticks.add(new Tick(toPosition(value), Resource.formatNumber(toQuantity.apply(value))));
             }
             return ticks;
         }
@@ -50,8 +51,8 @@ record ProgressChart(List<Tick> timeTicks, List<Tick> hostTicks, Series hostSeri
         Axis time = Axis.fitRange(0, report.getLastRound().endTime().toMillis(), 0, WIDTH);
         Axis hosts = Axis.fitRange(firstRound.lowerBound() - 1L, firstRound.hostCount(), HEIGHT, 0);
         return new ProgressChart(
-                time.createTicks(BigDecimal.valueOf(1, 3)),
-                hosts.createTicks(unit.value()),
+                time.createTicks(millis -> BigDecimal.valueOf(millis, 3)),
+                hosts.createTicks(unit::toQuantity),
                 createSeries(report.rounds(), Round::hostCount, time, hosts, unit),
                 createSeries(report.rounds(), Round::lowerBound, time, hosts, unit));
     }

@@ -44,7 +44,7 @@ record TimelineRow(
                             .collect(Collectors.joining(", ")),
                     round.estimates().relaxationValue().stream()
                             .mapToObj(value -> String.format(
-                                    Locale.ROOT, "%.2f", value * unit.value().doubleValue()))
+                                    Locale.ROOT, "%.2f", unit.toEstimate(value)))
                             .collect(Collectors.joining())));
             startTime = round.endTime();
         }

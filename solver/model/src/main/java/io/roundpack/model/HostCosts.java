@@ -12,7 +12,7 @@ import java.util.function.Predicate;
 /**
  * The integer costs of the objective.
  *
- * @param costByHost in multiples of {@code unit}; 1 for a host that accepts no VMs
+ * @param costByHost in multiples of {@code unit}; 1 for a host that accepts no VMs or has a cost of 0
  */
 record HostCosts(ObjectiveUnit unit, ImmutableIntArray costByHost) {
     /** For the cost of all hosts and of one added host for each item, scaled to an integer. */
@@ -34,10 +34,17 @@ record HostCosts(ObjectiveUnit unit, ImmutableIntArray costByHost) {
                     "--minimize cost requires --hosts with a column cost, and a host that accepts VMs.");
         }
         checkHosts(openHosts, host -> host.cost() == null, "have no cost. Fill in their cells.");
+        checkHosts(openHosts, host -> getCost(host).signum() < 0, "have a negative cost.");
+        // A power meter reports 0 for a host that is off.
         checkHosts(
                 openHosts,
-                host -> getCost(host).signum() <= 0,
-                "have a cost of 0 or less. Give each a positive one, which may be small.");
+                host -> hasZeroCost(host) && !host.keepOn(),
+                "are off and have a cost of 0. State what each costs while it is on, or give it keep_on to power it on.");
+        int zeroCostHostCount = (int) openHosts.stream().filter(HostCosts::hasZeroCost).count();
+        if (zeroCostHostCount == openHosts.size()) {
+            throw new BadInputException("--minimize cost has nothing to minimize, because every host that accepts VMs"
+                    + " has a cost of 0. Minimize the hosts instead.");
+        }
         int scale = openHosts.stream().mapToInt(host -> getCost(host).scale()).reduce(0, Math::max);
         List<BigInteger> scaledCosts = openHosts.stream()
                 .map(host -> getCost(host).setScale(scale).unscaledValue())
@@ -54,11 +61,22 @@ record HostCosts(ObjectiveUnit unit, ImmutableIntArray costByHost) {
         }
         BigDecimal divisor = new BigDecimal(scaledCosts.stream().reduce(BigInteger.ZERO, BigInteger::gcd), scale);
         return new HostCosts(
-                new ObjectiveUnit(Objective.COST, divisor),
+                new ObjectiveUnit(Objective.COST, divisor, zeroCostHostCount),
                 ImmutableIntArray.copyOf(hosts.stream()
-                        .mapToInt(host -> host.acceptsVms()
+                        .mapToInt(host -> host.acceptsVms() && !hasZeroCost(host)
                                 ? getCost(host).divideToIntegralValue(divisor).intValueExact()
                                 : 1)));
+    }
+
+    /** Returns {@code host} with keep_on if it is on and costs nothing, since powering it off lowers no cost. */
+    static Host keepZeroCostHostOn(Objective objective, Host host) {
+        return objective == Objective.COST && host.state() == Host.State.ON && hasZeroCost(host)
+                ? host.withKeepOn(true)
+                : host;
+    }
+
+    private static boolean hasZeroCost(Host host) {
+        return host.cost() != null && host.cost().signum() == 0;
     }
 
     private static BigDecimal getCost(Host host) {

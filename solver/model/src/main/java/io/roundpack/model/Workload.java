@@ -108,7 +108,7 @@ public final class Workload {
                 : HostSizes.computeSizes(givenResources, givenHosts, unplannedVms);
         resources = sizes.getAddedResources();
         UnaryOperator<Host> normalizer =
-                host -> hasOneSize ? host : host.withCapacities(sizes.listCapacities(findHostIndex(host.name())));
+                host -> hasOneSize ? host : HostCosts.keepZeroCostHostOn(source.getObjective(), host).withCapacities(sizes.listCapacities(findHostIndex(host.name())));
         hosts = givenHosts.stream().map(normalizer).toList();
         inventory = givenInventory.stream().map(normalizer).toList();
         itemByVm = ItemMerger.assignItems(vms);

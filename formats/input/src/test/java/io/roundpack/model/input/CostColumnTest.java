@@ -46,6 +46,7 @@ class CostColumnTest {
             name;cpu;cost/h1;8;1.200,5/h2;8;7                              | 3.5  | [343, 2]
             name,cpu,cost/h1,8,300.0/h2,8,300                              | 300  | []
             name,cpu,cost,state/h1,8,2,on/h2,8,3,off/h3,8,,maintenance     | 1    | [2, 3]
+            name,cpu,cost/h1,8,300/h2,8,450/h3,8,0                         | 150 1 | [2, 3, 1]
             """)
     void costsBecomeMultiplesOfTheirGreatestCommonDivisor(String hosts, String expectedUnit, String expectedCosts)
             throws IOException {
@@ -62,7 +63,8 @@ class CostColumnTest {
     @CsvSource(delimiter = '|', textBlock = """
             name,cpu/h1,8                         | requires --hosts with a column cost
             name,cpu,cost/h1,8,3/h2,8,            | "h2" have no cost
-            name,cpu,cost/h1,8,3/h2,8,0           | "h2" have a cost of 0
+            name,cpu,cost,state/h1,8,3,on/h2,8,0,off | "h2" are off and have a cost of 0
+            name,cpu,cost/h1,8,0/h2,8,0           | nothing to minimize
             name,cpu,cost/h1,8,-3                 | must not be negative
             name,cpu,cost/h1,8,$3                 | is not a valid number
             name;cpu;cost/h1;8;1.200              | is ambiguous

@@ -103,9 +103,13 @@ final class HostSupplyAudit {
         ObjectiveUnit unit = workload.getObjectiveUnit();
         checkCondition(
                 unit.objective() == workload.getSource().getObjective(), "the objective differs from --minimize");
+        int zeroCostHostCount = 0;
         for (int host : openHosts) {
             BigDecimal cost = unit.isCost() ? workload.getHosts().get(host).cost() : BigDecimal.ONE;
-            BigDecimal typeCost = unit.toQuantity(supply.getCost(workload.getTypeOfHost(host)));
+            // Any placement may keep such a host on at no cost, so it adds 1 to every objective.
+            int offset = cost != null && cost.signum() == 0 && workload.getHosts().get(host).keepOn() ? 1 : 0;
+            zeroCostHostCount += offset;
+            BigDecimal typeCost = unit.scaleAmount(supply.getCost(workload.getTypeOfHost(host)) - offset);
             checkCondition(
                     cost != null && cost.compareTo(typeCost) == 0,
                     "host %s costs %s, but its type %s",
@@ -113,6 +117,7 @@ final class HostSupplyAudit {
                     cost,
                     typeCost);
         }
+        checkValue("the count of hosts with a cost of 0", unit.zeroCostHostCount(), zeroCostHostCount);
     }
 
     private void checkCapacities() {

@@ -41,7 +41,7 @@ record JsonRecord(String location, Map<String, Object> fields) {
         }
         if (fields.get(name) instanceof Number number) {
             BigDecimal cost = new BigDecimal(number.toString());
-            int objective = cost.divideToIntegralValue(unit.value()).intValue();
+            int objective = cost.divideToIntegralValue(unit.value()).intValue() + unit.zeroCostHostCount();
             if (objective >= 0 && unit.toQuantity(objective).compareTo(cost) == 0) {
                 return objective;
             }

@@ -81,6 +81,33 @@ class CostRunTest extends CommandTestBase {
         checkOutput();
     }
 
+    @Test
+    void hostsWithACostOfZeroStayOnAndAddNothing() throws IOException {
+        harness.runCommand(
+                "solve",
+                writeFile("vms.csv", "name,cpu,current_host\na,8,large\nb,8,large\n"),
+                "--hosts=" + writeFile("hosts.csv", """
+                        name,cpu,cost
+                        large,20,9.5
+                        small,10,2.5
+                        paid1,10,0
+                        paid2,4,0
+                        """),
+                "--minimize=cost",
+                "--workers=1",
+                "--output",
+                output);
+
+        JsonNode result = output.readResult();
+        assertThat(result.get("cost").decimalValue()).isEqualByComparingTo("2.5");
+        assertThat(result.get("cost_lower_bound").decimalValue()).isEqualByComparingTo("2.5");
+        assertThat(Files.readAllLines(output.directory().resolve("hosts.csv")))
+                .contains("small,keep", "paid1,keep", "paid2,keep", "large,power_off");
+        assertThat(Files.readString(output.directory().resolve("next-hosts.csv")))
+                .doesNotContain("keep_on");
+        checkOutput();
+    }
+
     private List<Object> writeNight() throws IOException {
         Random random = new Random(1);
         List<String> hosts = new ArrayList<>(List.of("name,a,b,c,d,cost"));
