@@ -68,7 +68,8 @@ def compute_exact_loads(resources, vms):
 
 def check_fields(result, expected_fields):
     for field, expected in expected_fields.items():
-        check_condition(result[field] == expected, f"result.json: {field} is {result[field]}, expected {expected}")
+        actual = result.get(field)
+        check_condition(actual == expected, f"result.json: {field} is {actual}, expected {expected}")
 
 
 def list_host_states(instance):
@@ -935,9 +936,9 @@ def check_cost(directory, instance, result, costs: HostCosts) -> int:
     return (cost - result["cost_lower_bound"]) * costs.scale
 
 
-def check_result(result, host_count, gap, is_complete=True):
+def check_result(result, host_count, gap, is_complete=True, has_one_unit=True):
     status = "optimal" if is_complete and not gap else "feasible"
-    check_fields(result, {"hosts": host_count, "gap": gap, "status": status})
+    check_fields(result, {"hosts": host_count, "gap": gap if has_one_unit else None, "status": status})
     bound = result["lower_bound"]
     check_condition(bound <= host_count, f"result.json: lower_bound ({bound}) exceeds hosts ({host_count})")
 
@@ -1054,7 +1055,8 @@ def check_fleet(directory):
     for name in ("cost", "cost_lower_bound"):
         total = sum(each[name] for each in results) if all(name in each for each in results) else None
         check_condition(result.get(name) == total, f"result.json: {name} is not the clusters' sum")
-    check_result(result, host_count, sum(each["gap"] for each in results), is_complete=not refused_names)
+    has_one_unit = len({"cost" in each for each in results}) == 1
+    check_result(result, host_count, sum(each["gap"] for each in results), not refused_names, has_one_unit)
     check_caveat(result, any("bound_caveat" in read_json(path / "result.json") for path in clusters.values()))
     for name in refused_names:
         print(f"Cluster {name!r} was refused, and has no plan.")

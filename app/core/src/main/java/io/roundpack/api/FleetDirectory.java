@@ -7,6 +7,7 @@ import io.roundpack.engine.StopReason;
 import io.roundpack.formats.output.FleetFiles;
 import io.roundpack.formats.output.FleetIndex;
 import io.roundpack.model.BadInputException;
+import io.roundpack.model.ObjectiveUnit;
 import io.roundpack.output.DeliveredResult;
 import io.roundpack.output.DirectoryLock;
 import io.roundpack.output.Json;
@@ -30,6 +31,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The locked output directory of a fleet. The fleet exists once its index does, and no run is searched or submitted
@@ -121,6 +123,19 @@ final class FleetDirectory implements Closeable {
             // Opening the run reports the damage.
             return false;
         }
+    }
+
+    /** Returns the unit of each readable run. The files are read when the stream is consumed. */
+    Stream<ObjectiveUnit> readObjectiveUnits() {
+        return listRunDirectories().stream().flatMap(runDirectory -> {
+            try {
+                return Stream.of(ObjectiveUnit.parseCostUnit(
+                        OutputDirectory.readRunFile(runDirectory).getDefinition().getCostUnit()));
+            } catch (IOException | BadInputException e) {
+                // Opening the run reports the damage.
+                return Stream.empty();
+            }
+        });
     }
 
     boolean hasTotals() {

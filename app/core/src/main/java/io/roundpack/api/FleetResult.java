@@ -1,5 +1,7 @@
 package io.roundpack.api;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.math.IntMath;
 import io.roundpack.migration.MoveSummary;
 import io.roundpack.model.Outcome;
@@ -59,7 +61,7 @@ public record FleetResult(List<RunResult> clusterResults, SiteLimits limits) {
     private SiteLimits.Totals sumTotals() {
         return new SiteLimits.Totals(
                 getHostCount(),
-                getGap(),
+                hasTotalGap() ? getGap() : 0,
                 clusterResults.stream()
                         .mapToInt(RunResult::getAnySizeLowerBound)
                         .sum(),
@@ -95,8 +97,18 @@ public record FleetResult(List<RunResult> clusterResults, SiteLimits limits) {
                         .sum());
     }
 
-    /** Returns the sum of the clusters' gaps. */
+    /** Returns whether the clusters' gaps have one unit. They do unless only some clusters minimize their cost. */
+    public boolean hasTotalGap() {
+        return RunResult.haveOneObjective(clusterResults);
+    }
+
+    /**
+     * Returns the sum of the clusters' gaps.
+     *
+     * @throws IllegalStateException unless {@link #hasTotalGap}
+     */
     public int getGap() {
+        checkState(hasTotalGap(), "Only some clusters minimize their cost, so their gaps have no sum.");
         return clusterResults.stream().mapToInt(RunResult::getGap).reduce(0, IntMath::saturatedAdd);
     }
 

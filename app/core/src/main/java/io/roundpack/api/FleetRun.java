@@ -88,6 +88,7 @@ public final class FleetRun implements Closeable {
         long startNanos = System.nanoTime() - options.elapsedTime.toNanos();
         int clusterCount = workloads.get(0).getSource().clusterCount();
         checkArgument(clusterCount > 1, "The input's cluster count (%s) must be at least 2. Use Run.", clusterCount);
+        checkMaxGap(options, workloads.stream().map(Workload::getObjectiveUnit));
         SiteLimits limits = new SiteLimits(options.maxHosts, options.moveLimits.maxMoves());
         FleetRun fleet =
                 new FleetRun(FleetDirectory.createFleet(outputDirectory, FleetIndex.fromWorkloads(workloads, limits)));
@@ -120,6 +121,7 @@ public final class FleetRun implements Closeable {
         FleetRun fleet = new FleetRun(FleetDirectory.openFleet(outputDirectory));
         Map<Integer, RunFile> previousRunFiles = new ConcurrentHashMap<>();
         try {
+            checkMaxGap(options, fleet.directory.readObjectiveUnits());
             SolveOptions resumeOptions = options.copyOptions();
             resumeOptions.keepsReachedLimits = !fleet.directory.hasStopped();
             fleet.setUpRuns(resumeOptions, startNanos, (cluster, runDirectory, runOptions) -> {
@@ -151,6 +153,16 @@ public final class FleetRun implements Closeable {
             throw e;
         }
         return fleet;
+    }
+
+    /** Refuses a limit on the total gap if that would add hosts to units of cost. A limit of 0 has no unit. */
+    private static void checkMaxGap(SolveOptions options, Stream<ObjectiveUnit> units) {
+        int maxGap = options.maxGap.orElse(0);
+        if (maxGap > 0 && units.map(ObjectiveUnit::objective).distinct().count() > 1) {
+            throw new BadInputException("max-gap (" + maxGap + ") applies to the total gap, but some clusters minimize"
+                    + " their hosts and others their cost, so there is none. Pass 0, or solve each kind in its own run"
+                    + " with --include cluster=NAME.");
+        }
     }
 
     /** The index lists the run, so its absence is damage, not a wrong argument. */
@@ -189,6 +201,7 @@ public final class FleetRun implements Closeable {
     public static FleetResult fetch(Path outputDirectory, SolveOptions options) throws IOException {
         try (FleetDirectory directory = FleetDirectory.openFleet(outputDirectory);
                 Closer closer = Closer.create()) {
+            checkMaxGap(options, directory.readObjectiveUnits());
             List<Path> runPaths = directory.listRunDirectories();
             FleetDelivery delivery = new FleetDelivery(directory);
             Consumer<OutputDirectory> owner = runDirectory -> {

@@ -120,6 +120,11 @@ public record RunResult(
         return convertToCost(bound.hostCount());
     }
 
+    /** Returns whether all or none of {@code results} minimize the cost. */
+    public static boolean haveOneObjective(List<RunResult> results) {
+        return results.stream().map(result -> result.getCost().isPresent()).distinct().count() <= 1;
+    }
+
     /** Returns the sum of a cost over {@code results}, if all have it. */
     public static Optional<BigDecimal> sumCosts(
             List<RunResult> results, Function<RunResult, Optional<BigDecimal>> getter) {

@@ -23,6 +23,7 @@ public final class SiteReport {
             int hostCount,
             int lowerBound,
             int gap,
+            boolean hasTotalGap,
             @Nullable String cost,
             @Nullable String costBound,
             @Nullable String costExcess,
@@ -109,6 +110,7 @@ public final class SiteReport {
                 sumCounts(results, RunResult::getHostCount),
                 sumCounts(results, RunResult::getLowerBound),
                 sumCounts(results, RunResult::getGap),
+                RunResult.haveOneObjective(results),
                 RunResult.sumCosts(results, RunResult::getCost)
                         .map(BigDecimal::toPlainString)
                         .orElse(null),

@@ -55,7 +55,11 @@ record FleetPresenter(RunPresenter presenter, Path directory) {
                     "VMs", result -> result.plan().getWorkload().getVms().size()),
             Column.forCount("Hosts", RunResult::getHostCount),
             Column.forCount("Lower bound", RunResult::getLowerBound),
-            Column.forCount("Gap", RunResult::getGap));
+            new Column(
+                    "Gap",
+                    results -> RunResult.haveOneObjective(results)
+                            ? Long.toString(results.stream().mapToLong(RunResult::getGap).sum())
+                            : ""));
     private static final List<Column> CHANGE_COLUMNS = List.of(
             Column.forCount("Moves", result -> result.plan().listMigrations().size()),
             Column.forCount(
@@ -117,7 +121,14 @@ record FleetPresenter(RunPresenter presenter, Path directory) {
         }
         reportRefusals(fleet.listRefusedClusters());
         fleet.explainExceededLimit().ifPresent(Console::printError);
-        presenter.reportExcessGap(fleet.getGap(), fleet.getMaxGap(), directory);
+        if (fleet.hasTotalGap()) {
+            presenter.reportExcessGap(fleet.getGap(), fleet.getMaxGap(), directory);
+        } else {
+            results.stream()
+                    .filter(result -> result.getGap() > result.maxGap().orElse(Integer.MAX_VALUE))
+                    .forEach(result -> Console.printError("The gap of cluster " + quoteCluster(result.plan()) + " ("
+                            + result.getGap() + ") exceeds --max-gap (" + result.maxGap().orElseThrow() + ")."));
+        }
         return presenter.reportOutcome(fleet.getOutcome());
     }
 

@@ -98,6 +98,9 @@ final class FleetStatus {
         Stream.of("hosts", "lower_bound", "cost", "cost_lower_bound", "gap")
                 .filter(name -> runFields.stream().allMatch(run -> run.containsKey(name)))
                 .forEach(name -> fields.put(name, sumField(runFields, name)));
+        if (!fields.containsKey("cost") && runFields.stream().anyMatch(run -> run.containsKey("cost"))) {
+            fields.remove("gap");
+        }
         if (hasPlans) {
             fields.put(
                     "proof_check",

@@ -231,6 +231,10 @@ public final class FleetFiles {
                         ? "optimal"
                         : "feasible");
         SUMMED_FIELDS.forEach(name -> combineField(results, name, BigDecimal::add, total));
+        if (!total.containsKey("cost") && results.stream().anyMatch(result -> result.hasField("cost"))) {
+            // Hosts and units of cost have no sum.
+            total.remove("gap");
+        }
         MAXIMIZED_FIELDS.forEach(name -> combineField(results, name, BigDecimal::max, total));
         combineField(results, "tolerated_failures", BigDecimal::min, total);
         if (results.stream().anyMatch(result -> result.hasField("exempt_vms"))) {

@@ -82,6 +82,24 @@ class CostRunTest extends CommandTestBase {
     }
 
     @Test
+    void gapsOfHostsAndOfCostsHaveNoTotal() throws IOException {
+        Path schema = writeFile("schema.yaml", "clusters: {a: {minimize: cost}}");
+        harness.startCommand(writeFleet(), "--schema", schema, "--max-gap=5").expectExit(2);
+
+        harness.runCommand(writeFleet(), "--schema", schema, "--max-moves=0");
+
+        JsonNode result = output.readResult();
+        assertThat(result.get("status").asText()).isEqualTo("feasible");
+        assertThat(result.has("gap")).isFalse();
+        assertThat(result.at("/clusters/0/gap").intValue()).isEqualTo(475);
+        assertThat(result.at("/clusters/1/gap").intValue()).isEqualTo(1);
+        assertThat(Files.readString(output.directory().resolve("report.html"))).contains("not proven optimal");
+        checkOutput();
+        harness.startCommand("resume", output, "--max-gap=476").expectExit(2);
+        harness.startCommand("resume", output, "--max-gap=0").expectExit(1);
+    }
+
+    @Test
     void hostsWithACostOfZeroStayOnAndAddNothing() throws IOException {
         harness.runCommand(
                 "solve",
