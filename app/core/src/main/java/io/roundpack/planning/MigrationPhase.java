@@ -1,8 +1,11 @@
 package io.roundpack.planning;
 
 import io.roundpack.engine.RoundReport;
+import io.roundpack.migration.MoveSummary;
+import io.roundpack.migration.MoveSummary.TradeOff;
 import io.roundpack.records.ledger.RefinementRecord;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** How much of the search for few moves has run. The value of migration_phase in result.json. */
 public enum MigrationPhase {
@@ -23,6 +26,17 @@ public enum MigrationPhase {
      */
     public boolean needsSearch(int moveGap, int vmCount) {
         return moveGap >= MIN_UNSEARCHED_GAP && (this == NOT_RUN || (this == INCOMPLETE && moveGap > vmCount / 2));
+    }
+
+    /**
+     * Returns the rows to deliver instead of the plan of {@code moves}, best first. There are none unless that plan {@link #needsSearch}.
+     */
+    public List<TradeOff> listSearchedRows(MoveSummary moves, int vmCount) {
+        Predicate<TradeOff> isSearched = row -> !needsSearch(row.moveCount() - row.lowerBound(), vmCount);
+        return moves.limits().maxMoves().isPresent()
+                        || moves.tradeOffs().stream().filter(TradeOff::delivered).anyMatch(isSearched)
+                ? List.of()
+                : moves.tradeOffs().stream().filter(isSearched).toList();
     }
 
     /** Returns the state after the last of {@code rounds}, which start with round 0. */

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import io.roundpack.engine.RoundReport;
+import io.roundpack.migration.MoveLimits;
+import io.roundpack.migration.MoveSummary;
+import io.roundpack.migration.MoveSummary.TradeOff;
 import io.roundpack.records.ledger.Manifest;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,5 +57,28 @@ class MigrationPhaseStateTest {
     })
     void aPhaseNeedsASearchIfItsPlanMayBeFarFromTheBest(MigrationPhase phase, int moveGap, boolean expected) {
         assertThat(phase.needsSearch(moveGap, 100)).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            INCOMPLETE | 93 | [686, 701]
+            INCOMPLETE | 68 | []
+            COMPLETE   | 93 | []
+            NOT_RUN    | 93 | []
+            """)
+    void onlyAPlanThatNeedsASearchHasReplacements(MigrationPhase phase, int moveCount, String expectedObjectives) {
+        MoveSummary moves = new MoveSummary(
+                MoveLimits.DEFAULT,
+                18,
+                0,
+                0,
+                List.of(
+                        new TradeOff(671, moveCount, 18, 0, true),
+                        new TradeOff(675, 70, 18, 0, false),
+                        new TradeOff(686, 38, 17, 0, false),
+                        new TradeOff(701, 31, 16, 0, false)));
+
+        assertThat(phase.listSearchedRows(moves, 100).stream().map(TradeOff::objective).toList())
+                .hasToString(expectedObjectives);
     }
 }
