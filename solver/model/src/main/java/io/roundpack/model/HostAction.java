@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -63,14 +64,25 @@ public record HostAction(String hostName, Kind kind) {
                 && usedHosts.stream().anyMatch(name -> workload.findHostIndex(name) == Workload.NO_HOST);
     }
 
-    /** Returns the sum of each host's shares of an added host's capacities; none if hosts are identical. A large spare absorbs more. */
-    private static Map<String, Double> computeSizes(Workload workload) {
+    /**
+     * Returns the sum of each host's shares of an added host's capacities; none if hosts are identical. A large spare absorbs more.
+     * With costs, only the capacities count that it needs to replace any one of {@code usedHosts}.
+     */
+    private static Map<String, Double> computeSizes(Workload workload, List<String> usedHosts) {
         Instance instance = workload.getInstance();
+        long[] maxCapacities = new long[instance.getDimensionCount()];
+        (instance.getHostSupply().hasCosts()
+                        ? usedHosts.stream().mapToInt(name -> workload.getTypeOfHost(workload.findHostIndex(name)))
+                        : IntStream.of(HostSupply.UNLIMITED_TYPE))
+                .distinct()
+                .mapToObj(instance::copyCapacities)
+                .forEach(capacities -> Arrays.setAll(
+                        maxCapacities, dimension -> Math.max(maxCapacities[dimension], capacities[dimension])));
         Map<String, Double> sizeByName = new HashMap<>();
         for (int type = 1; type < instance.getHostSupply().getTypeCount(); type++) {
             long[] capacities = instance.copyCapacities(type);
             double size = IntStream.range(0, capacities.length)
-                    .mapToDouble(dimension -> (double) capacities[dimension] / instance.getCapacity(dimension))
+                    .mapToDouble(dimension -> (double) Math.min(capacities[dimension], maxCapacities[dimension]) / instance.getCapacity(dimension))
                     .sum();
             workload.getHostsOfType(type)
                     .forEach(
@@ -79,17 +91,19 @@ public record HostAction(String hostName, Kind kind) {
         return sizeByName;
     }
 
+    private static int getCost(Workload workload, Host host) {
+        HostSupply supply = workload.getInstance().getHostSupply();
+        return supply.hasCosts() && host.acceptsVms() ? supply.getCost(workload.getTypeOfHost(workload.findHostIndex(host.name()))) : 0;
+    }
+
     /** Moves the {@code keptCount} hosts that the objective counts to the front: those that must be on, and then the cheapest. */
     private static List<Host> preferCheapHosts(Workload workload, List<Host> emptyHosts, int keptCount) {
-        HostSupply supply = workload.getInstance().getHostSupply();
-        if (!supply.hasCosts()) {
+        if (!workload.getInstance().getHostSupply().hasCosts()) {
             return emptyHosts;
         }
         Stream<Host> keptHosts = emptyHosts.stream()
                 .filter(Host::acceptsVms)
-                .sorted(Comparator.comparingInt(host -> host.mustBeOn()
-                        ? 0
-                        : supply.getCost(workload.getTypeOfHost(workload.findHostIndex(host.name())))))
+                .sorted(Comparator.comparingInt(host -> host.mustBeOn() ? 0 : getCost(workload, host)))
                 .limit(keptCount);
         return Stream.concat(keptHosts, emptyHosts.stream()).distinct().toList();
     }
@@ -107,13 +121,14 @@ public record HostAction(String hostName, Kind kind) {
         Set<String> usedNames = Set.copyOf(usedHosts);
         Set<String> temporaryNames = new LinkedHashSet<>(targetHosts);
         temporaryNames.removeAll(usedNames);
-        Map<String, Double> sizeByName = computeSizes(workload);
+        Map<String, Double> sizeByName = computeSizes(workload, usedHosts);
         List<Host> emptyHosts = workload.getHosts().stream()
                 .filter(host -> !usedNames.contains(host.name()))
                 .sorted(Comparator.comparing((Host host) -> !host.mustBeOn())
                         .thenComparing(Host::state)
                         .thenComparing(host -> host.state() == Host.State.OFF && !temporaryNames.contains(host.name()))
-                        .thenComparingDouble(host -> -sizeByName.getOrDefault(host.name(), 0.0)))
+                        .thenComparingDouble(host -> -sizeByName.getOrDefault(host.name(), 0.0))
+                        .thenComparingInt(host -> getCost(workload, host)))
                 .toList();
         int keptCount = countHosts(workload, usedHosts) - usedHosts.size();
         emptyHosts = preferCheapHosts(workload, emptyHosts, keptCount);

@@ -31,7 +31,8 @@ record HostCosts(ObjectiveUnit unit, ImmutableIntArray costByHost) {
         List<Host> openHosts = hosts.stream().filter(Host::acceptsVms).toList();
         if (openHosts.stream().allMatch(host -> host.cost() == null)) {
             throw new BadInputException(
-                    "--minimize cost requires --hosts with a column cost, and a host that accepts VMs.");
+                    "--minimize cost requires --hosts with a column cost, and a host that accepts VMs."
+                    + " If the column has another header, pass --hosts-column cost=HEADER.");
         }
         checkHosts(openHosts, host -> host.cost() == null, "have no cost. Fill in their cells.");
         checkHosts(openHosts, host -> getCost(host).signum() < 0, "have a negative cost.");

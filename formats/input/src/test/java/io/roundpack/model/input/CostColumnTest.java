@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roundpack.model.BadInputException;
+import io.roundpack.model.HostAction;
 import io.roundpack.model.HostType;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.Objective;
@@ -88,6 +89,16 @@ class CostColumnTest {
         Workload workload = readWithCosts("name,cpu,cost,keep_on/h1,8,3,/h2,8,3,true/h3,8,5,");
 
         assertThat(new Plan(workload, List.of("h1")).getObjective()).isEqualTo(6);
+    }
+
+    @Test
+    void spareIsTheCheapestHostThatCanReplaceAUsedOne() throws IOException {
+        Workload workload = readWorkload(
+                VMS,
+                "name,cpu,cost/h1,8,3/huge,32,900/tiny,2,1/equal,8,4",
+                InputOptions.NONE.withObjective(Objective.COST).withSpareHosts(1));
+
+        assertThat(new Plan(workload, List.of("h1")).listHosts(HostAction.Kind.SPARE)).containsExactly("equal");
     }
 
     @Test
