@@ -129,8 +129,9 @@ final class FleetDirectory implements Closeable {
     Stream<ObjectiveUnit> readObjectiveUnits() {
         return listRunDirectories().stream().flatMap(runDirectory -> {
             try {
-                return Stream.of(ObjectiveUnit.parseCostUnit(
-                        OutputDirectory.readRunFile(runDirectory).getDefinition().getCostUnit()));
+                return Stream.of(ObjectiveUnit.parseCostUnit(OutputDirectory.readRunFile(runDirectory)
+                        .getDefinition()
+                        .getCostUnit()));
             } catch (IOException | BadInputException e) {
                 // Opening the run reports the damage.
                 return Stream.empty();

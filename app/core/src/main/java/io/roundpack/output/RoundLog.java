@@ -181,10 +181,7 @@ public final class RoundLog {
     }
 
     static void putEstimates(Estimates estimates, ObjectiveUnit unit, Map<String, Object> fields) {
-        estimates
-                .relaxationValue()
-                .ifPresent(
-                        value -> fields.put("lp_estimate", unit.toEstimate(value)));
+        estimates.relaxationValue().ifPresent(value -> fields.put("lp_estimate", unit.toEstimate(value)));
     }
 
     private static Map<String, Object> describeTaskKinds(List<TaskKindRecord> taskKinds) {

@@ -122,7 +122,11 @@ public record RunResult(
 
     /** Returns whether all or none of {@code results} minimize the cost. */
     public static boolean haveOneObjective(List<RunResult> results) {
-        return results.stream().map(result -> result.getCost().isPresent()).distinct().count() <= 1;
+        return results.stream()
+                        .map(result -> result.getCost().isPresent())
+                        .distinct()
+                        .count()
+                <= 1;
     }
 
     /** Returns the sum of a cost over {@code results}, if all have it. */

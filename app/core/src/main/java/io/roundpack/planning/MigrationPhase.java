@@ -34,7 +34,9 @@ public enum MigrationPhase {
     public List<TradeOff> listSearchedRows(MoveSummary moves, int vmCount) {
         Predicate<TradeOff> isSearched = row -> !needsSearch(row.moveCount() - row.lowerBound(), vmCount);
         return moves.limits().maxMoves().isPresent()
-                        || moves.tradeOffs().stream().filter(TradeOff::delivered).anyMatch(isSearched)
+                        || moves.tradeOffs().stream()
+                                .filter(TradeOff::delivered)
+                                .anyMatch(isSearched)
                 ? List.of()
                 : moves.tradeOffs().stream().filter(isSearched).toList();
     }

@@ -24,9 +24,6 @@ public final class GapDiagnosis {
                 ? "It does not show whether the placement or the lower bound can improve."
                 : "It suggests that the lower bound can rise to " + unit.formatQuantity(estimatedBound) + ".";
         return Optional.of(String.format(
-                Locale.ROOT,
-                "The LP estimate, which is no bound, is %.2f. %s",
-                unit.toEstimate(lpValue),
-                diagnosis));
+                Locale.ROOT, "The LP estimate, which is no bound, is %.2f. %s", unit.toEstimate(lpValue), diagnosis));
     }
 }

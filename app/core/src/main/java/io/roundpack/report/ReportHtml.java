@@ -77,7 +77,8 @@ public final class ReportHtml {
                                 unit.formatQuantity(plan.getObjective()),
                                 unit.formatQuantity(lowerBound),
                                 unit.formatQuantity(report.rootBound().hostCount()),
-                                unit.scaleAmount(plan.getObjective() - lowerBound).toPlainString(),
+                                unit.scaleAmount(plan.getObjective() - lowerBound)
+                                        .toPlainString(),
                                 plan.getWorkload().getInstance().getHostSupply().hasCosts())
                         : null,
                 unit.isCost() ? "Cost" : "Hosts",

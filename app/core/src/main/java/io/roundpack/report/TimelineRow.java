@@ -43,8 +43,7 @@ record TimelineRow(
                             .map(kind -> kind.getKind() + " " + TaskKindRow.formatSlotCount(kind.getSlotCount()))
                             .collect(Collectors.joining(", ")),
                     round.estimates().relaxationValue().stream()
-                            .mapToObj(value -> String.format(
-                                    Locale.ROOT, "%.2f", unit.toEstimate(value)))
+                            .mapToObj(value -> String.format(Locale.ROOT, "%.2f", unit.toEstimate(value)))
                             .collect(Collectors.joining())));
             startTime = round.endTime();
         }

@@ -78,7 +78,9 @@ class MigrationPhaseStateTest {
                         new TradeOff(686, 38, 17, 0, false),
                         new TradeOff(701, 31, 16, 0, false)));
 
-        assertThat(phase.listSearchedRows(moves, 100).stream().map(TradeOff::objective).toList())
+        assertThat(phase.listSearchedRows(moves, 100).stream()
+                        .map(TradeOff::objective)
+                        .toList())
                 .hasToString(expectedObjectives);
     }
 }

@@ -129,7 +129,9 @@ public record DeliveredPlan(Plan plan, Optional<MoveSummary> moves) {
         ProblemRecord problem = completeRecord(workload, stored);
         MigrationRecord record = PackingRecords.parseMessage(MigrationRecord.parser(), problem.getMigration());
         PlanSet plans = new PlanSet(PackingRecords.parseMessage(MigrationState.parser(), content), record);
-        PlanRecord selected = hostCount.isPresent() && (record.getGoal().getSharesLimits() || workload.getInstance().getHostSupply().hasCosts())
+        PlanRecord selected = hostCount.isPresent()
+                        && (record.getGoal().getSharesLimits()
+                                || workload.getInstance().getHostSupply().hasCosts())
                 ? plans.findPlan(hostCount.getAsInt()).orElseGet(plans::selectPlan)
                 : plans.selectPlan();
         return new DeliveredPlan(

@@ -82,7 +82,8 @@ public record HostAction(String hostName, Kind kind) {
         for (int type = 1; type < instance.getHostSupply().getTypeCount(); type++) {
             long[] capacities = instance.copyCapacities(type);
             double size = IntStream.range(0, capacities.length)
-                    .mapToDouble(dimension -> (double) Math.min(capacities[dimension], maxCapacities[dimension]) / instance.getCapacity(dimension))
+                    .mapToDouble(dimension -> (double) Math.min(capacities[dimension], maxCapacities[dimension])
+                            / instance.getCapacity(dimension))
                     .sum();
             workload.getHostsOfType(type)
                     .forEach(
@@ -93,7 +94,9 @@ public record HostAction(String hostName, Kind kind) {
 
     private static int getCost(Workload workload, Host host) {
         HostSupply supply = workload.getInstance().getHostSupply();
-        return supply.hasCosts() && host.acceptsVms() ? supply.getCost(workload.getTypeOfHost(workload.findHostIndex(host.name()))) : 0;
+        return supply.hasCosts() && host.acceptsVms()
+                ? supply.getCost(workload.getTypeOfHost(workload.findHostIndex(host.name())))
+                : 0;
     }
 
     /** Moves the {@code keptCount} hosts that the objective counts to the front: those that must be on, and then the cheapest. */

@@ -32,7 +32,7 @@ record HostCosts(ObjectiveUnit unit, ImmutableIntArray costByHost) {
         if (openHosts.stream().allMatch(host -> host.cost() == null)) {
             throw new BadInputException(
                     "--minimize cost requires --hosts with a column cost, and a host that accepts VMs."
-                    + " If the column has another header, pass --hosts-column cost=HEADER.");
+                            + " If the column has another header, pass --hosts-column cost=HEADER.");
         }
         checkHosts(openHosts, host -> host.cost() == null, "have no cost. Fill in their cells.");
         checkHosts(openHosts, host -> getCost(host).signum() < 0, "have a negative cost.");
@@ -41,7 +41,8 @@ record HostCosts(ObjectiveUnit unit, ImmutableIntArray costByHost) {
                 openHosts,
                 host -> hasZeroCost(host) && !host.keepOn(),
                 "are off and have a cost of 0. State what each costs while it is on, or give it keep_on to power it on.");
-        int zeroCostHostCount = (int) openHosts.stream().filter(HostCosts::hasZeroCost).count();
+        int zeroCostHostCount =
+                (int) openHosts.stream().filter(HostCosts::hasZeroCost).count();
         if (zeroCostHostCount == openHosts.size()) {
             throw new BadInputException("--minimize cost has nothing to minimize, because every host that accepts VMs"
                     + " has a cost of 0. Minimize the hosts instead.");

@@ -18,7 +18,8 @@ public record ObjectiveUnit(Objective objective, BigDecimal value, int zeroCostH
             return HOSTS;
         }
         String[] parts = text.split(" ", 2);
-        return new ObjectiveUnit(Objective.COST, new BigDecimal(parts[0]), parts.length > 1 ? Integer.parseInt(parts[1]) : 0);
+        return new ObjectiveUnit(
+                Objective.COST, new BigDecimal(parts[0]), parts.length > 1 ? Integer.parseInt(parts[1]) : 0);
     }
 
     /** Returns {@link #value} and any {@link #zeroCostHostCount} after a space for a cost, and otherwise an empty text. */

@@ -107,8 +107,10 @@ public final class Workload {
                 ? HostSizes.computePlannedSizes(givenResources, givenHosts)
                 : HostSizes.computeSizes(givenResources, givenHosts, unplannedVms);
         resources = sizes.getAddedResources();
-        UnaryOperator<Host> normalizer =
-                host -> hasOneSize ? host : HostCosts.keepZeroCostHostOn(source.getObjective(), host).withCapacities(sizes.listCapacities(findHostIndex(host.name())));
+        UnaryOperator<Host> normalizer = host -> hasOneSize
+                ? host
+                : HostCosts.keepZeroCostHostOn(source.getObjective(), host)
+                        .withCapacities(sizes.listCapacities(findHostIndex(host.name())));
         hosts = givenHosts.stream().map(normalizer).toList();
         inventory = givenInventory.stream().map(normalizer).toList();
         itemByVm = ItemMerger.assignItems(vms);

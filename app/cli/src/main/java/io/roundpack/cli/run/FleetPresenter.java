@@ -58,7 +58,9 @@ record FleetPresenter(RunPresenter presenter, Path directory) {
             new Column(
                     "Gap",
                     results -> RunResult.haveOneObjective(results)
-                            ? Long.toString(results.stream().mapToLong(RunResult::getGap).sum())
+                            ? Long.toString(results.stream()
+                                    .mapToLong(RunResult::getGap)
+                                    .sum())
                             : ""));
     private static final List<Column> CHANGE_COLUMNS = List.of(
             Column.forCount("Moves", result -> result.plan().listMigrations().size()),
@@ -126,8 +128,9 @@ record FleetPresenter(RunPresenter presenter, Path directory) {
         } else {
             results.stream()
                     .filter(result -> result.getGap() > result.maxGap().orElse(Integer.MAX_VALUE))
-                    .forEach(result -> Console.printError("The gap of cluster " + quoteCluster(result.plan()) + " ("
-                            + result.getGap() + ") exceeds --max-gap (" + result.maxGap().orElseThrow() + ")."));
+                    .forEach(result -> Console.printError(
+                            "The gap of cluster " + quoteCluster(result.plan()) + " (" + result.getGap()
+                                    + ") exceeds --max-gap (" + result.maxGap().orElseThrow() + ")."));
         }
         return presenter.reportOutcome(fleet.getOutcome());
     }

@@ -12,10 +12,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The column cost of a hosts table. All its numbers get the same decimal places, so the gaps of clusters have one unit. */
 final class CostColumn {
+    /** A number with a currency or another unit before or after it. */
+    private static final Pattern UNIT = Pattern.compile("[\\p{L}\\p{Sc}]+\\h*[\\d.,]+|[\\d.,]+\\h*[\\p{L}\\p{Sc}/]+");
+
     private final Optional<BoundColumn> column;
     private final List<Cell> cells;
     private final @Nullable DecimalMark optionMark;
@@ -41,7 +45,12 @@ final class CostColumn {
                     scale = Math.max(scale, cost.get().stripTrailingZeros().scale());
                 }
             } catch (RowException e) {
-                table.errors().addError(e);
+                table.errors()
+                        .addError(
+                                UNIT.matcher(cell.text()).matches()
+                                        ? cell.createError(
+                                                "must be a plain number. State all costs in one unit, and remove it from the cells.")
+                                        : e);
             }
             costs.add(cost);
         }

@@ -110,6 +110,14 @@ final class HostsReader {
                 .findFirst()
                 .map(new LabelReader(reading, errors)::parseNames)
                 .orElse(Collections.nCopies(names.size(), Optional.empty()));
+        // The domains a;b and a would count as disjoint.
+        table.readColumns(HostFields.FAILURE_DOMAIN).stream()
+                .flatMap(List::stream)
+                .filter(cell -> cell.text().contains(";"))
+                .forEach(
+                        cell -> errors.addError(
+                                cell.createError(
+                                        "lists several domains, but a host is in one. State the largest one that may fail as a whole.")));
         List<HostVmCount> counts = HostVmCount.readCounts(rows, states, isEmpty);
         List<Integer> systemVmSizes = SystemVms.readSizes(rows, states, counts, vms);
         resources.readColumns(rows, states, isEmpty);

@@ -67,7 +67,9 @@ class CostColumnTest {
             name,cpu,cost,state/h1,8,3,on/h2,8,0,off | "h2" are off and have a cost of 0
             name,cpu,cost/h1,8,0/h2,8,0           | nothing to minimize
             name,cpu,cost/h1,8,-3                 | must not be negative
-            name,cpu,cost/h1,8,$3                 | is not a valid number
+            name,cpu,cost/h1,8,$3                 | must be a plain number
+            name,cpu,cost/h1,8,120 W              | must be a plain number
+            name,cpu,cost/h1,8,high               | is not a valid number
             name;cpu;cost/h1;8;1.200              | is ambiguous
             name,cpu,cost/h1,8,3/h2,8,0.123456789 | too many digits
             """)
@@ -98,7 +100,8 @@ class CostColumnTest {
                 "name,cpu,cost/h1,8,3/huge,32,900/tiny,2,1/equal,8,4",
                 InputOptions.NONE.withObjective(Objective.COST).withSpareHosts(1));
 
-        assertThat(new Plan(workload, List.of("h1")).listHosts(HostAction.Kind.SPARE)).containsExactly("equal");
+        assertThat(new Plan(workload, List.of("h1")).listHosts(HostAction.Kind.SPARE))
+                .containsExactly("equal");
     }
 
     @Test

@@ -107,7 +107,11 @@ final class HostSupplyAudit {
         for (int host : openHosts) {
             BigDecimal cost = unit.isCost() ? workload.getHosts().get(host).cost() : BigDecimal.ONE;
             // Any placement may keep such a host on at no cost, so it adds 1 to every objective.
-            int offset = cost != null && cost.signum() == 0 && workload.getHosts().get(host).keepOn() ? 1 : 0;
+            int offset = cost != null
+                            && cost.signum() == 0
+                            && workload.getHosts().get(host).keepOn()
+                    ? 1
+                    : 0;
             zeroCostHostCount += offset;
             BigDecimal typeCost = unit.scaleAmount(supply.getCost(workload.getTypeOfHost(host)) - offset);
             checkCondition(

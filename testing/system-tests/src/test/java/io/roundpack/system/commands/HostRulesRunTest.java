@@ -93,6 +93,25 @@ class HostRulesRunTest extends CommandTestBase {
     }
 
     @Test
+    @ExpectedFailure("but was: 9")
+    void hostStaysOnIfRestartsLeaveNoStorageForItsStoppedVm() throws IOException {
+        startSolve(
+                        "name,disk,current_host,state/db,60,h1,running/web,30,h2,running/old,50,h3,stopped",
+                        "name,disk/h1,100/h2,100/h3,100",
+                        "--tolerate-failures=1")
+                .expectExit(0);
+    }
+
+    @Test
+    void hostInSeveralFailureDomainsIsRefused() throws IOException {
+        RoundpackProcess solve = startSolve(
+                "name,cpu,current_host,spread_group/db1,2,h1,db/db2,2,h2,db",
+                "name,cpu,failure_domain/h1,8,rack1;rack2/h2,8,rack1");
+
+        assertThat(solve.expectExit(2).readStderr()).contains("lists several domains");
+    }
+
+    @Test
     @ExpectedFailure("the hosts of a valid current placement")
     void hostThatLongDecimalsFillExactlyKeepsItsVms() throws IOException {
         startSolve(
