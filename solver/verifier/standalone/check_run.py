@@ -925,13 +925,13 @@ def check_host_type_bound(instance, certificate, rows):
     )
 
 
-def check_cost(directory, instance, result, costs: HostCosts) -> int:
+def check_cost(directory, instance, result, costs: HostCosts, active_hosts: set) -> int:
     """Checks the cost of the hosts that hosts.csv keeps on, without the spares, and returns the gap."""
     on_hosts = [host for host, action in read_rows(directory / "hosts.csv") if action in ("keep", "power_on", "add")]
     cost = sum(map(costs.get_cost, on_hosts[:result["hosts"]])) - costs.offset
     check_condition(result["cost"] == cost, f"result.json: cost is not that of the hosts ({float(cost)})")
     check_condition(result["cost_lower_bound"] <= cost, "result.json: cost_lower_bound exceeds cost")
-    required_hosts = list_kept_hosts(instance) | {host for _, host in read_rows(directory / "placement.csv")}
+    required_hosts = list_kept_hosts(instance) | active_hosts
     check_condition(required_hosts <= set(on_hosts[:result["hosts"]]), "the cost omits a host that must be on")
     return (cost - result["cost_lower_bound"]) * costs.scale
 
@@ -986,9 +986,12 @@ def check_run(directory):
     rows, certificate = read_rows(directory / "placement.csv"), read_json(directory / "root-prices.json")
     check_placement(instance, rows)
     restart_loads = check_restarts(directory, instance, result, rows)
-    host_count = count_hosts(instance, {*dict(rows).values(), *restart_loads})
-    costs = HostCosts(instance)
-    gap = check_cost(directory, instance, result, costs) if costs.is_minimized else host_count - result["lower_bound"]
+    active_hosts = {*dict(rows).values(), *restart_loads}
+    host_count, costs = count_hosts(instance, active_hosts), HostCosts(instance)
+    gap = host_count - result["lower_bound"]
+    if costs.is_minimized:
+        gap = check_cost(directory, instance, result, costs, active_hosts)
+        print(f"Not checked: the bound of {result['lower_bound']} on the number of hosts. `roundpack verify` does.")
     check_result(result, host_count, gap)
     check_largest_size(instance)
     print(f"The placement of {len(rows)} VMs on {host_count} hosts is feasible.")

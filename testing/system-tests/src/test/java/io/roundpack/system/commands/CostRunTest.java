@@ -126,6 +126,24 @@ class CostRunTest extends CommandTestBase {
         checkOutput();
     }
 
+    @Test
+    void checkersRejectACostThatCountsASpareInsteadOfARestartHost() throws IOException {
+        harness.runCommand(
+                "solve",
+                writeFile("vms.csv", "name,cpu,current_host\na,8,h1\n"),
+                "--hosts=" + writeFile("hosts.csv", "name,cpu,cost,state\nh1,10,5,on\nh2,10,9,off\nh3,2,1,off\n"),
+                List.of("--minimize=cost", "--tolerate-failures=1", "--spare-hosts=1", "--workers=1"),
+                "--output",
+                output);
+        Files.writeString(output.directory().resolve("hosts.csv"), "host,action\nh1,keep\nh3,power_on\nh2,power_on\n");
+        Path resultFile = output.directory().resolve("result.json");
+        Files.writeString(resultFile, Files.readString(resultFile).replaceAll("(\"cost\\w*\" : )14", "$16"));
+
+        harness.startCommand("verify", output).expectExit(1);
+        assertThat(harness.startStandaloneChecker(output).expectExit(1).readStderr())
+                .contains("the cost omits a host");
+    }
+
     private List<Object> writeNight() throws IOException {
         Random random = new Random(1);
         List<String> hosts = new ArrayList<>(List.of("name,a,b,c,d,cost"));
