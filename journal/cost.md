@@ -77,3 +77,10 @@ Two measurements for the fewest hosts, with seed 31, 8 workers and four runs at 
 - A bound on moves from the relaxation, with a row for the cost.
 - A second cut from prices, at the counts where the first is weakest.
 - `--spare-hosts` does not constrain the search. The cheapest placement can use more hosts than the smallest one, and leave too few spares.
+
+## A cheapest plan that the migration phase does not reach
+
+`analytics-t3-rules-n1000` of `bench/generate --suite mixed --costs --seed 22` ended with exit status 5. The first guess was a weak bound on moves, which makes any plan look unsearched. It was wrong: the search came within
+0.05% to 0.13% of the bound late in the run, and no task repaired the current placement at that cost, so the plan moved 931 to 956 of 1,000 VMs. The table held a plan with 385 to 404 moves that cost 2.2% more.
+
+Such a run now delivers that row, with exit status 0 and a gap of 2.26% (4 workers, 100 s, a loaded machine). Rows between the two would lower that gap, and were not tried.

@@ -7,6 +7,7 @@ import io.roundpack.migration.MoveSummary;
 import io.roundpack.model.MemoryResource;
 import io.roundpack.model.ObjectiveUnit;
 import io.roundpack.model.Plan;
+import io.roundpack.model.Workload;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,7 +39,7 @@ public final class MoveText {
                         Integer.toString(row.moveCount()),
                         Integer.toString(row.lowerBound()),
                         Integer.toString(row.temporaryHostCount()),
-                        row.delivered() ? "this plan" : describeRow(row, plan.getObjective(), moves.limits())));
+                        row.delivered() ? "this plan" : describeRow(row, plan, moves.limits())));
             }
             lines.add("");
             lines.addAll(PlanSummary.alignColumns(rows));
@@ -46,16 +47,26 @@ public final class MoveText {
         return lines;
     }
 
+    /** Says how to get the plan of {@code row} instead of {@code plan}, or why it was passed over. */
+    public static String describeRow(MoveSummary.TradeOff row, Plan plan, MoveLimits limits) {
+        Workload workload = plan.getWorkload();
+        boolean mayNeedSearch = workload.getInstance().getHostSupply().hasCosts()
+                && MigrationPhase.INCOMPLETE.needsSearch(
+                        row.moveCount() - row.lowerBound(), workload.getVms().size());
+        return describeRow(row, plan.getObjective(), limits, mayNeedSearch);
+    }
+
     /**
-     * Says how to get the plan of {@code row} instead of the one with {@code deliveredObjective}. Without an option
-     * on moves, a plan with a lower objective is passed over only if it lacks a host or storage.
+     * Without an option on moves, a plan with a lower objective is passed over only if it lacks a host or storage, or if
+     * {@link MigrationPhase#listSearchedRows} replaces it, which requires {@code mayNeedSearch}.
      */
-    public static String describeRow(MoveSummary.TradeOff row, int deliveredObjective, MoveLimits limits) {
+    static String describeRow(
+            MoveSummary.TradeOff row, int deliveredObjective, MoveLimits limits, boolean mayNeedSearch) {
         boolean limitsMoves = limits.maxMoves().isPresent()
                 || limits.policy().fewestMoves()
                 || limits.policy().powerOffPrice().isPresent();
         return row.objective() < deliveredObjective && !limitsMoves
-                ? "lacks a host or storage"
+                ? (mayNeedSearch ? "needs more time, or " : "") + "lacks a host or storage"
                 : describeOption(row, limits.policy());
     }
 

@@ -75,8 +75,7 @@ record PlacementChanges(
                         .map(row -> new TradeOffRow(
                                 row,
                                 unit.formatQuantity(row.objective()),
-                                MoveText.describeRow(
-                                        row, plan.getObjective(), moves.get().limits())))
+                                MoveText.describeRow(row, plan, moves.get().limits())))
                         .toList(),
                 MoveText.describeMemory(List.of(plan)).orElse(""),
                 listMoveRows(plan),
