@@ -174,6 +174,10 @@ final class TaskSelector {
             // The round takes its time anyway.
             searchCount = Math.max(searchCount, round == 2 ? MIN_PAYING_TASK_COUNT : 0);
         }
+        if (round == 3 && !effort.usesShards() && movesMostVms(hostCount)) {
+            // No auction has reached this host count yet, and its estimate is then far too high.
+            searchCount = Math.max(searchCount, MIN_PAYING_TASK_COUNT);
+        }
         if (searchCount >= MIN_PAYING_TASK_COUNT) {
             if (!needsProof && effort.usesRelaxation() && forecast.cost() - forecast.bound() <= MAX_BRANCHING_GAP) {
                 tasks.add(createTask(Method.BRANCHING, hostCount));
@@ -208,6 +212,10 @@ final class TaskSelector {
         return PlanGoal.computeMoveCost(plans.findPlan(hostCount).orElseThrow());
     }
 
+    private boolean movesMostVms(int hostCount) {
+        return 2 * computeCost(hostCount) > fleet.getVms().size();
+    }
+
     private boolean hasLargeGap(int hostCount) {
         return Effort.isLargeGap(computeCost(hostCount), bounds.computeBound(hostCount));
     }
@@ -228,7 +236,7 @@ final class TaskSelector {
         if (plans.findPlan(hostCount).orElseThrow().getTemporaryHostCount() > 0) {
             tasks.addAll(Collections.nCopies(ACYCLIC_TASK_COUNT, createTask(Method.ACYCLIC, hostCount)));
         }
-        if (round > 2 || 2 * computeCost(hostCount) > fleet.getVms().size()) {
+        if (round > 2 || movesMostVms(hostCount)) {
             // Where no auction places every item, these are the only ways to fewer moves than the incumbent's.
             tasks.add(createTask(Method.PLAN_AUCTION, hostCount).toBuilder()
                     .setPartIndex(round)
