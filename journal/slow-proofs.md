@@ -59,6 +59,14 @@ All three now follow the work done so far, which bounds the waste by a constant 
 Of 582 nights of midnight seed 5201, twelve were open after 20 s of work. All but one had an LP within 0.16 of an integer, and about 100 s closed only two. So narrowing now starts earlier the closer
 the LP is, and ends at 2 slots. The price is that a small night whose plain tree needs more than 900 s of work gets a quarter of 8 workers from then on.
 
+In the simulation of 400 workers, five open minutes cost 1,300 worker-seconds with the LP 0.03 below an integer, and still 11,000 at 0.3 below. Of the seven proven `slow-proofs`
+nights, six have the same rounds on 8 slots and on 400. The seventh took 8.5 s and 48 s of work on 8, and 5.0 s and 78 s on 400.
+
+## A tree that its prover did not see
+
+On one night of a fresh midnight, a pass of 0.1 s gave a certificate whose tree was open after 136 s. It would have proven the incumbent, so no prover ran again.
+Provers now run beside a count tree that has taken four times its estimate, and that night takes 11 s of work.
+
 ## Just below an integer
 
 These nights remain, and they are the larger part of the tail on other seeds.
@@ -87,3 +95,15 @@ two that the earlier planner closed at 39 and 41 s were still open, and no other
 
 A level gains 0.001 to 0.005 on `analytics` at 1,000 VMs and at 10 VMs per host, so slacks of 0.02 stay out of reach there. On `analytics` at 1,000 VMs, one second of exact pricing
 lowers the estimate no more than one of walks. The pricing kernel was left alone: no night of ours was within a constant factor of closing by it.
+
+## Result
+
+796 nights of up to 3,000 VMs of midnight seed 6301, on 8 slots, with each night stopped after 100 s of work. The run is from before the replacement of overdue count trees, which one of
+its five open nights prompted.
+
+| | Proven | In round 1 | Work | Geometric mean of the critical path, 0.1 s added and removed |
+|---|---|---|---|---|
+| Before | 789 | 740 | 1,518 s | 0.111 s |
+| After | 791 | 745 | 1,468 s | 0.109 s |
+
+That seed has hardly any night of the first three kinds: a midnight has few fleets, and their sites share a cause. The four other open nights have LPs within 0.04 of an integer.
