@@ -61,6 +61,13 @@ final class ClusterAddMasterCommand implements Callable<Integer> {
                 (leader, credentials) -> new MemberAdminClient(leader, credentials).addMasters(addresses));
         Console.printLine("Added " + Joiner.on(", ").join(addresses) + ".");
         MasterChanges.printMasters(masters);
+        List<HostAndPort> earlierMasters =
+                masters.stream().filter(master -> !addresses.contains(master)).toList();
+        if (earlierMasters.size() == 1) {
+            Console.printWarning(
+                    "Put that --cluster into the configuration of " + earlierMasters.get(0)
+                            + " now. Without it, that master can return with an old or empty disk, lead alone and lose the runs that it accepts.");
+        }
         return ExitCode.OK;
     }
 

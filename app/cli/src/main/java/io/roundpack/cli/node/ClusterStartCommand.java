@@ -73,6 +73,13 @@ final class ClusterStartCommand implements Callable<Integer> {
                     wasRunning ? StateHome.readLocalMasters() : assignAddresses(), StateHome.getCredentialsDirectory());
             ClusterSnapshot snapshot;
             try (ClusterClient client = cluster.openClient()) {
+                if (wasRunning && client.getSnapshot().hasUntrustedMaster()) {
+                    throw new IOException(
+                            "The running masters have other credentials than " + cluster.credentialsDirectory()
+                                    + ", as those of release 0.7.0 or earlier do. Run "
+                                    + Console.formatCommand("cluster", "stop")
+                                    + " first. No run is lost.");
+                }
                 startMissingNodes(processes, cluster, nodes);
                 snapshot = awaitCluster(processes, nodes, client);
             } catch (IOException e) {

@@ -50,6 +50,12 @@ public record ClusterSnapshot(Map<HostAndPort, MasterStatus> masters) {
                 : Health.DEGRADED;
     }
 
+    /** Returns whether the client's credentials reject the certificate of some master. */
+    public boolean hasUntrustedMaster() {
+        return masters.values().stream()
+                .anyMatch(master -> master.getProblem().equals(LeaderConnection.UNTRUSTED_MASTER_CAUSE));
+    }
+
     /** Returns whether {@code master} is the leader or a follower. It may still report a problem. */
     public static boolean hasJoined(MasterStatus master) {
         return CAUGHT_UP_ROLES.contains(master.getRole());

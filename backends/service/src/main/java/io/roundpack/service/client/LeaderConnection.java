@@ -33,6 +33,9 @@ import java.util.function.Function;
 
 /** Sends one client's idempotent calls to whichever master is the leader, and repeats them across failovers. */
 final class LeaderConnection implements AutoCloseable {
+    static final String UNTRUSTED_MASTER_CAUSE =
+            "its certificate does not match these credentials; pass the cluster's with --credentials";
+
     /** Lets a call whose deadline has passed reach a leader that is known. */
     private static final Duration MIN_TIMEOUT = Duration.ofMillis(250);
 
@@ -114,7 +117,7 @@ final class LeaderConnection implements AutoCloseable {
 
     static String describeCause(Throwable failure) {
         if (LeaderMonitor.isCertificateFailure(failure)) {
-            return "its certificate does not match these credentials; pass the cluster's with --credentials";
+            return UNTRUSTED_MASTER_CAUSE;
         }
         return Status.fromThrowable(failure).getCode() == Status.Code.DEADLINE_EXCEEDED
                 ? "timeout"

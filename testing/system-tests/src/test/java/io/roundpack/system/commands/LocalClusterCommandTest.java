@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.net.HostAndPort;
 import io.roundpack.cli.Main;
+import io.roundpack.rpc.CertificateAuthority;
+import io.roundpack.rpc.Role;
 import io.roundpack.runtime.JavaCommand;
 import io.roundpack.system.harness.RoundpackProcess;
 import io.roundpack.system.harness.TestCluster;
@@ -50,6 +52,28 @@ class LocalClusterCommandTest extends CommandTestBase {
         assertThat(harness.runCommand("cluster", "stop").readStdout()).contains("Stopped 2 processes");
         assertThat(harness.startCommand("cluster", "status").expectExit(1).readStdout())
                 .contains("unavailable");
+    }
+
+    /** Like the nodes of release 0.7.0. A running node ignores a client's certificate, so it keeps its credentials. */
+    @Test
+    void startIsRefusedBesideRunningMastersWithOtherCredentials() throws IOException {
+        harness.runCommand(
+                "cluster",
+                "start",
+                "--workers=0",
+                "--port",
+                TestCluster.reserveAddress().getPort());
+        CertificateAuthority authority = new CertificateAuthority(harness.resolvePath("authority"));
+        assertThat(authority.createIfMissing()).isTrue();
+        Path credentialsDirectory = harness.resolvePath("home/credentials");
+        Files.move(credentialsDirectory, harness.resolvePath("previous"));
+        var unused = authority.issueIdentity(credentialsDirectory, "client", Role.CLIENT, "default");
+
+        assertThat(harness.startCommand("cluster", "start", "--workers=1")
+                        .expectExit(1)
+                        .readStderr())
+                .contains("other credentials", "cluster stop");
+        assertThat(harness.runCommand("cluster", "stop").readStdout()).contains("Stopped 1 process");
     }
 
     @Test
