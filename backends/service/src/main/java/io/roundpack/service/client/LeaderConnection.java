@@ -3,6 +3,7 @@ package io.roundpack.service.client;
 import static com.google.common.util.concurrent.MoreExecutors.directExecutor;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.Joiner;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Comparators;
@@ -30,6 +31,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import javax.net.ssl.SSLException;
 
 /** Sends one client's idempotent calls to whichever master is the leader, and repeats them across failovers. */
 final class LeaderConnection implements AutoCloseable {
@@ -118,6 +120,10 @@ final class LeaderConnection implements AutoCloseable {
     static String describeCause(Throwable failure) {
         if (LeaderMonitor.isCertificateFailure(failure)) {
             return UNTRUSTED_MASTER_CAUSE;
+        } else if (Throwables.getRootCause(failure) instanceof SSLException alert
+                && Ascii.toLowerCase(String.valueOf(alert.getMessage())).contains("alert")) {
+            return "it has refused the TLS handshake, so it may not trust the authority of these credentials ("
+                    + alert.getMessage() + ")";
         }
         return Status.fromThrowable(failure).getCode() == Status.Code.DEADLINE_EXCEEDED
                 ? "timeout"

@@ -157,6 +157,14 @@ class AccessTest {
                     .isEqualTo(Status.Code.UNAVAILABLE);
             channel.shutdownNow();
         }
+        try (ClusterClient client = openClient(Credentials.readFiles(foreignDirectory))) {
+            // The connection may also close before the alert is read.
+            await().atMost(TIMEOUT)
+                    .untilAsserted(
+                            () -> assertThat(client.getSnapshot().masters().values())
+                                    .allSatisfy(status ->
+                                            assertThat(status.getProblem()).contains("may not trust the authority")));
+        }
     }
 
     @Test
