@@ -90,6 +90,19 @@ Dense nights lost the most: `vps-shared` took 4 s instead of 1 s, and `enterpris
 first again, and shards join after it. The table precedes both changes.
 The limit of 4,000 items is four shards, and was not measured.
 
+## Fresh nights through the command
+
+`solve --workers 32 --deadline 50s` on 32 hardware threads, with seed 7 of `bench/generate --suite region` or `samples` and without the column of the current
+hosts. These are single runs with the class bound. Each passed its proof check, and the search had only 15 to 32 s, of which the cold round 1 took 9 to 15 s.
+
+| Night | Hosts | Bound | Gap | Peak resident memory of the largest process |
+|---|---|---|---|---|
+| `dedicated-catalog`, 100,000 | 12,049 | 12,049 | 0 | 2.3 GB |
+| `cloud-noise`, 100,000 | 14,919 | 14,864 | 0.37% | 2.2 GB |
+| `analytics`, 100,000 | 21,141 | 20,894 | 1.2% | 2.6 GB |
+| `cloud-noise`, 100,000 on four host types | 11,674 | 11,614 | 0.52% | 2.3 GB |
+| 70,000 with 48 samples on two host types | 2,460 | 2,448 | 0.49% | 5.3 GB |
+
 ## Not built
 
 - One LP for the whole region, divided by columns. An item is in about four columns, so the parts overlap, and their solutions grow fourfold in each round.
