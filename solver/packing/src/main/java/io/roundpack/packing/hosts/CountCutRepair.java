@@ -54,7 +54,7 @@ public final class CountCutRepair {
 
         this.random = random;
         solution = lp.createSnapshot(2);
-        draft = new CutDraft(root, solution, target, mergesRestrictions);
+        draft = new CutDraft(root, solution, target, mergesRestrictions, MAX_ENVELOPE_COUNT);
     }
 
     /** Returns false if a tree did not fit its budget. */

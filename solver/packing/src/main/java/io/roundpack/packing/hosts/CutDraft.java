@@ -59,8 +59,9 @@ final class CutDraft {
      *
      * @param mergesRestrictions whether host types that accept different items may share a claim. That saves trees, but
      *     the envelope may then have better patterns than any of them
+     * @param maxEnvelopeCount a draft that needs more envelopes stops at the first further one, and must be discarded
      */
-    CutDraft(PackingNode node, WarmStart solution, int target, boolean mergesRestrictions) {
+    CutDraft(PackingNode node, WarmStart solution, int target, boolean mergesRestrictions, int maxEnvelopeCount) {
         this.node = node;
         AvailableHosts hosts = node.getHosts();
         double[] lpThresholds = solution.copyThresholds();
@@ -82,7 +83,7 @@ final class CutDraft {
         BitSet admitting = PriceCuts.findAdmittingHostTypes(node, prices);
         double[] usedCounts = solution.computeHostCounts();
         for (int hostType : hostTypes) {
-            if (admitting.get(hostType)) {
+            if (admitting.get(hostType) && envelopes.size() <= maxEnvelopeCount) {
                 addHostType(
                         hostType,
                         Math.max(1, (long) (unit * lpThresholds[hostType])),

@@ -31,7 +31,7 @@ public final class NodeCuts {
     /** Returns a certificate whose trees are closed. The objective of {@code lp} must exceed {@code bound - 1}. */
     public Optional<BoundCertificate> proveBound(ColumnGeneration lp, int bound) {
         isRefuted = false;
-        CutDraft draft = new CutDraft(node, lp.createSnapshot(1), bound, false);
+        CutDraft draft = new CutDraft(node, lp.createSnapshot(1), bound, false, Integer.MAX_VALUE);
         if (!draft.mayProveBound(bound, budget)) {
             return Optional.empty();
         }
