@@ -187,7 +187,7 @@ class HostRules:
         if "needs" in vm:
             # That of a virtual item.
             return vm["needs"]
-        min_capacities = []
+        min_capacities = list(enumerate(vm.get("min_capacities", [])))
         has_choice = vm.get("current_host") is not None or "host_types" in self.instance
         for dimension in self.physical_dimensions if has_choice and "kind" not in vm else []:
             quantity = compute_exact_loads(self.instance["resources"], [vm])[dimension]
@@ -688,7 +688,8 @@ class HostTypes:
             self.types_by_item.append(types_by_needs[needs])
 
     def find_accepting_types(self, pinned_host, needs: frozenset) -> frozenset:
-        hosts = self.type_by_host if pinned_host is None else [None, pinned_host]
+        allowed_hosts = next((names for _, names, _ in needs if names), self.type_by_host.keys())
+        hosts = [None, *(self.type_by_host.keys() & allowed_hosts if pinned_host is None else [pinned_host])]
         is_accepted = {host: not any(self.rules.find_violated_rule(each, host) for each in needs) for host in hosts}
         return frozenset(self.type_by_host[host] for host in hosts if is_accepted[host])
 

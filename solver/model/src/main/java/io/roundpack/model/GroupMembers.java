@@ -66,7 +66,7 @@ final class GroupMembers {
                 .anyMatch(group -> domainsByGroup.containsEntry(group, workload.getFailureDomain(host)));
     }
 
-    /** Returns whether the required labels and the allowed hosts of {@code vm} admit {@code host}. */
+    /** Returns whether the rules on hosts of {@code vm} admit {@code host}. */
     boolean acceptsVm(UnplannedVm vm, String host) {
         return workload.acceptsUnplannedVm(workload.findHostIndex(host), vm);
     }

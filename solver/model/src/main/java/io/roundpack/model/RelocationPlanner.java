@@ -143,8 +143,7 @@ final class RelocationPlanner {
         UnplannedVm vm = action.vm();
         return needsTarget(action)
                 && isEmptied(vm.host())
-                && ((vm.requiredLabels().isEmpty() && vm.allowedHosts().isEmpty())
-                        || listTargetHosts().stream().anyMatch(host -> groups.acceptsVm(vm, host)));
+                && (!vm.hasHostRules() || listTargetHosts().stream().anyMatch(host -> groups.acceptsVm(vm, host)));
     }
 
     /** Returns none of {@code leavingVms} if all fit the free storage together, whatever their groups, and else some of them. */

@@ -1,5 +1,6 @@
 package io.roundpack.model;
 
+import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,14 +28,16 @@ final class TargetBounds {
             List<String> antiAffinityGroups,
             Set<String> spreadGroups,
             Set<String> requiredLabels,
-            Set<String> allowedHosts) {
+            Set<String> allowedHosts,
+            List<BigDecimal> minCapacities) {
         GroupKey(UnplannedVm vm) {
             this(
                     vm.affinityGroup(),
                     vm.antiAffinityGroups(),
                     vm.spreadGroups(),
                     vm.requiredLabels(),
-                    vm.allowedHosts());
+                    vm.allowedHosts(),
+                    vm.minCapacities());
         }
     }
 

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param pinned whether it is a stopped VM that may get no other host
  * @param requiredLabels the entries of {@link Host#labels} that its host must have
  * @param allowedHosts the names of the hosts on which it may be; empty for all
+ * @param minCapacities by dimension, the physical capacity that its host needs to start it; empty if every host has that
  */
 public record UnplannedVm(
         String name,
@@ -27,7 +28,8 @@ public record UnplannedVm(
         boolean pinned,
         Set<String> requiredLabels,
         Set<String> allowedHosts,
-        Set<String> spreadGroups) {
+        Set<String> spreadGroups,
+        List<BigDecimal> minCapacities) {
     public enum Kind {
         /** A VM that is not running, or a template. Its only demand is storage. */
         STOPPED,
@@ -44,6 +46,7 @@ public record UnplannedVm(
         requiredLabels = ImmutableSortedSet.copyOf(requiredLabels);
         allowedHosts = ImmutableSortedSet.copyOf(allowedHosts);
         demands = demands.stream().map(Resource::normalizeQuantity).toList();
+        minCapacities = minCapacities.stream().map(Resource::normalizeQuantity).toList();
         antiAffinityGroups = List.copyOf(antiAffinityGroups);
     }
 
@@ -57,7 +60,19 @@ public record UnplannedVm(
             @Nullable String affinityGroup,
             List<String> antiAffinityGroups,
             boolean pinned) {
-        this(name, row, kind, host, demands, affinityGroup, antiAffinityGroups, pinned, Set.of(), Set.of(), Set.of());
+        this(
+                name,
+                row,
+                kind,
+                host,
+                demands,
+                affinityGroup,
+                antiAffinityGroups,
+                pinned,
+                Set.of(),
+                Set.of(),
+                Set.of(),
+                List.of());
     }
 
     /** Creates a VM without rules. */
@@ -77,7 +92,8 @@ public record UnplannedVm(
                 pinned,
                 newRequiredLabels,
                 newAllowedHosts,
-                spreadGroups);
+                spreadGroups,
+                minCapacities);
     }
 
     public UnplannedVm withSpreadGroups(Set<String> groups) {
@@ -92,7 +108,29 @@ public record UnplannedVm(
                 pinned,
                 requiredLabels,
                 allowedHosts,
-                groups);
+                groups,
+                minCapacities);
+    }
+
+    public UnplannedVm withMinCapacities(List<BigDecimal> capacities) {
+        return new UnplannedVm(
+                name,
+                row,
+                kind,
+                host,
+                demands,
+                affinityGroup,
+                antiAffinityGroups,
+                pinned,
+                requiredLabels,
+                allowedHosts,
+                spreadGroups,
+                capacities);
+    }
+
+    /** Returns whether its required labels, allowed hosts or minimum capacities may exclude a host. */
+    public boolean hasHostRules() {
+        return !requiredLabels.isEmpty() || !allowedHosts.isEmpty() || !minCapacities.isEmpty();
     }
 
     /** Returns the total demand of each host's agents for one resource. */

@@ -309,9 +309,21 @@ public final class Workload {
         return containsHost(hostsByItem.get(item), host);
     }
 
-    /** Returns whether the required labels and the allowed hosts of {@code vm} admit a host. */
+    /** Returns whether the required labels, the allowed hosts and the minimum capacities of {@code vm} admit a host. */
     public boolean acceptsUnplannedVm(int host, UnplannedVm vm) {
-        return host < 0 || host >= hosts.size() || hosts.get(host).meetsRules(vm.requiredLabels(), vm.allowedHosts());
+        if (host < 0 || host >= hosts.size()) {
+            return true;
+        }
+        for (int dimension = 0; dimension < vm.minCapacities().size(); dimension++) {
+            if (getHostResources(host)
+                            .get(dimension)
+                            .hostCapacity()
+                            .compareTo(vm.minCapacities().get(dimension))
+                    < 0) {
+                return false;
+            }
+        }
+        return hosts.get(host).meetsRules(vm.requiredLabels(), vm.allowedHosts());
     }
 
     private boolean containsHost(BitSet hostSet, int host) {

@@ -1,16 +1,15 @@
 package io.roundpack.formats.vms;
 
-import static java.util.stream.Collectors.toSet;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.toCollection;
 
-import com.google.common.collect.ImmutableSortedSet;
-import com.google.common.collect.Sets;
 import io.roundpack.model.Host;
 import io.roundpack.model.UnplannedVm;
 import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /**
@@ -22,16 +21,20 @@ import java.util.stream.IntStream;
  */
 public record StartDemands(List<BigDecimal> defaultCapacities, Map<Integer, List<BigDecimal>> demandsByRow) {
     /**
-     * Removes from the allowed hosts of each stopped VM those whose physical capacity it exceeds alone, unless they have as
-     * much as its present host.
+     * Gives each stopped VM that is physically too large for some host its minimum capacities: its demands, or less if its
+     * present host has less.
      *
      * @param hosts the listed hosts of the cluster of {@code vms}
      */
     public List<UnplannedVm> restrictHosts(List<UnplannedVm> vms, List<Host> hosts) {
         Map<String, List<BigDecimal>> capacitiesByHost = new HashMap<>();
         hosts.forEach(host -> capacitiesByHost.put(host.name(), getCapacities(host)));
-        Map<List<BigDecimal>, Set<String>> smallHostsByMinimum = new HashMap<>();
-        Map<List<Set<String>>, Set<String>> remainingHostsByRule = new HashMap<>();
+        List<TreeSet<BigDecimal>> targetCapacities = IntStream.range(0, defaultCapacities.size())
+                .mapToObj(dimension -> hosts.stream()
+                        .filter(Host::acceptsVms)
+                        .map(host -> getCapacities(host).get(dimension))
+                        .collect(toCollection(TreeSet::new)))
+                .toList();
         return vms.stream()
                 .map(vm -> {
                     List<BigDecimal> demands = demandsByRow.get(vm.row());
@@ -39,35 +42,23 @@ public record StartDemands(List<BigDecimal> defaultCapacities, Map<Integer, List
                     if (demands == null || ownCapacities == null) {
                         return vm;
                     }
-                    Set<String> smallHosts = smallHostsByMinimum.computeIfAbsent(
-                            IntStream.range(0, demands.size())
-                                    .mapToObj(
-                                            dimension -> demands.get(dimension).min(ownCapacities.get(dimension)))
-                                    .toList(),
-                            minCapacities -> findSmallHosts(hosts, minCapacities));
-                    if (smallHosts.isEmpty()) {
-                        return vm;
-                    }
-                    Set<String> candidates =
-                            vm.allowedHosts().isEmpty() ? capacitiesByHost.keySet() : vm.allowedHosts();
-                    Set<String> remainingHosts = remainingHostsByRule.computeIfAbsent(
-                            List.of(vm.allowedHosts(), smallHosts),
-                            key -> ImmutableSortedSet.copyOf(Sets.difference(candidates, smallHosts)));
-                    // An empty set would allow every host, and its present host is never a target.
-                    return vm.withHostRules(
-                            vm.requiredLabels(), remainingHosts.isEmpty() ? Set.of(vm.host()) : remainingHosts);
+                    List<BigDecimal> minCapacities = IntStream.range(0, demands.size())
+                            .mapToObj(dimension -> roundMinCapacity(
+                                    demands.get(dimension).min(ownCapacities.get(dimension)),
+                                    targetCapacities.get(dimension)))
+                            .toList();
+                    return minCapacities.stream().allMatch(capacity -> capacity.signum() == 0)
+                            ? vm
+                            : vm.withMinCapacities(minCapacities);
                 })
                 .toList();
     }
 
-    private Set<String> findSmallHosts(List<Host> hosts, List<BigDecimal> minCapacities) {
-        return hosts.stream()
-                .filter(host -> host.acceptsVms()
-                        && IntStream.range(0, minCapacities.size())
-                                .anyMatch(dimension ->
-                                        getCapacities(host).get(dimension).compareTo(minCapacities.get(dimension)) < 0))
-                .map(Host::name)
-                .collect(toSet());
+    /** Returns a quantity that excludes the same {@code capacities}, so that many VMs have equal rules; 0 if it excludes none. */
+    private static BigDecimal roundMinCapacity(BigDecimal quantity, TreeSet<BigDecimal> capacities) {
+        return capacities.lower(quantity) == null
+                ? BigDecimal.ZERO
+                : requireNonNullElse(capacities.ceiling(quantity), quantity);
     }
 
     private List<BigDecimal> getCapacities(Host host) {

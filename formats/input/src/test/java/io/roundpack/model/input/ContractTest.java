@@ -170,6 +170,20 @@ class ContractTest {
                 .containsExactly(tuple(Set.of("disk=nvme"), Set.of("h1")));
     }
 
+    /** A list of the sufficient hosts for each VM would make instance.json quadratic. */
+    @Test
+    void stoppedVmGetsMinCapacitiesInsteadOfAListOfHosts() throws IOException {
+        Workload workload = readFleet(
+                        "name,cpu,current_host,state/a,1,h3,/small,4,h3,stopped/medium,5,h3,stopped/large,99,h3,stopped",
+                        addHosts(CPU, "name,cpu/h1,4/h2,8/h3,10"),
+                        "vms: {}")
+                .get(0);
+
+        assertThat(workload.getUnplannedVms())
+                .extracting(UnplannedVm::allowedHosts, vm -> vm.minCapacities().toString())
+                .containsExactly(tuple(Set.of(), "[]"), tuple(Set.of(), "[8]"), tuple(Set.of(), "[10]"));
+    }
+
     @Test
     void newVmMustHaveTheSiteOfTheHosts() throws IOException {
         InputOptions options = addHosts(CPU, "name,Site/h1,east");

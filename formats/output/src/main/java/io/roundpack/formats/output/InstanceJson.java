@@ -140,9 +140,7 @@ public final class InstanceJson {
                                 || !vm.requiredLabels().isEmpty()
                                 || !vm.allowedHosts().isEmpty())
                 || workload.getUnplannedVms().stream()
-                        .anyMatch(vm -> !vm.spreadGroups().isEmpty()
-                                || !vm.requiredLabels().isEmpty()
-                                || !vm.allowedHosts().isEmpty());
+                        .anyMatch(vm -> !vm.spreadGroups().isEmpty() || vm.hasHostRules());
         boolean hasOwnSizes = workload.describeHostSizes().isEmpty()
                 && IntStream.range(0, hosts.size())
                         .anyMatch(host -> !workload.getHostResources(host).equals(workload.getResources()));
@@ -292,6 +290,7 @@ public final class InstanceJson {
         putUnlessDefault(fields, "pinned", vm.pinned());
         putHostRules(fields, vm.requiredLabels(), vm.allowedHosts());
         putUnlessDefault(fields, "spread_groups", List.copyOf(vm.spreadGroups()));
+        putUnlessDefault(fields, "min_capacities", vm.minCapacities());
         return fields;
     }
 
@@ -307,6 +306,7 @@ public final class InstanceJson {
                 fields.isTrue("pinned"),
                 Set.copyOf(fields.findTexts("required_labels")),
                 Set.copyOf(fields.findTexts("allowed_hosts")),
-                Set.copyOf(fields.findTexts("spread_groups")));
+                Set.copyOf(fields.findTexts("spread_groups")),
+                fields.findNumbers("min_capacities"));
     }
 }

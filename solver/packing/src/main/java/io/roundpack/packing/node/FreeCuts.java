@@ -9,6 +9,7 @@ import io.roundpack.records.packing.VolumeCut;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -73,9 +74,9 @@ final class FreeCuts {
     }
 
     private boolean isSubset(int restriction, int otherRestriction) {
-        return IntStream.range(1, capacities.length)
-                .allMatch(hostType -> !supply.isTypeAllowed(restriction, hostType)
-                        || supply.isTypeAllowed(otherRestriction, hostType));
+        BitSet types = supply.findAllowedTypes(restriction);
+        types.andNot(supply.findAllowedTypes(otherRestriction));
+        return types.isEmpty();
     }
 
     private void addCuts(List<Integer> restrictions, IntPredicate isCounted, IntPredicate isRelevant) {

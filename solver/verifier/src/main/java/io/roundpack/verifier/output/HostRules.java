@@ -1,5 +1,6 @@
 package io.roundpack.verifier.output;
 
+import static com.google.common.collect.ImmutableMap.toImmutableMap;
 import static io.roundpack.model.BadInputException.quoteText;
 
 import io.roundpack.model.FailureDomain;
@@ -33,9 +34,9 @@ final class HostRules {
     /**
      * What a VM asks of a host, apart from room.
      *
-     * @param minCapacities the physical capacity for each of the workload's physical dimensions
+     * @param minCapacities the physical capacities, by dimension
      */
-    record Needs(Set<String> requiredLabels, Set<String> allowedHosts, List<BigDecimal> minCapacities) {}
+    record Needs(Set<String> requiredLabels, Set<String> allowedHosts, Map<Integer, BigDecimal> minCapacities) {}
 
     HostRules(Workload workload) {
         this.workload = workload;
@@ -120,24 +121,30 @@ final class HostRules {
     Needs getNeeds(Vm vm) {
         String currentHost = vm.currentHost();
         if (currentHost == null && workload.hasIdenticalHosts()) {
-            return new Needs(vm.requiredLabels(), vm.allowedHosts(), List.of());
+            return new Needs(vm.requiredLabels(), vm.allowedHosts(), Map.of());
         }
         return new Needs(
                 vm.requiredLabels(),
                 vm.allowedHosts(),
                 physicalDimensions.stream()
-                        .map(dimension -> currentHost == null
-                                ? getExactDemand(vm, dimension)
-                                : getExactDemand(vm, dimension)
-                                        .min(getResources(currentHost)
-                                                .get(dimension)
-                                                .hostCapacity()))
-                        .toList());
+                        .collect(toImmutableMap(
+                                dimension -> dimension,
+                                dimension -> currentHost == null
+                                        ? getExactDemand(vm, dimension)
+                                        : getExactDemand(vm, dimension)
+                                                .min(getResources(currentHost)
+                                                        .get(dimension)
+                                                        .hostCapacity()))));
     }
 
-    /** A stopped VM takes only storage, so no physical size limits it. */
+    /** A stopped VM takes only storage, but its host must be physically large enough to start it. */
     static Needs getNeeds(UnplannedVm vm) {
-        return new Needs(vm.requiredLabels(), vm.allowedHosts(), List.of());
+        return new Needs(
+                vm.requiredLabels(),
+                vm.allowedHosts(),
+                IntStream.range(0, vm.minCapacities().size())
+                        .boxed()
+                        .collect(toImmutableMap(dimension -> dimension, vm.minCapacities()::get)));
     }
 
     /** Returns the rule that keeps a VM with {@code needs} off a host. Whoever adds a host must make it meet them all. */
@@ -152,9 +159,9 @@ final class HostRules {
         if (!needs.allowedHosts.isEmpty() && !needs.allowedHosts.contains(hostName)) {
             return Optional.of("its allowed_hosts");
         }
-        for (int index = 0; index < needs.minCapacities.size(); index++) {
-            Resource resource = getResources(hostName).get(physicalDimensions.get(index));
-            if (resource.hostCapacity().compareTo(needs.minCapacities.get(index)) < 0) {
+        for (Map.Entry<Integer, BigDecimal> minCapacity : needs.minCapacities.entrySet()) {
+            Resource resource = getResources(hostName).get(minCapacity.getKey());
+            if (resource.hostCapacity().compareTo(minCapacity.getValue()) < 0) {
                 return Optional.of("the host's physical " + resource.name());
             }
         }

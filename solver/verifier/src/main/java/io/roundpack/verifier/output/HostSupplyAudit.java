@@ -3,6 +3,7 @@ package io.roundpack.verifier.output;
 import static io.roundpack.model.BadInputException.quoteText;
 import static io.roundpack.verifier.VerificationException.checkCondition;
 import static io.roundpack.verifier.VerificationException.checkValue;
+import static java.util.stream.Collectors.toSet;
 
 import io.roundpack.model.HostSupply;
 import io.roundpack.model.HostType;
@@ -15,8 +16,12 @@ import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.output.HostRules.Needs;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -34,6 +39,8 @@ final class HostSupplyAudit {
     /** The indexes of the hosts that accept VMs. */
     private final int[] openHosts;
 
+    private final Map<String, Integer> typeByOpenHost = new LinkedHashMap<>();
+
     private HostSupplyAudit(Workload workload, Instance instance) {
         this.workload = workload;
         this.instance = instance;
@@ -42,6 +49,9 @@ final class HostSupplyAudit {
         openHosts = IntStream.range(0, workload.getHosts().size())
                 .filter(host -> workload.getHosts().get(host).acceptsVms())
                 .toArray();
+        for (int host : openHosts) {
+            typeByOpenHost.put(getHostName(host), workload.getTypeOfHost(host));
+        }
     }
 
     /** Requires that {@code instance} has the items of {@code workload}, and throws if it excludes a valid placement. */
@@ -153,32 +163,58 @@ final class HostSupplyAudit {
         }
     }
 
+    /** The rules of an item that do not depend on its demands, so that many items share them. */
+    private record NamedRules(int restriction, Set<Needs> needs, Optional<String> pinnedHost) {}
+
     private void checkRestrictions() {
-        record ItemRules(int restriction, List<Needs> needs, Optional<String> pinnedHost) {}
-        Set<ItemRules> checkedRules = new HashSet<>();
+        Map<NamedRules, List<String>> excludedHostsByRules = new HashMap<>();
         for (int item = 0; item < instance.getItemCount(); item++) {
             if (supply.getRestriction(item) == HostSupply.UNRESTRICTED) {
                 continue;
             }
             List<Vm> vms = workload.getVmsOfItem(item);
-            ItemRules itemRules = new ItemRules(
+            NamedRules namedRules = new NamedRules(
                     supply.getRestriction(item),
-                    vms.stream().map(rules::getNeeds).distinct().toList(),
+                    vms.stream()
+                            .map(vm -> new Needs(vm.requiredLabels(), vm.allowedHosts(), Map.of()))
+                            .collect(toSet()),
                     vms.stream().filter(Vm::pinned).map(Vm::currentHost).findFirst());
-            if (!checkedRules.add(itemRules)) {
-                continue;
-            }
-            for (int host : openHosts) {
-                String name = getHostName(host);
-                if (!supply.acceptsItem(workload.getTypeOfHost(host), item)
-                        && itemRules.pinnedHost.map(name::equals).orElse(true)
-                        && itemRules.needs.stream()
-                                .allMatch(needs ->
-                                        rules.findViolatedRule(needs, name).isEmpty())) {
+            List<Needs> needs = vms.stream().map(rules::getNeeds).distinct().toList();
+            for (String name : excludedHostsByRules.computeIfAbsent(namedRules, this::listExcludedHosts)) {
+                if (meetsNeeds(name, needs)) {
                     throw new VerificationException(
                             "no rule keeps %s off host %s", workload.describeItem(item), quoteText(name));
                 }
             }
         }
+    }
+
+    /** Returns the open hosts that the restriction excludes although the other {@code namedRules} allow them. */
+    private List<String> listExcludedHosts(NamedRules namedRules) {
+        Collection<String> candidates = namedRules
+                .pinnedHost
+                .map(Set::of)
+                .or(() -> namedRules.needs.stream()
+                        .map(Needs::allowedHosts)
+                        .filter(hosts -> !hosts.isEmpty())
+                        .findFirst())
+                .orElse(typeByOpenHost.keySet());
+        return candidates.stream()
+                .filter(name -> {
+                    Integer type = typeByOpenHost.get(name);
+                    return type != null
+                            && !supply.isTypeAllowed(namedRules.restriction, type)
+                            && meetsNeeds(name, namedRules.needs);
+                })
+                .toList();
+    }
+
+    private boolean meetsNeeds(String hostName, Collection<Needs> needs) {
+        for (Needs vmNeeds : needs) {
+            if (rules.findViolatedRule(vmNeeds, hostName).isPresent()) {
+                return false;
+            }
+        }
+        return true;
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.TextFormat;
+import com.sun.management.ThreadMXBean;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Host;
 import io.roundpack.model.HostAction;
@@ -20,6 +21,7 @@ import io.roundpack.model.Workload;
 import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.verifier.VerificationException;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -143,6 +145,37 @@ class HostRulesTest {
         assertThatThrownBy(() -> HostSupplyAudit.checkSupply(WORKLOAD, PackingRecords.toInstance(forged)))
                 .isInstanceOf(VerificationException.class)
                 .hasMessageContaining(expectedMessage);
+    }
+
+    @Test
+    void stoppedVmNeedsAHostWithItsMinCapacities() {
+        UnplannedVm vm = new UnplannedVm("stopped", 9, UnplannedVm.Kind.STOPPED, "large", List.of(BigDecimal.ZERO))
+                .withMinCapacities(
+                        List.of(WORKLOAD.getHostResources("large").get(0).hostCapacity()));
+        HostRules rules = new HostRules(WORKLOAD);
+
+        assertThat(rules.findViolatedRule(HostRules.getNeeds(vm), "large")).isEmpty();
+        assertThat(rules.findViolatedRule(HostRules.getNeeds(vm), "small")).contains("the host's physical cpu");
+    }
+
+    /** The allocated bytes stand for the work: a test of every host for each VM allocates gigabytes. */
+    @Test
+    void auditOfRestrictionsTestsOnlyTheAllowedHosts() {
+        int hostCount = 3000;
+        List<Host> hosts = IntStream.range(0, hostCount)
+                .mapToObj(index -> new Host("h" + index, Host.State.ON))
+                .toList();
+        List<Vm> vms = IntStream.range(0, hostCount)
+                .mapToObj(index -> createVm("vm" + index, 1, "h" + index)
+                        .withHostRules(Set.of(), Set.of("h" + index, "h" + (index + 1) % hostCount)))
+                .toList();
+        Workload workload = new Workload(WORKLOAD.getSource(), WORKLOAD.getResources(), vms, hosts, List.of());
+        ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+        HostSupplyAudit.checkSupply(workload, workload.getInstance());
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(100_000_000);
     }
 
     /** They share no code, and must agree: a placement that only one accepts is unsafe or is not delivered. */
