@@ -152,9 +152,11 @@ public record AuditedOutput(Plan plan, Manifest manifest, int lowerBound) {
                                         .anyMatch(vm -> vm.kind() == UnplannedVm.Kind.STOPPED)
                                 || Stream.of("max_moves", "power_off_price", "fewest_moves")
                                         .anyMatch(result::hasField)),
-                "%s has the objective %d, outside the ledger's range [%d, %d]",
+                "%s %s, outside the ledger's range [%d, %d]",
                 PlanCsv.PLACEMENT_FILE_NAME,
-                objective,
+                plan.getWorkload().getInstance().getHostSupply().hasCosts()
+                        ? "has the scaled cost " + objective
+                        : "uses " + objective + " hosts",
                 manifest.getLowerBound(),
                 manifest.getIncumbentObjective());
         result.checkField("input_sha256", plan.getWorkload().getSource().sha256());

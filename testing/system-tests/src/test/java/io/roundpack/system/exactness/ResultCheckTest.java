@@ -294,8 +294,7 @@ class ResultCheckTest {
                 .contains("the bound 3 exceeds a feasible placement on 2 hosts");
         Path file = run.directory().resolve("result.json");
         Files.writeString(file, Files.readString(file).replace("\"failed\"", "\"passed\""));
-        assertThatThrownBy(run::auditFiles)
-                .hasMessageContaining("has the objective 2, outside the ledger's range [3, 3]");
+        assertThatThrownBy(run::auditFiles).hasMessageContaining("uses 2 hosts, outside the ledger's range [3, 3]");
     }
 
     @ParameterizedTest
