@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
@@ -282,6 +283,27 @@ class ResultCheckTest {
         LocalRun run = LocalRun.readInput(parent, TIGHT_INPUT, HOST);
         run.commitRounds(function, 0);
         return new RunForgery(DirectoryRunStore.openReadOnly(run.directory().resolve("store")), 1);
+    }
+
+    /** The edit gives the plan one more host than the incumbent. A later check then finds that result.json differs. */
+    @ParameterizedTest
+    @CsvSource({"2500, outside the ledger's range", "2501, hosts is 2500"})
+    void onlyALargeFleetMayDeliverMoreHostsThanItsIncumbent(int vmCount, String expectedMessage) throws Exception {
+        StringBuilder input = new StringBuilder("name,cpu,current_host\nsmall,1,h1\n");
+        for (int vm = 1; vm < vmCount; vm++) {
+            input.append("vm").append(vm).append(",9,h").append(vm).append('\n');
+        }
+        LocalRun run = LocalRun.readInput(parent, input.toString(), HOST);
+        run.commitRounds(TaskCode.createTaskFunction(), 0);
+        var unused = run.writeResult(CheckedBound.createUnchecked(1));
+        Path file = run.directory().resolve("placement.csv");
+        String oldHash = Hashing.sha256().hashBytes(Files.readAllBytes(file)).toString();
+        Files.writeString(file, Files.readString(file).replace("small,h1", "small,new-1"));
+        String newHash = Hashing.sha256().hashBytes(Files.readAllBytes(file)).toString();
+        Path resultFile = run.directory().resolve("result.json");
+        Files.writeString(resultFile, Files.readString(resultFile).replace(oldHash, newHash));
+
+        assertThatThrownBy(run::auditFiles).hasMessageContaining(expectedMessage);
     }
 
     @Test
