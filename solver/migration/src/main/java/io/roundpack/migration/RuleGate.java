@@ -39,11 +39,12 @@ final class RuleGate {
     private static final double NEXT_PLAN_RATIO = 1.5;
     private static final int BLOCKED_ATTEMPT_COUNT = 6;
 
-    /** These repairs are independent of the caller's budget, because a plan that overfills a host is not executed. */
+    /** These repairs may exceed the caller's budget, because a plan that overfills a host is not executed. They are charged to it. */
     private static final int MAX_STORAGE_REPAIR_COUNT = 3;
 
     private static final int STORAGE_ATTEMPT_COUNT = 4;
-    private static final long STORAGE_ATTEMPT_WORK = WorkBudget.UNITS_PER_SECOND / 20;
+    private static final long MAX_STORAGE_ATTEMPT_WORK = WorkBudget.UNITS_PER_SECOND / 20;
+    private static final long STORAGE_ATTEMPT_WORK_PER_ITEM = 500_000;
 
     private final Fleet fleet;
     private final RuleModel model;
@@ -94,7 +95,7 @@ final class RuleGate {
                 hostByItem, fleet.getHosts().listActiveHosts(hosts), objective, maxStalledCount, budget);
         repaired.ifPresent(assignment -> {
             if (Arrays.equals(assignment.copyHosts(), hostByItem)) {
-                addPlan(relaxed.toBuilder().clearHosts().addAllHosts(Ints.asList(hostByItem)), assignment);
+                addPlan(relaxed.toBuilder().clearHosts().addAllHosts(Ints.asList(hostByItem)), assignment, budget);
             } else {
                 orderMoves(assignment, budget);
             }
@@ -248,19 +249,20 @@ final class RuleGate {
                                     random,
                                     new WorkBudget(0))
                             .filter(repaired -> Arrays.equals(repaired.copyHosts(), finalHosts));
-            valid.ifPresent(present -> addPlan(plan.toBuilder(), present));
+            valid.ifPresent(present -> addPlan(plan.toBuilder(), present, totalBudget));
             hasPlan |= valid.isPresent();
         }
         if (!hasPlan) {
             addPlan(
                     StoppedStorage.createPlanWithoutExchanges(fleet, hostByItem, random, budget).toBuilder(),
-                    assignment);
+                    assignment,
+                    totalBudget);
         }
         totalBudget.charge(budget.getUsed());
     }
 
     /** @param plan leads to the hosts of the valid {@code assignment}, but does not count those that only restarts need */
-    private void addPlan(PlanRecord.Builder plan, HostAssignment assignment) {
+    private void addPlan(PlanRecord.Builder plan, HostAssignment assignment, WorkBudget budget) {
         plan.clearRestartHosts()
                 .addAllRestartHosts(Ints.asList(assignment.copyRestartHosts()))
                 .setHostCount(assignment.computeObjective(model.getInstance()))
@@ -276,18 +278,19 @@ final class RuleGate {
         plans = plans.addPlans(List.of(StoppedStorage.addOverfilledHosts(
                 plan.build(), Math.max(overfilledCount, plan.getOverfilledHostCount()))));
         if (storageRepairCount++ < MAX_STORAGE_REPAIR_COUNT) {
-            repairStorage(assignment, plan.getHostCount());
+            repairStorage(assignment, plan.getHostCount(), budget);
         }
     }
 
     /** Makes the restarts leave stopped VMs their storage: by other restart hosts, by further moves, or else with one more host. */
-    private void repairStorage(HostAssignment assignment, int objective) {
+    private void repairStorage(HostAssignment assignment, int objective, WorkBudget totalBudget) {
         RuleModel limitedModel = StoppedRestarts.reserveStorage(fleet, model);
         int[] hostByItem = assignment.copyHosts();
         int[] hosts = assignment.listActiveHosts(getRules());
         int maxCost = model.getInstance().getHostSupply().getCost(HostSupply.UNLIMITED_TYPE);
         for (int attempt = 0; attempt < STORAGE_ATTEMPT_COUNT; attempt++) {
-            WorkBudget budget = new WorkBudget(STORAGE_ATTEMPT_WORK);
+            WorkBudget budget = new WorkBudget(
+                    Math.min(MAX_STORAGE_ATTEMPT_WORK, STORAGE_ATTEMPT_WORK_PER_ITEM * hostByItem.length));
             Optional<HostAssignment> repaired = RuleRepair.repairAssignment(
                     limitedModel,
                     assignment,
@@ -297,8 +300,9 @@ final class RuleGate {
                     RuleRepair.Weights.drawWeights(MOVE_WEIGHT, random),
                     random,
                     budget);
+            totalBudget.charge(budget.getUsed());
             if (repaired.isPresent()) {
-                orderMoves(repaired.get(), budget);
+                orderMoves(repaired.get(), totalBudget);
                 return;
             }
         }

@@ -19,6 +19,7 @@ import io.roundpack.model.PackingRecords;
 import io.roundpack.model.Workload;
 import io.roundpack.packing.PackingProblem;
 import io.roundpack.packing.node.SeededRandom;
+import io.roundpack.packing.rules.RuleModel;
 import io.roundpack.records.packing.FailureRulesRecord;
 import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.search.HeuristicTask;
@@ -108,6 +109,45 @@ class RuleMigrationTest {
             }
             content = phase.mergeResults(state, results).content();
         }
+    }
+
+    /** Unreported work makes tasks seem slow, so every round is shortened for the deadline and repeated. */
+    @Test
+    void repairsForTheStorageOfStoppedVmsAreCharged() throws InvalidProtocolBufferException {
+        ProblemRecord plain = createFleet(DOMAIN_COUNT, 2 * CAPACITY);
+        MigrationRecord.Builder migration = MigrationRecord.parseFrom(plain.getMigration()).toBuilder();
+        List<Long> limits = Collections.nCopies(DIMENSION_COUNT, CAPACITY);
+        IntStream.range(0, DOMAIN_COUNT)
+                .forEach(host -> migration
+                        .addHostsWithStoppedVmsBuilder()
+                        .setHost(host)
+                        .addAllUsableCapacities(limits)
+                        .addAllLoadLimits(limits));
+        ProblemRecord record =
+                plain.toBuilder().setMigration(migration.build().toByteString()).build();
+        HostAssignment incumbent = PackingRecords.toPlacement(
+                        createIncumbent(record).content())
+                .getAssignment()
+                .orElseThrow();
+        Fleet fleet = new Fleet(record);
+        WorkBudget orderingBudget = new WorkBudget(Findings.ORDERING_WORK_PER_ITEM * fleet.getItemCount());
+        var unused = StoppedStorage.createPlans(fleet, incumbent.copyHosts(), new SeededRandom(0), orderingBudget);
+        RuleGate gate = new RuleGate(
+                fleet,
+                new RuleModel(
+                        PackingRecords.toInstance(record),
+                        fleet.copyOrigins(),
+                        IntStream.range(0, fleet.getItemCount())
+                                .map(fleet::getMoveCost)
+                                .toArray()),
+                incumbent,
+                new PlanSet(MigrationState.getDefaultInstance(), migration.build()),
+                new SeededRandom(0));
+        WorkBudget budget = new WorkBudget(0);
+
+        gate.ensurePlan(budget);
+
+        assertThat(budget.getUsed()).isGreaterThan(orderingBudget.getUsed());
     }
 
     /** Checks every plan, and returns the one on the fewest hosts. */
