@@ -27,8 +27,15 @@ final class LeaderHandover {
         RaftNode node = leader.node();
         for (int failureCount = 0; leader.isCurrent(); failureCount++) {
             Optional<Peer> successor = selectSuccessor(node, members.get(), excludedIndexes);
-            if (successor.isEmpty() || stopwatch.elapsed().compareTo(TIMEOUT) > 0) {
+            if (stopwatch.elapsed().compareTo(TIMEOUT) > 0
+                    || members.get().peers().stream()
+                            .allMatch(peer -> peer.getLastProbe().isEmpty())) {
                 return false;
+            }
+            if (successor.isEmpty()) {
+                // A peer may have caught up since its last probe.
+                Waiting.sleepBeforeRetry(failureCount);
+                continue;
             }
             try {
                 node.transferLeadership(successor.get(), ATTEMPT_TIMEOUT);
