@@ -108,3 +108,18 @@ hosts. These are single runs with the class bound. Each passed its proof check, 
 - One LP for the whole region, divided by columns. An item is in about four columns, so the parts overlap, and their solutions grow fourfold in each round.
 - Waste by the prices of the class bound, which are the same in all shards.
 - Thresholds of the whole region as the costs of a shard's host types. With costs, a shard now trades host types only within its quota.
+
+## The largest shard
+
+With two workers, the class bound takes one slot, and the other got all 65,000 items of a night as one shard. That is 0.15 ms for each item in the longest round, and no round
+after the first gained a host. The night has three resources and identical hosts, and its gap is 296 after round 0.
+
+| Shards | Items in each | Gap after round 1 | After round 5 |
+|---|---|---|---|
+| 1 | 65,000 | 200 | 200 |
+| 2 | 32,500 | 231 | 118 |
+| 3 | 21,700 | 248 | 2 |
+| 5 | 13,000 | 238 | 6 |
+| 8 | 8,100 | 260 | 79 |
+
+So a shard has at most 20,000 items, which leaves the nights below a region as they were. Each row is one run on one input.

@@ -1,9 +1,11 @@
 package io.roundpack.packing.region;
 
+import com.google.common.math.IntMath;
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Ints;
 import io.roundpack.packing.strategy.PlanningContext;
 import io.roundpack.search.WorkBudget;
+import java.math.RoundingMode;
 
 /**
  * Chooses the length of a round and the number of its shards. One large shard gains more than several small ones for the same
@@ -20,6 +22,9 @@ final class ShardSizes {
 
     /** When other kinds of task take slots, the shards first grow until an item has only this share of its work. */
     private static final double MIN_WORK_SHARE = 0.6;
+
+    /** The dive of a much larger shard does not finish within the longest round, and gains nothing. See journal/shards.md. */
+    private static final int MAX_SHARD_ITEM_COUNT = 20_000;
 
     private static final int GROWTH_PERIOD = 5;
 
@@ -46,9 +51,15 @@ final class ShardSizes {
 
     /** Returns into how many shards {@code itemCount} items are divided. More than {@code slotCount} do not all run in one round. */
     static int countShards(PlanningContext context, int itemCount, int slotCount, long budget) {
-        int maxCount = Math.max(1, itemCount / Math.max(1, context.parameters().getMinShardItemCount()));
+        return countShards(
+                itemCount, slotCount, budget, context.parameters().getMinShardItemCount(), selectGrowth(context));
+    }
+
+    static int countShards(int itemCount, int slotCount, long budget, int minShardItemCount, int growth) {
+        int maxCount = Math.max(1, itemCount / Math.max(1, minShardItemCount));
+        int minCount = IntMath.divide(itemCount, MAX_SHARD_ITEM_COUNT, RoundingMode.CEILING);
         int affordableCount = (int) (MIN_WORK_SHARE * MIN_WORK_PER_ITEM * itemCount / budget);
         return Ints.constrainToRange(
-                Math.max(Math.min(slotCount, maxCount) / selectGrowth(context), affordableCount), 1, maxCount);
+                Ints.max(Math.min(slotCount, maxCount) / growth, affordableCount, minCount), 1, maxCount);
     }
 }

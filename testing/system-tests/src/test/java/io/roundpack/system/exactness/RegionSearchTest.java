@@ -107,7 +107,7 @@ class RegionSearchTest {
     void regionThatNoLongerGainsStops() throws Exception {
         List<RoundReport> rounds = runRounds(
                 new Instance(new long[] {CAPACITY}, new long[][] {{600}, {600}, {600}}),
-                configureRegion(1),
+                configureRegion(1).addDisabledKinds(ClassBoundTasks.NAME),
                 100_000,
                 new InMemoryRunStore(),
                 1000,
@@ -117,10 +117,7 @@ class RegionSearchTest {
     }
 
     private static SolverParameters.Builder configureRegion(int shardItemCount) {
-        return SolverParameters.newBuilder()
-                .setMinRegionItemCount(1)
-                .addDisabledKinds(ClassBoundTasks.NAME)
-                .setMinShardItemCount(shardItemCount);
+        return SolverParameters.newBuilder().setMinRegionItemCount(1).setMinShardItemCount(shardItemCount);
     }
 
     /** Every fourth item is in a conflict group of five. */
