@@ -8,7 +8,7 @@ no disk forgets. An old disk also holds an old configuration, so it may ask the 
 
 ## Options
 
-None of the rejected ones was built. Each was rejected by a counterexample or by the source of Ratis 3.3.0.
+Only one of the rejected ones was built. Each was rejected by a counterexample or by the source of Ratis 3.3.0.
 
 | Question | Option | Verdict |
 |---|---|---|
@@ -22,6 +22,9 @@ None of the rejected ones was built. Each was rejected by a counterexample or by
 | An address | The master announces its new one | A copy of its directory could do the same, and two processes would vote under one id |
 | | A new member id | Chosen. The directory can move with it, as an old disk of the new member |
 | An empty disk | A new member | It needs a leader, and the empty master is the remedy when there is none |
+| Growth from one master | A warning to update its `--cluster` afterwards | Built first. **Loses runs** if the operator does not: with its old disk, that master led alone in a partition, and dropped its new run when it rejoined. With an empty disk and `--create-cluster` it became a second cluster |
+| | A record of the growth outside the data directory | No path is known to survive the loss or restore of that directory |
+| | A refusal until its `--cluster` names every new master | Chosen. It costs one restart, so this step misses the target of no pause above 1 s. `cluster start` keeps that option in a file, which `cluster add-master --count` writes first, so it needs no restart |
 
 A single master grows without reloading its log, since a reload costs an election. Its rules for torn writes, terms and suspensions now follow the list. One setting of Ratis is fixed at the start
 and is unlimited for a single master: the time for which a leader without a majority does not stand again. It is now replaced by reflection.
@@ -38,7 +41,9 @@ one of two masters needs that vote. Such a master now votes for a newer log. No 
 
 ## What cannot be had
 
-A single master that returns with its old disk and its old `--cluster`, and that no other master can reach, sees exactly what it saw before the cluster grew. So that option has to name the others.
+A single master that returns with its old disk and its old `--cluster`, and that no other master can reach, sees exactly what it saw before the cluster grew. The refusal ensures that the option names the others
+at the time of the growth. It cannot stop a restore of the whole machine with its command line, or of the whole directory of `cluster start`, or an operator who takes the others out again.
+An old list of two or more masters needs no such rule: it names its own witnesses, and an empty disk creates a cluster only if all of them are empty too.
 For the same reason a cluster that has shrunk to one master waits at its next start if the option still names stopped masters.
 
 ## What was not deleted
@@ -54,7 +59,7 @@ Masters, workers and clients ran in network namespaces on 32 cores with a load a
 | Step | Duration, with the start of the JVMs | Pause |
 |---|---|---|
 | No change | | 0.20 s |
-| One master to three | 14.6 s | 0.30 s |
+| One master to three, without the restart that now precedes it | 14.6 s | 0.30 s |
 | Three to five | 13.9 s | 0.18 s |
 | Five to three, without the leader | 5.2 s | 0.59 s |
 | The leader moves to a new address | 16.2 s | 0.43 s |

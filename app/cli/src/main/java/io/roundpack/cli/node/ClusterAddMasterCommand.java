@@ -25,8 +25,9 @@ import picocli.CommandLine.Parameters;
         name = "add-master",
         description = "Add masters to a running cluster. Each copies all runs before it votes.",
         footer = {
-            "  roundpack master --address m2:7400 --cluster m1:7400 --data /var/lib/roundpack",
-            "  roundpack master --address m3:7400 --cluster m1:7400 --data /var/lib/roundpack",
+            "Start each new master. Restart a single m1 with the same --cluster:",
+            "  roundpack master --address m2:7400 --cluster m1:7400,m2:7400,m3:7400 \\",
+            "      --data /var/lib/roundpack",
             "  roundpack cluster add-master m2:7400 m3:7400 --cluster m1:7400",
             "  roundpack cluster add-master --count 2"
         })
@@ -61,13 +62,6 @@ final class ClusterAddMasterCommand implements Callable<Integer> {
                 (leader, credentials) -> new MemberAdminClient(leader, credentials).addMasters(addresses));
         Console.printLine("Added " + Joiner.on(", ").join(addresses) + ".");
         MasterChanges.printMasters(masters);
-        List<HostAndPort> earlierMasters =
-                masters.stream().filter(master -> !addresses.contains(master)).toList();
-        if (earlierMasters.size() == 1) {
-            Console.printWarning(
-                    "Put that --cluster into the configuration of " + earlierMasters.get(0)
-                            + " now. Without it, that master can return with an old or empty disk, lead alone and lose the runs that it accepts.");
-        }
         return ExitCode.OK;
     }
 

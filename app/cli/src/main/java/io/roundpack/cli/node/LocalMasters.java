@@ -1,17 +1,21 @@
 package io.roundpack.cli.node;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.net.HostAndPort;
+import com.google.protobuf.ByteString;
 import io.roundpack.api.Backend;
 import io.roundpack.cli.Console;
 import io.roundpack.cli.StateHome;
 import io.roundpack.model.BadInputException;
+import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.replicated.MemberAdminClient;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -27,6 +31,9 @@ final class LocalMasters {
     /** The options that {@link #startMaster} and {@code cluster start} set for each master by itself. */
     private static final Set<String> OWN_OPTIONS =
             Set.of("--data", "--address", "--cluster", "--credentials", "--create-cluster");
+
+    /** Exists while the stored masters after the first may not be members yet. */
+    private static final String GROWTH_MARKER_FILE = "growth-pending";
 
     private LocalMasters() {}
 
@@ -57,7 +64,10 @@ final class LocalMasters {
         throw new BadInputException("Too few ports are free up to " + MAX_PORT + ". Give a lower --port.");
     }
 
-    /** Starts {@code count} masters with the options of a running one, adds them, and returns all masters. */
+    /**
+     * Starts {@code count} masters with the options of a running one, adds them, and returns all masters. A single master's
+     * next {@code --cluster} must name the new ones, so their addresses are then stored before the change.
+     */
     static List<HostAndPort> addMasters(int count) throws IOException, InterruptedException {
         try (NodeProcesses processes = new NodeProcesses(StateHome.getClusterDirectory())) {
             Map<String, HostAndPort> addressByName = StateHome.readLocalMasterNodes();
@@ -66,7 +76,14 @@ final class LocalMasters {
             Map<String, ProcessHandle> nodes = processes.findNodes();
             List<String> options = readOptions(
                     Maps.filterKeys(nodes, addressByName::containsKey).values());
+            Map<String, HostAndPort> previousAddressByName = new LinkedHashMap<>(addressByName);
+            Path markerFile = StateHome.getClusterDirectory().resolve(GROWTH_MARKER_FILE);
+            boolean growsFromOne = addressByName.size() == 1 || Files.exists(markerFile);
             List<HostAndPort> newAddresses = new ArrayList<>();
+            if (growsFromOne) {
+                // An interrupted or failed command has stored these.
+                Iterables.addAll(newAddresses, Iterables.skip(addressByName.values(), 1));
+            }
             int port = addressByName.values().stream()
                     .mapToInt(HostAndPort::getPort)
                     .max()
@@ -81,21 +98,30 @@ final class LocalMasters {
                 HostAndPort address = HostAndPort.fromParts(StateHome.DEFAULT_ADDRESS.getHost(), port);
                 if (addressByName.putIfAbsent(name, address) == null) {
                     newAddresses.add(address);
-                    if (!nodes.containsKey(name)) {
-                        var unused = startMaster(processes, name, address, cluster, options);
-                    }
                 }
+            }
+            for (Map.Entry<String, HostAndPort> master : addressByName.entrySet()) {
+                if (newAddresses.contains(master.getValue()) && !nodes.containsKey(master.getKey())) {
+                    var unused = startMaster(processes, master.getKey(), master.getValue(), cluster, options);
+                }
+            }
+            if (growsFromOne) {
+                AtomicFiles.writeFile(markerFile, ByteString.EMPTY);
+                StateHome.writeLocalMasters(addressByName);
             }
             List<HostAndPort> masters;
             try {
-                masters = MasterChanges.changeMasters(
-                        cluster,
-                        (leader, credentials) -> new MemberAdminClient(leader, credentials).addMasters(newAddresses));
+                masters = MasterChanges.changeMasters(cluster, (leader, credentials) -> {
+                    MemberAdminClient client = new MemberAdminClient(leader, credentials);
+                    return growsFromOne ? client.addConfiguredMasters(newAddresses) : client.addMasters(newAddresses);
+                });
             } catch (BadInputException e) {
+                StateHome.writeLocalMasters(previousAddressByName);
                 processes.stopNodes(name -> !nodes.containsKey(name));
                 throw e;
             }
             StateHome.writeLocalMasters(addressByName);
+            Files.deleteIfExists(markerFile);
             return masters;
         }
     }

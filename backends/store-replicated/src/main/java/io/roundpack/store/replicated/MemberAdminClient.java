@@ -22,6 +22,14 @@ public record MemberAdminClient(HostAndPort leader, Credentials credentials) {
         return callLeader(MemberAdminBlockingStub::addMasters, addresses);
     }
 
+    /** For a caller that has durably put {@code addresses} into the {@code --cluster} of each master's next start. */
+    public List<HostAndPort> addConfiguredMasters(List<HostAndPort> addresses) throws IOException {
+        return callLeader(
+                (stub, request) -> stub.addMasters(
+                        request.toBuilder().setConfiguredForNextStart(true).build()),
+                addresses);
+    }
+
     public List<HostAndPort> removeMasters(List<HostAndPort> addresses) throws IOException {
         return callLeader(MemberAdminBlockingStub::removeMasters, addresses);
     }

@@ -2,6 +2,7 @@ package io.roundpack.store.replicated;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.base.Joiner;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.net.HostAndPort;
@@ -38,6 +39,7 @@ final class MemberAdminService extends MemberAdminGrpc.MemberAdminImplBase {
     /** Includes the start of the new master's JVM. */
     private static final long PROBE_TIMEOUT_SECONDS = 10;
 
+    private final ReplicaOptions options;
     private final Members members;
     private final CatalogLog log;
     private final MemberChanger changer;
@@ -49,10 +51,12 @@ final class MemberAdminService extends MemberAdminGrpc.MemberAdminImplBase {
     }
 
     MemberAdminService(
+            ReplicaOptions options,
             Members members,
             CatalogLog log,
             MemberChanger changer,
             Function<HostAndPort, ManagedChannel> channelFactory) {
+        this.options = options;
         this.members = members;
         this.log = log;
         this.changer = changer;
@@ -61,7 +65,10 @@ final class MemberAdminService extends MemberAdminGrpc.MemberAdminImplBase {
 
     @Override
     public void addMasters(MasterAddresses request, StreamObserver<MasterAddresses> observer) {
-        sendReply(request, observer, this::addMembers);
+        sendReply(
+                request,
+                observer,
+                (leader, addresses) -> addMembers(leader, addresses, request.getConfiguredForNextStart()));
     }
 
     @Override
@@ -69,7 +76,8 @@ final class MemberAdminService extends MemberAdminGrpc.MemberAdminImplBase {
         sendReply(request, observer, this::removeMembers);
     }
 
-    private void addMembers(Leadership leader, List<HostAndPort> addresses) throws IOException {
+    private void addMembers(Leadership leader, List<HostAndPort> addresses, boolean isConfiguredForNextStart)
+            throws IOException {
         MemberList list = getList();
         List<HostAndPort> newAddresses = addresses.stream()
                 .filter(address -> list.findMember(address).isEmpty())
@@ -82,6 +90,9 @@ final class MemberAdminService extends MemberAdminGrpc.MemberAdminImplBase {
                                 .formatted(
                                         Quorum.MAX_MASTER_COUNT,
                                         list.getMembers().size()));
+            }
+            if (list.getMembers().size() == 1 && !isConfiguredForNextStart) {
+                checkClusterOption(newAddresses);
             }
             checkOtherVoters(
                     leader, Set.of(), "Wait until `cluster status` says healthy, or remove that master first.");
@@ -163,6 +174,21 @@ final class MemberAdminService extends MemberAdminGrpc.MemberAdminImplBase {
         }
         if (getList().findMember(index).isPresent()) {
             throw createFailure();
+        }
+    }
+
+    /**
+     * An old disk of a single master names no witness, so only its {@code --cluster} makes it ask the later members ({@link
+     * Members#findStartProblem}).
+     */
+    private void checkClusterOption(List<HostAndPort> newAddresses) throws ChangeRefusedException {
+        if (!options.masterAddresses().containsAll(newAddresses)) {
+            throw new ChangeRefusedException(
+                    ("The --cluster of the only master must name the new ones, or it could later lead alone from an old or"
+                                    + " empty disk and lose runs. Start the new masters, put `--cluster %1$s,%2$s` into the"
+                                    + " configuration of %1$s, restart it, and repeat this command. For the cluster of"
+                                    + " `cluster start`, use --count instead of addresses.")
+                            .formatted(options.address(), Joiner.on(',').join(newAddresses)));
         }
     }
 

@@ -135,7 +135,7 @@ public final class Replica implements Closeable {
 
     /** Returns the service that adds and removes masters. */
     public BindableService getMemberAdminService() {
-        return new MemberAdminService(members, catalogLog, memberChanger, channelFactory);
+        return new MemberAdminService(options, members, catalogLog, memberChanger, channelFactory);
     }
 
     /** Returns the members, learners included. A master that knows none returns its {@code --cluster}. */

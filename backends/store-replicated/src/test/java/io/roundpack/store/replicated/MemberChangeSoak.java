@@ -35,6 +35,9 @@ class MemberChangeSoak extends ReplicaFixture {
     private final List<String> history = Collections.synchronizedList(new ArrayList<>());
     private final int[] backupCounts = new int[MACHINE_COUNT];
     private List<Integer> members = List.of(0);
+    /** The {@code --cluster} of each start. */
+    private List<Integer> listedMasters = members;
+
     private volatile boolean isWriting;
 
     static IntStream listSeeds() {
@@ -70,6 +73,10 @@ class MemberChangeSoak extends ReplicaFixture {
                 .filter(index -> adds || !changed.contains(index))
                 .toList();
         history.add((adds ? "add " : "remove ") + changed);
+        if (members.size() == 1) {
+            listedMasters = involved;
+            cluster.stopMaster(members.get(0));
+        }
         startMasters(involved);
         isWriting = true;
         FutureTask<Boolean> writes = startTask(this::writeRounds);
@@ -89,6 +96,7 @@ class MemberChangeSoak extends ReplicaFixture {
         }
         assertThat(change.get()).isTrue();
         members = nextMembers;
+        listedMasters = members;
         ReplicaCluster.waitUntil(() -> {
             restartLastMasterAlone(members);
             return !cluster.getLeaders().isEmpty();
@@ -154,7 +162,7 @@ class MemberChangeSoak extends ReplicaFixture {
     private void startMasters(List<Integer> indexes) throws IOException {
         for (int index : indexes) {
             if (!cluster.isRunning(index)) {
-                cluster.setListedMasters(index, members.toArray(Integer[]::new));
+                cluster.setListedMasters(index, listedMasters.toArray(Integer[]::new));
                 cluster.startMaster(index, StartMode.JOIN);
             }
         }

@@ -3,6 +3,7 @@ package io.roundpack.store.replicated;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ObjectArrays;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import io.roundpack.store.replicated.ReplicaStatus.Role;
 import io.roundpack.store.replicated.proto.ReplicationGrpc;
@@ -85,7 +86,9 @@ class MemberChangeTest extends ReplicaFixture {
         cluster.startMaster(0, StartMode.JOIN);
         waitForProblem(0, "They must answer");
 
-        startAndAddMasters(1, 2);
+        cluster.startMaster(1, StartMode.JOIN);
+        cluster.startMaster(2, StartMode.JOIN);
+        cluster.addMasters(1, 2);
 
         assertMembers(2, 0, 1, 2);
         assertNoCommitIsLost();
@@ -99,6 +102,7 @@ class MemberChangeTest extends ReplicaFixture {
         commitRounds(1);
 
         restoreDisk(0);
+        cluster.setListedMasters(0, 0);
         cluster.startMaster(0, StartMode.JOIN);
 
         cluster.waitForRecovery();
@@ -212,6 +216,7 @@ class MemberChangeTest extends ReplicaFixture {
     void masterThatCannotCopyThePacksIsNotAdded() throws IOException {
         startMembers(1, 2);
         cluster.startMaster(1, StartMode.JOIN);
+        cluster.restartWithListedMasters(0, 0, 1);
         cluster.failCalls(ReplicationGrpc.getFetchPackMethod());
 
         assertThatThrownBy(() -> cluster.addMasters(1)).hasMessageContaining("No master that answers has sent");
@@ -284,6 +289,10 @@ class MemberChangeTest extends ReplicaFixture {
     private void startAndAddMasters(Integer... indexes) throws IOException {
         for (int index : indexes) {
             cluster.startMaster(index, StartMode.JOIN);
+        }
+        int leader = cluster.waitForLeader();
+        if (cluster.getMasterList(leader).addresses().size() == 1) {
+            cluster.restartWithListedMasters(leader, ObjectArrays.concat(leader, indexes));
         }
         cluster.addMasters(indexes);
     }

@@ -389,6 +389,12 @@ final class ReplicaCluster implements AutoCloseable {
         listedMastersByMaster.put(index, List.of(listedMasters));
     }
 
+    void restartWithListedMasters(int index, Integer... listedMasters) throws IOException {
+        stopMaster(index);
+        setListedMasters(index, listedMasters);
+        startMaster(index, StartMode.JOIN);
+    }
+
     List<HostAndPort> listAddresses(List<Integer> indexes) {
         return indexes.stream().map(index -> getAddress(new Link(index, index))).toList();
     }

@@ -153,6 +153,27 @@ class LocalClusterCommandTest extends CommandTestBase {
     }
 
     @Test
+    void singleMasterGrowsOnlyOnceItsNextStartNamesTheNewMasters() throws IOException {
+        HostAndPort first = TestCluster.reserveAddress();
+        HostAndPort second = TestCluster.reserveAddress();
+        harness.runCommand("cluster", "start", "--workers=0", "--port", first.getPort());
+        assertThat(harness.startCommand("cluster", "add-master", second)
+                        .expectExit(2)
+                        .readStderr())
+                .contains("--cluster " + first + "," + second, "restart it");
+        // The files of an add-master that was interrupted before its request.
+        Path markerFile = Files.createFile(harness.resolvePath("home/cluster/growth-pending"));
+        Files.write(
+                harness.resolvePath("home/cluster/masters"),
+                List.of(first.toString(), second + " master-at-" + second.getPort()));
+
+        assertThat(harness.runCommand("cluster", "add-master").readStdout())
+                .contains("2 masters", "--cluster " + first + "," + second);
+
+        assertThat(markerFile).doesNotExist();
+    }
+
+    @Test
     void anEvenNumberOfMastersIsBadInput() throws IOException {
         assertThat(harness.startCommand("cluster", "start", "--masters=4")
                         .expectExit(2)
