@@ -18,9 +18,6 @@ final class LeaderHandover {
 
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
-    /** The last probe of a follower that has just caught up does not show that yet. */
-    private static final Duration SUCCESSOR_TIMEOUT = Peer.PROBE_INTERVAL.multipliedBy(4);
-
     private LeaderHandover() {}
 
     /** Returns whether the term of {@code leader} has ended. None of {@code excludedIndexes} is asked to take over. */
@@ -28,11 +25,6 @@ final class LeaderHandover {
             throws IOException {
         Stopwatch stopwatch = Stopwatch.createStarted();
         RaftNode node = leader.node();
-        var unused = leader.waitUntil(
-                () -> selectSuccessor(node, members.get(), excludedIndexes).isPresent()
-                        || members.getPeers().stream()
-                                .allMatch(peer -> peer.getLastProbe().isEmpty()),
-                SUCCESSOR_TIMEOUT);
         for (int failureCount = 0; leader.isCurrent(); failureCount++) {
             Optional<Peer> successor = selectSuccessor(node, members.get(), excludedIndexes);
             if (stopwatch.elapsed().compareTo(TIMEOUT) > 0
