@@ -89,9 +89,13 @@ record Effort(int itemCount, boolean limitsMoves, boolean hasCosts) {
         return itemCount > MAX_UNSHARDED_ITEM_COUNT;
     }
 
+    boolean isRegion() {
+        return itemCount > MIN_REGION_ITEM_COUNT;
+    }
+
     /** Returns whether a plan on {@code hostCount} hosts is delivered rather than the unproven incumbent, which moves nearly every VM. */
     boolean isNearHostCount(int hostCount, int incumbentHostCount) {
-        return itemCount > MIN_REGION_ITEM_COUNT && hostCount <= (1 + MAX_REGION_EXCESS) * incumbentHostCount;
+        return isRegion() && hostCount <= (1 + MAX_REGION_EXCESS) * incumbentHostCount;
     }
 
     /** Returns whether the rounds pass on prices. */

@@ -186,8 +186,24 @@ public final class MigrationProblem implements MigrationPhase {
         }
         long work = Math.min(maxBudget, FALLBACK_BUDGET_PER_ITEM * fleet.getItemCount());
         WorkBudget budget = new WorkBudget(MIN_FALLBACK_BUDGET + work, isTimedOut);
-        ByteString repaired = runFallback(
-                state, createSelector(parseState(state), incumbent, 1).selectFallback(), budget);
+        ByteString result = runTask(
+                state,
+                createSelector(parseState(state), incumbent, 1).selectFallback().toByteString(),
+                0,
+                budget);
+        if (effort.isRegion()
+                && content.isEmpty()
+                && PackingRecords.parseMessage(MigrationResult.parser(), result).getPlansCount() == 0) {
+            // The merge would order the moves to the incumbent, which are nearly all VMs and take quadratic time.
+            MigrationState empty = MigrationState.getDefaultInstance();
+            Findings findings = createFindings(empty, incumbent, 0);
+            findings.orderMoves(
+                    loadShardSearch(empty, incumbent).createPlacement(), new WorkBudget(MIN_FALLBACK_BUDGET));
+            if (!findings.getPlans().plans().isEmpty()) {
+                return findings.getPlans().writePlans(empty.toBuilder()).build().toByteString();
+            }
+        }
+        ByteString repaired = mergeResults(state, List.of(result)).content();
         SearchState repairedState = new SearchState(incumbent, 0, repaired);
         return createSelector(parseState(repairedState), incumbent, 1)
                 .selectExecutableSearch()
