@@ -42,3 +42,23 @@ and any one of them could hold it:
 
 The night now ends after 1.0 s behind 323 queued runs (one run, three masters on a busy machine). The three changes were not measured one
 by one. A night with a late deadline still waits behind the backlog; that needs shares for teams.
+
+## Nearly equal deadlines
+
+Strict deadline order serves a burst of nights with one time limit first come, first served: an early night keeps its slot for all its rounds,
+and a night of one round waits for it. The median of 200 nights on 26 slots rose from 9.7 s to 16.8 s, although the median night's work had not grown.
+
+A queueing model replayed the rounds of 34 of these nights as 200 submissions in 10 s on 26 slots (mean of six seeds). It has no weights,
+preemption or admission limit and no night above 1,000 VMs, so only its ratios count.
+
+| Order among owners with equal load | p50 s | p90 s | Mean s |
+|---|---|---|---|
+| The oldest job (0.7.0) | 3.8 | 39.5 | 11.4 |
+| The earliest deadline | 10.1 | 37.9 | 13.9 |
+| **The same, but deadlines within twice the time to the earliest are equal** | 3.8 | 41.3 | 11.5 |
+| The earliest deadline plus eight times the run's total work. Not built: a job does not carry that work | 0.6 | 39.7 | 10.0 |
+
+With the chosen rule, a run still passes every run that has more than twice as long to its deadline.
+
+On a real cluster of 4 slots, those 34 nights had a median of 5.7 s with 0.7.0, 8.8 s with strict deadline order and 5.3 s with the chosen rule
+(one run each, on a busy machine).

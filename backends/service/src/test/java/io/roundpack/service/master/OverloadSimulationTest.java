@@ -98,6 +98,21 @@ class OverloadSimulationTest {
     }
 
     @Test
+    void aShortRunDoesNotWaitForWholeRunsWithSlightlyEarlierDeadlines() {
+        startCluster(AMPLE_HEAP_BYTES, 1);
+        for (int index = 0; index < 3 * WORKER_COUNT; index++) {
+            leader.submitRun(createDefinition("long-" + index, SHORT_BUDGET), 20, DEADLINE);
+        }
+        cluster.advanceTime(Duration.ofMillis(10));
+        submitShortRun("short", DEADLINE);
+
+        // Each of its two rounds waits for one round of the other runs, 3 x 0.1 s.
+        cluster.advanceTime(Duration.ofMillis(1500));
+
+        assertThat(leader.runs.get("short").closeReason).isEqualTo(new CloseReason(StopReason.MAX_ROUNDS, ""));
+    }
+
+    @Test
     void aRunWithAnEarlierDeadlinePassesTheQueue() {
         startCluster(AMPLE_HEAP_BYTES, 1);
         for (int index = 0; index < 1000; index++) {

@@ -42,6 +42,9 @@ final class FairDispatcher {
     /** An owner's turn among equals is later by this multiple of its stalled work, so an early deadline is no monopoly. */
     private static final double STALLED_WORK_PENALTY = 8;
 
+    /** Owners that are due within this multiple of the shortest time to a deadline are served round-robin, by job. */
+    private static final double EQUAL_DUE_RATIO = 2;
+
     /** A task excludes at most two workers or machines by identity, so if the three best idle workers are unsuitable, all are. */
     private static final int CANDIDATE_WORKER_COUNT = 3;
 
@@ -91,9 +94,10 @@ final class FairDispatcher {
         }
     }
 
-    private record Candidate(Owner owner, double load, int arrivalIndex) implements Comparable<Candidate> {
-        Candidate(Owner owner, int arrivalIndex) {
-            this(owner, owner.countAttempts() / owner.weight, arrivalIndex);
+    private record Candidate(Owner owner, double load, double dueNanos, int arrivalIndex)
+            implements Comparable<Candidate> {
+        Candidate(Owner owner, double minDueNanos, int arrivalIndex) {
+            this(owner, owner.countAttempts() / owner.weight, Math.max(minDueNanos, owner.dueNanos), arrivalIndex);
         }
 
         @Override
@@ -101,8 +105,8 @@ final class FairDispatcher {
             if (load != other.load) {
                 return Double.compare(load, other.load);
             }
-            return owner.dueNanos != other.owner.dueNanos
-                    ? Double.compare(owner.dueNanos, other.owner.dueNanos)
+            return dueNanos != other.dueNanos
+                    ? Double.compare(dueNanos, other.dueNanos)
                     : Integer.compare(arrivalIndex, other.arrivalIndex);
         }
     }
@@ -164,22 +168,36 @@ final class FairDispatcher {
      * fewest for its weight, and then is due first. Any other change of the jobs or attempts invalidates the action.
      */
     BooleanSupplier startDispatch() {
+        double minDueNanos = computeEqualDueLimit();
         PriorityQueue<Candidate> candidates = new PriorityQueue<>();
         for (Owner owner : owners.values()) {
             if (owner.hasCandidates()) {
-                candidates.add(new Candidate(owner, candidates.size()));
+                candidates.add(new Candidate(owner, minDueNanos, candidates.size()));
             }
         }
         return () -> {
             while (!candidates.isEmpty()) {
                 Candidate next = candidates.remove();
                 if (dispatchTask(next.owner())) {
-                    candidates.add(new Candidate(next.owner(), next.arrivalIndex()));
+                    candidates.add(new Candidate(next.owner(), minDueNanos, next.arrivalIndex()));
                     return true;
                 }
             }
             return false;
         };
+    }
+
+    /**
+     * Returns the time up to which all values of {@code dueNanos} count as equal. In strict deadline order, a burst of
+     * runs with one time limit is served first come, first served, and the short runs wait for whole long ones.
+     */
+    private double computeEqualDueLimit() {
+        double minDueNanos = Double.POSITIVE_INFINITY;
+        for (Owner owner : owners.values()) {
+            minDueNanos = Math.min(minDueNanos, owner.dueNanos);
+        }
+        double nowNanos = (double) context.getNowNanos();
+        return nowNanos + EQUAL_DUE_RATIO * Math.max(0, minDueNanos - nowNanos);
     }
 
     private boolean dispatchTask(Owner owner) {
@@ -243,9 +261,10 @@ final class FairDispatcher {
      * whose deadline is much further away, unless a slot is about to become free.
      */
     private void passLateOwner(List<Owner> waitingOwners) {
+        double minDueNanos = computeEqualDueLimit();
         Owner next = owners.values().stream()
                 .filter(owner -> owner.countAttempts() == 0 && owner.countDemand() > 0)
-                .min(Comparator.comparingDouble(owner -> owner.dueNanos))
+                .min(Comparator.comparingDouble(owner -> Math.max(minDueNanos, owner.dueNanos)))
                 .orElse(null);
         if (next == null || !waitingOwners.contains(next) || group.hasIdleWorker()) {
             return;
