@@ -1,5 +1,7 @@
 package io.roundpack.store.replicated;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.io.MoreFiles;
 import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.ChecksummedFiles;
@@ -12,7 +14,9 @@ import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -114,6 +118,15 @@ final class DataDirectory implements Closeable {
             }
         }
         return false;
+    }
+
+    boolean holdsLogSegments() throws IOException {
+        Path logDirectory = requireNonNull(LogStorage.getVotePath(getRoot()).getParent());
+        try (DirectoryStream<Path> segments = Files.newDirectoryStream(logDirectory, "log_*")) {
+            return segments.iterator().hasNext();
+        } catch (NoSuchFileException e) {
+            return false;
+        }
     }
 
     /** A directory that has neither a log nor packs belongs to no cluster and to no member. */

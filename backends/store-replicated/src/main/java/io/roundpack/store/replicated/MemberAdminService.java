@@ -241,8 +241,9 @@ final class MemberAdminService extends MemberAdminGrpc.MemberAdminImplBase {
             throw new ChangeRefusedException("The master at %s has the --address %s. Name it by that address."
                     .formatted(address, reply.getAddress()));
         }
-        boolean holdsData =
-                reply.getHoldsPacks() || (reply.hasLog() && reply.getLog().getLastEntryIndex() >= 0);
+        boolean holdsData = reply.getHoldsPacks()
+                || reply.getHoldsUnloadedLog()
+                || (reply.hasLog() && reply.getLog().getLastEntryIndex() >= 0);
         if (reply.getClusterId().isEmpty()
                 ? holdsData
                 : !reply.getClusterId().equals(leader.getState().getClusterId())) {

@@ -93,6 +93,8 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
                     .ifPresent(current -> reply.setLog(current.describeLog())
                             .addAllRecentTerms(current.getTermHistory().listRecentRecords())
                             .setContradictsCaller(contradictsCaller));
+            reply.setHoldsUnloadedLog(
+                    !reply.hasLog() && identity.getClusterId().isEmpty() && directory.holdsLogSegments());
             members.findChangedList().ifPresent(reply::setMemberList);
             identity.getBinding().describeBinding(reply);
             clock.describeClocks(reply);

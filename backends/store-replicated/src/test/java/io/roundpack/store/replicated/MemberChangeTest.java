@@ -8,6 +8,7 @@ import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import io.roundpack.store.replicated.ReplicaStatus.Role;
 import io.roundpack.store.replicated.proto.ReplicationGrpc;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -210,6 +211,23 @@ class MemberChangeTest extends ReplicaFixture {
 
         assertMembers(leader, 0, 1, 2);
         commitRounds(1);
+    }
+
+    /** A master stores its cluster's id some time after its first log entries. */
+    @Test
+    void logOfAnotherClusterIsRefusedWithoutItsClusterId() throws IOException {
+        int leader = startMembers(3, 4);
+        cluster.setListedMasters(3, 3);
+        cluster.startMaster(3, StartMode.CREATE);
+        ReplicaCluster.waitUntil(() -> cluster.getLeaders().contains(3));
+        cluster.stopMaster(3);
+        Files.deleteIfExists(cluster.getDirectory(3).resolve(DataDirectory.CLUSTER_ID_FILE));
+        cluster.setListedMasters(3, 0, 1, 2);
+        cluster.startMaster(3, StartMode.JOIN);
+
+        assertRefused(() -> cluster.addMasters(3), "belongs to another cluster");
+
+        assertMembers(leader, 0, 1, 2);
     }
 
     @Test
