@@ -4,6 +4,8 @@ import static io.roundpack.system.harness.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.roundpack.system.harness.Conditions;
+import io.roundpack.system.harness.ExpectedFailure;
 import io.roundpack.system.harness.RoundpackProcess;
 import io.roundpack.system.harness.RunOutput;
 import io.roundpack.system.harness.TestCluster;
@@ -122,13 +124,36 @@ class ExitStatusTest extends CommandTestBase {
     }
 
     /** Round 0 is optimal. Each pair of hosts must swap two VMs, of which the counting bound sees one. */
-    @Test
-    void aPlanFarAboveItsBoundNeedsTheMigrationPhase() throws IOException {
+    private Path writeSwappedPairs() throws IOException {
         StringBuilder text = new StringBuilder("name,cpu,count,current_host\n");
         for (int pair = 0; pair < 12; pair++) {
             text.append("large" + pair + ",6,2,a" + pair + "\nsmall" + pair + ",4,2,b" + pair + "\n");
         }
-        Path input = Files.writeString(harness.resolvePath("vms.csv"), text);
+        return Files.writeString(harness.resolvePath("vms.csv"), text);
+    }
+
+    /** The launch delay stands for the tasks of other runs. */
+    @Test
+    @ExpectedFailure("the outcome on a busy cluster")
+    void aNightOnABusyClusterIsExecutable() throws IOException {
+        Path input = writeSwappedPairs();
+        try (TestCluster cluster = new TestCluster(harness, 1)) {
+            cluster.startMasters("--launch-delay=1m");
+            cluster.startWorker(1);
+            cluster.waitUntilHealthy(1);
+            RoundpackProcess solve =
+                    startSmallSolve(input, "--host=cpu=10", cluster.getClusterOption(), "--deadline=3s");
+            Conditions.waitUntil("the end of solve", () -> !solve.getHandle().isAlive());
+        }
+
+        assertThat(output.readResult().get("outcome").asText())
+                .as("the outcome on a busy cluster")
+                .isEqualTo("executable");
+    }
+
+    @Test
+    void aPlanFarAboveItsBoundNeedsTheMigrationPhase() throws IOException {
+        Path input = writeSwappedPairs();
         try (TestCluster cluster = new TestCluster(harness, 1)) {
             assertOutcome(
                     startSmallSolve(input, "--host=cpu=10", cluster.getClusterOption(), "--deadline=1s"),
