@@ -25,6 +25,8 @@
     <module>backends/store-replicated</module>
     <module>backends/service</module>
     <module>app/core</module>
+    <module>execution/drivers</module>
+    <module>execution/apply</module>
     <module>app/cli</module>
     <module>testing/simulation</module>
     <module>testing/system-tests</module>
@@ -98,6 +100,16 @@
       <dependency>
         <groupId>io.roundpack</groupId>
         <artifactId>roundpack-batch-slurm</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.roundpack</groupId>
+        <artifactId>roundpack-drivers</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.roundpack</groupId>
+        <artifactId>roundpack-apply</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -29,6 +29,11 @@
       <artifactId>prometheus-metrics-exporter-httpserver</artifactId>
       <version>1.10.0</version>
     </dependency>
+    <!-- Last on the class path, so that solve opens none of these jars. -->
+    <dependency>
+      <groupId>io.roundpack</groupId>
+      <artifactId>roundpack-apply</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

@@ -78,6 +78,7 @@ class ModuleDependencyTest {
             model            | records
             formats-output   | model records
             formats-input    | formats-output model records
+            drivers          | formats-input formats-output model records
             verifier         | formats-output model records store
             packing          | model records search-api
             migration        | packing model records search-api

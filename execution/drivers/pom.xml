@@ -1,0 +1,19 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.roundpack</groupId>
+    <artifactId>roundpack-parent</artifactId>
+    <version>0.8.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>roundpack-drivers</artifactId>
+  <description>Reads the inventory of a virtualization platform, and acts on it.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.roundpack</groupId>
+      <artifactId>roundpack-formats-input</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,46 @@
+package io.roundpack.drivers;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Set;
+
+/**
+ * Access to one virtualization platform. A driver keeps no state about a plan and checks no rule. Many threads call it at
+ * once. Messages of its exceptions are stored in the output directory, so they must hold no credential.
+ */
+public interface PlatformDriver extends Closeable {
+    String VMS_FILE_NAME = "vms.csv";
+    String HOSTS_FILE_NAME = "hosts.csv";
+
+    /** Returns a text that is equal for all drivers of this platform, such as its endpoint. Only one of them acts at a time. */
+    String getPlatformId();
+
+    /**
+     * Writes the present {@link #VMS_FILE_NAME} and {@link #HOSTS_FILE_NAME} to the empty {@code directory}. Each VM has one
+     * row, also while it migrates. A disabled host has the state {@code maintenance}, unless it is {@code off}.
+     *
+     * @return the actions that are running, whoever started them. They are listed before the tables are read, so that an
+     *     action which ends meanwhile shows in at least one of both.
+     */
+    Set<Action> writeInventory(Path directory, Duration timeout) throws IOException, InterruptedException;
+
+    /**
+     * Performs {@code action}, and returns once it is complete. A platform that only accepts requests must be polled. The
+     * driver never forces a migration, and never sends a request again that may have taken effect. After {@code timeout} it
+     * asks the platform to abort the action, and throws. An interrupt only ends the wait.
+     *
+     * @throws ActionFailedException if the action was rejected, has failed or was aborted, and is known not to be running
+     * @throws IOException if its outcome is unknown, so that it may still take effect
+     */
+    void performAction(Action action, Duration timeout) throws IOException, InterruptedException;
+
+    /** Returns whether it can power hosts on and off. Otherwise an emptied host is only disabled, and none is powered on. */
+    default boolean controlsPower() {
+        return true;
+    }
+
+    @Override
+    default void close() throws IOException {}
+}
