@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param keepOn whether the host is on after every plan, unless it accepts no VMs
  * @param cost what the host costs while it is on, or null if that is not stated
  * @param failureDomain the name of its rack, enclosure or room; empty if that is not stated
+ * @param linkSpeed its bandwidth for migrations in bytes per second, or 0 if that is not stated
  */
 public record Host(
         String name,
@@ -22,7 +23,8 @@ public record Host(
         Set<String> labels,
         boolean keepOn,
         @Nullable BigDecimal cost,
-        String failureDomain) {
+        String failureDomain,
+        long linkSpeed) {
     /** In the order in which a plan prefers empty hosts. */
     public enum State {
         ON,
@@ -44,7 +46,7 @@ public record Host(
     }
 
     public Host(String name, State state, List<BigDecimal> capacities, Set<String> labels, boolean keepOn) {
-        this(name, state, capacities, labels, keepOn, null, "");
+        this(name, state, capacities, labels, keepOn, null, "", 0);
     }
 
     public Host(String name, State state, List<BigDecimal> capacities) {
@@ -60,27 +62,31 @@ public record Host(
     }
 
     public Host withState(State newState) {
-        return new Host(name, newState, capacities, labels, keepOn, cost, failureDomain);
+        return new Host(name, newState, capacities, labels, keepOn, cost, failureDomain, linkSpeed);
     }
 
     public Host withCapacities(List<BigDecimal> newCapacities) {
-        return new Host(name, state, newCapacities, labels, keepOn, cost, failureDomain);
+        return new Host(name, state, newCapacities, labels, keepOn, cost, failureDomain, linkSpeed);
     }
 
     public Host withLabels(Set<String> newLabels) {
-        return new Host(name, state, capacities, newLabels, keepOn, cost, failureDomain);
+        return new Host(name, state, capacities, newLabels, keepOn, cost, failureDomain, linkSpeed);
     }
 
     public Host withKeepOn(boolean newKeepOn) {
-        return new Host(name, state, capacities, labels, newKeepOn, cost, failureDomain);
+        return new Host(name, state, capacities, labels, newKeepOn, cost, failureDomain, linkSpeed);
     }
 
     public Host withCost(@Nullable BigDecimal newCost) {
-        return new Host(name, state, capacities, labels, keepOn, newCost, failureDomain);
+        return new Host(name, state, capacities, labels, keepOn, newCost, failureDomain, linkSpeed);
     }
 
     public Host withFailureDomain(String newFailureDomain) {
-        return new Host(name, state, capacities, labels, keepOn, cost, newFailureDomain);
+        return new Host(name, state, capacities, labels, keepOn, cost, newFailureDomain, linkSpeed);
+    }
+
+    public Host withLinkSpeed(long newLinkSpeed) {
+        return new Host(name, state, capacities, labels, keepOn, cost, failureDomain, newLinkSpeed);
     }
 
     /** Returns whether the host counts among a plan's hosts even without VMs. */

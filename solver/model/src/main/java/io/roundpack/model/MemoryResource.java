@@ -8,6 +8,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.ToIntFunction;
 import java.util.regex.Pattern;
 
 /**
@@ -42,6 +43,37 @@ public record MemoryResource(
                 .findFirst();
     }
 
+    /** Throws a {@link BadInputException} that names {@code option} unless {@code workload} has memory with a unit of size. */
+    public static void requireUnit(Workload workload, String option) {
+        if (findResource(workload).flatMap(MemoryResource::gibibytesPerUnit).isEmpty()) {
+            throw new BadInputException(option + " requires a resource named memory, mem or ram that has a unit,"
+                    + " as in --host memory=512GiB --unit memory=MiB.");
+        }
+    }
+
+    /** Returns the function for the MiB that a VM's move copies, rounded up, if memory has a unit of size. */
+    public static Optional<ToIntFunction<Vm>> findSizeFunction(Workload workload) {
+        return findResource(workload).flatMap(memory -> memory.gibibytesPerUnit.map(memory::createSizeFunction));
+    }
+
+    private ToIntFunction<Vm> createSizeFunction(BigDecimal gibibytes) {
+        ResourceSamples samples = getSamples();
+        BigDecimal mebibytesPerUnit = gibibytes.multiply(BigDecimal.valueOf(1024));
+        BigDecimal maxSize = BigDecimal.valueOf(MoveDurations.MAX_MEBIBYTES);
+        return vm -> samples.computePeak(vm, dimensions)
+                .multiply(mebibytesPerUnit)
+                .min(maxSize)
+                .setScale(0, RoundingMode.CEILING)
+                .intValueExact();
+    }
+
+    private ResourceSamples getSamples() {
+        return ResourceSamples.groupDimensions(dimensions).stream()
+                .filter(group -> dimension < group.endDimension())
+                .findFirst()
+                .orElseThrow();
+    }
+
     private static boolean isMemory(Workload workload, String name) {
         return workload.getSource()
                 .options()
@@ -59,10 +91,7 @@ public record MemoryResource(
 
     /** Of a time series, it sums the peaks. */
     public BigDecimal sumQuantity(List<Vm> vms) {
-        ResourceSamples samples = ResourceSamples.groupDimensions(dimensions).stream()
-                .filter(group -> dimension < group.endDimension())
-                .findFirst()
-                .orElseThrow();
+        ResourceSamples samples = getSamples();
         return Resource.normalizeQuantity(
                 resource.isSample()
                         ? vms.stream()

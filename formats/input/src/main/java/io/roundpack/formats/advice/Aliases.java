@@ -141,6 +141,7 @@ public final class Aliases {
             createAlias("(is)?(schedulable|enabled|available(forplacement)?)", "schedulable", Values.FLAG),
             createAlias("isstandalone", "standalone", Values.FLAG),
             createAlias("alwayson|(never|donot|no)poweroff", "keep_on", Values.FLAG),
+            createAlias("(migration|vmotion)(link)?(speed|bandwidth)|link(speed)?[mg]bps", "link_speed"),
             createAlias("parent", "cluster"),
             createAlias(".*(running|poweredon)(vms|allocs)|vmsrunning", "running_vm_count"),
             createAlias("vmstotal|totalvms", "total_vm_count"),

@@ -23,6 +23,7 @@ public final class HostFields {
     public static final Field FAILURE_DOMAIN = Field.createText("failure_domain");
     public static final Field LABELS = Field.createRepeatable("labels");
     public static final Field COST = Field.createText("cost");
+    public static final Field LINK_SPEED = Field.createText("link_speed");
     public static final Field LABEL = Field.createRepeatable("label").requireDeclaration();
     public static final Field UNIFORM = Field.createRepeatable("uniform").requireDeclaration();
     public static final Field VM_COUNT = Field.createRepeatable("vm_count");
@@ -53,6 +54,7 @@ public final class HostFields {
             LABELS,
             LABEL,
             COST,
+            LINK_SPEED,
             UNCHECKED_CELLS,
             CPU_MODEL,
             CPU_SPEED,
@@ -82,10 +84,11 @@ public final class HostFields {
 
     private HostFields() {}
 
-    /** Returns the fields beside the resources {@code resourceNames}, one of which may be named cost. */
+    /** Returns the fields beside the resources {@code resourceNames}, which may be named cost or link_speed. */
     public static List<Field> listFields(List<String> resourceNames) {
         return ALL.stream()
-                .filter(field -> !field.equals(COST) || !OptionValues.containsName(resourceNames, COST.name()))
+                .filter(field -> !List.of(COST, LINK_SPEED).contains(field)
+                        || !OptionValues.containsName(resourceNames, field.name()))
                 .toList();
     }
 

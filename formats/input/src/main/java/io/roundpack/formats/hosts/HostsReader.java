@@ -121,7 +121,10 @@ final class HostsReader {
         List<HostVmCount> counts = HostVmCount.readCounts(rows, states, isEmpty);
         List<Integer> systemVmSizes = SystemVms.readSizes(rows, states, counts, vms);
         resources.readColumns(rows, states, isEmpty);
-        CostColumn costs = new CostColumn(table, options.decimalMark(), isEmpty);
+        NumberColumn costColumn = new NumberColumn(table, HostFields.COST, options.decimalMark());
+        CostColumn costs = new CostColumn(costColumn, isEmpty, errors);
+        NumberColumn speedColumn = new NumberColumn(table, HostFields.LINK_SPEED, options.decimalMark());
+        LinkSpeedColumn linkSpeeds = new LinkSpeedColumn(table, speedColumn, isEmpty);
         resources.replaceResource(
                 "memory", memory -> SystemVms.reserveMemory(memory, systemVmSizes, clusters, reading.kilobyte()));
         AddedHosts.checkHosts(rows, clusters, options.spareHosts(), currentHosts);
@@ -162,12 +165,14 @@ final class HostsReader {
                                     labels.get(index),
                                     keepOn.get(index))
                             .withCost(costs.getCost(index))
-                            .withFailureDomain(domains.get(index).orElse("")),
+                            .withFailureDomain(domains.get(index).orElse(""))
+                            .withLinkSpeed(linkSpeeds.getSpeed(index)),
                     locations.get(index),
                     count.count() > 0,
                     count));
             Map<String, String> cells = copyCells(table, row, otherHeaders);
-            costs.adaptCell(index, cells);
+            costColumn.adaptCell(index, cells);
+            speedColumn.adaptCell(index, cells);
             // A capacity that no VM needs today may be needed the next night.
             table.binding().resourceColumns().stream()
                     .filter(column ->

@@ -264,6 +264,7 @@ public final class InstanceJson {
         putUnlessDefault(
                 fields, "cost", host.cost() == null ? null : host.cost().toPlainString());
         putUnlessDefault(fields, "failure_domain", Strings.emptyToNull(host.failureDomain()));
+        putUnlessDefault(fields, "link_speed", host.linkSpeed() == 0 ? null : host.linkSpeed());
         return fields;
     }
 
@@ -275,7 +276,11 @@ public final class InstanceJson {
                         Set.copyOf(fields.findTexts("labels")),
                         fields.isTrue("keep_on"))
                 .withCost(fields.hasField("cost") ? new BigDecimal(fields.getText("cost")) : null)
-                .withFailureDomain(Strings.nullToEmpty(fields.findText("failure_domain")));
+                .withFailureDomain(Strings.nullToEmpty(fields.findText("failure_domain")))
+                .withLinkSpeed(
+                        fields.hasField("link_speed")
+                                ? fields.getNumber("link_speed").longValueExact()
+                                : 0);
     }
 
     private static Map<String, Object> formatUnplannedVm(UnplannedVm vm) {

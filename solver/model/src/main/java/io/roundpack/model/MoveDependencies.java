@@ -1,0 +1,164 @@
+package io.roundpack.model;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.math.LongMath;
+import com.google.common.primitives.ImmutableIntArray;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+
+/**
+ * Finds the moves that each move of a plan must await, so that moves may run across the boundaries of steps.
+ *
+ * <p>An arrival depends on departures that make room for it and for all arrivals before it at its target. Those sets only grow
+ * from one arrival to the next. So at any time, a host's load is at most what it is at the last arrival that has started.
+ */
+final class MoveDependencies {
+    private final Workload workload;
+    private final List<Plan.Migration> migrations;
+    private final List<Vm> movingVms;
+    private final List<SortedSet<Integer>> dependencies = new ArrayList<>();
+
+    private MoveDependencies(Workload workload, List<Plan.Migration> migrations, List<Vm> movingVms) {
+        this.workload = workload;
+        this.migrations = migrations;
+        this.movingVms = movingVms;
+        migrations.forEach(unused -> dependencies.add(new TreeSet<>()));
+    }
+
+    /** Returns ascending indexes of {@code migrations} for each of them. {@code movingVms} has the VM of each. */
+    static List<ImmutableIntArray> listDependencies(
+            Workload workload, List<Plan.Migration> migrations, List<Vm> movingVms) {
+        MoveDependencies finder = new MoveDependencies(workload, migrations, movingVms);
+        finder.addEarlierMovesOfVms();
+        finder.addDepartures();
+        finder.joinAffinityGroups();
+        return finder.dependencies.stream().map(ImmutableIntArray::copyOf).toList();
+    }
+
+    private void addEarlierMovesOfVms() {
+        Map<String, Integer> lastMoves = new HashMap<>();
+        for (int index = 0; index < migrations.size(); index++) {
+            Integer earlier = lastMoves.put(migrations.get(index).vmName(), index);
+            if (earlier != null) {
+                dependencies.get(index).add(earlier);
+            }
+        }
+    }
+
+    private void addDepartures() {
+        ListMultimap<String, Integer> arrivals = ArrayListMultimap.create();
+        ListMultimap<String, Integer> departures = ArrayListMultimap.create();
+        for (int index = 0; index < migrations.size(); index++) {
+            arrivals.put(migrations.get(index).toHost(), index);
+            departures.put(migrations.get(index).fromHost(), index);
+        }
+        Map<String, long[]> residuals = new HashMap<>();
+        for (String host : arrivals.keySet()) {
+            if (departures.containsKey(host)) {
+                residuals.put(
+                        host,
+                        workload.getHostResources(host).stream()
+                                .mapToLong(HostSizes::computeUsableCapacity)
+                                .toArray());
+            }
+        }
+        subtractInitialLoads(residuals);
+        residuals.forEach((host, residual) -> addDeparturesOfHost(arrivals.get(host), departures.get(host), residual));
+    }
+
+    private void subtractInitialLoads(Map<String, long[]> residuals) {
+        for (Vm vm : workload.getVms()) {
+            long[] residual = residuals.get(vm.currentHost());
+            if (residual != null) {
+                changeResidual(residual, vm, -1);
+            }
+        }
+        for (UnplannedVm vm : workload.getUnplannedVms()) {
+            long[] residual = residuals.get(vm.host());
+            if (residual != null && vm.kind() == UnplannedVm.Kind.STOPPED) {
+                for (int dimension = 0; dimension < residual.length; dimension++) {
+                    BigDecimal scale = new BigDecimal(
+                            workload.getResources().get(dimension).scale());
+                    // The cast saturates.
+                    long demand = (long) Math.ceil(
+                            vm.demands().get(dimension).multiply(scale).doubleValue());
+                    changeResidual(residual, dimension, -demand);
+                }
+            }
+        }
+    }
+
+    /** If the departures of the earlier steps do not suffice, as for a move into headroom, the arrival awaits all that help. */
+    private void addDeparturesOfHost(List<Integer> arrivals, List<Integer> departures, long[] residual) {
+        List<Integer> awaited = new ArrayList<>();
+        List<Integer> candidates = new ArrayList<>();
+        int earlierCount = 0;
+        for (int arrival : arrivals) {
+            Vm vm = movingVms.get(arrival);
+            int step = migrations.get(arrival).step();
+            while (earlierCount < departures.size()
+                    && migrations.get(departures.get(earlierCount)).step() < step) {
+                candidates.add(departures.get(earlierCount++));
+            }
+            changeResidual(residual, vm, -1);
+            for (Iterator<Integer> iterator = candidates.iterator(); iterator.hasNext(); ) {
+                int departure = iterator.next();
+                Vm other = movingVms.get(departure);
+                if (reducesOverload(other, residual)
+                        || !Collections.disjoint(vm.antiAffinityGroups(), other.antiAffinityGroups())) {
+                    changeResidual(residual, other, 1);
+                    awaited.add(departure);
+                    iterator.remove();
+                }
+            }
+            dependencies.get(arrival).addAll(awaited);
+        }
+    }
+
+    private static boolean reducesOverload(Vm vm, long[] residual) {
+        return IntStream.range(0, residual.length)
+                .anyMatch(dimension -> residual[dimension] < 0 && getUpperDemand(vm, dimension) > 0);
+    }
+
+    private static void changeResidual(long[] residual, Vm vm, int sign) {
+        for (int dimension = 0; dimension < residual.length; dimension++) {
+            changeResidual(residual, dimension, sign * getUpperDemand(vm, dimension));
+        }
+    }
+
+    /** A residual that has underflowed stays negative, which only adds dependencies. */
+    private static void changeResidual(long[] residual, int dimension, long amount) {
+        if (residual[dimension] != Long.MIN_VALUE) {
+            residual[dimension] = LongMath.saturatedAdd(residual[dimension], amount);
+        }
+    }
+
+    /** A rounded demand may be below the exact one. */
+    private static long getUpperDemand(Vm vm, int dimension) {
+        long demand = vm.demands().get(dimension);
+        return vm.exactDemands().isEmpty() ? demand : LongMath.saturatedAdd(demand, 1);
+    }
+
+    /** The members that move in one step start together. */
+    private void joinAffinityGroups() {
+        record GroupMove(String group, int step) {}
+        Map<GroupMove, SortedSet<Integer>> unions = new HashMap<>();
+        for (int index = 0; index < migrations.size(); index++) {
+            String group = movingVms.get(index).affinityGroup();
+            if (group != null) {
+                SortedSet<Integer> union = unions.computeIfAbsent(
+                        new GroupMove(group, migrations.get(index).step()), unused -> new TreeSet<>());
+                union.addAll(dependencies.set(index, union));
+            }
+        }
+    }
+}
