@@ -113,6 +113,7 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [Midnight on 400 cores](midnight.md)
 - [Many runs on one cluster](many-runs.md)
 - [Short runs beside an open night](short-runs-first.md)
+- [The order of runs](run-order.md)
 
 ## Storage
 

@@ -5,6 +5,7 @@ import com.google.common.math.Quantiles;
 import com.google.common.math.Stats;
 import io.roundpack.batch.Attempt;
 import io.roundpack.batch.JobResult;
+import io.roundpack.batch.OwnerProgress;
 import io.roundpack.batch.cluster.scheduler.Feature;
 import io.roundpack.batch.cluster.scheduler.SchedulerOptions;
 import io.roundpack.batch.cluster.simulation.FaultModel;
@@ -80,7 +81,8 @@ public final class ManyRunsBenchmark {
 
     private void runNights(Random random) {
         for (int index = 0; index < 3; index++) {
-            runRounds("open-" + index, createWorkload(400, 4), Integer.MAX_VALUE, Duration.ZERO, () -> {});
+            runRounds(
+                    "open-" + index, createWorkload(400, 4), Integer.MAX_VALUE, OwnerProgress.WITHOUT_RESULT, () -> {});
         }
 
         int expectedCount = ordinarySeconds.size() + largeSeconds.size() + 91;
@@ -114,26 +116,29 @@ public final class ManyRunsBenchmark {
                     owner,
                     workload,
                     roundCount,
-                    Duration.ZERO,
+                    OwnerProgress.WITHOUT_RESULT,
                     () -> seconds.add(SchedulerBenchmark.toSeconds(latency.elapsed())));
         });
     }
 
     private void runRounds(
-            String owner, SyntheticWorkload workload, int roundCount, Duration stalledWork, Runnable completion) {
+            String owner, SyntheticWorkload workload, int roundCount, OwnerProgress progress, Runnable completion) {
         if (roundCount == 0) {
             completion.run();
             return;
         }
         cluster.submitJob(
-                workload.createJob(owner, roundCount, Duration.ofDays(1)).withStalledWork(stalledWork), result -> {
+                workload.createJob(owner, roundCount, Duration.ofDays(1)).withProgress(progress), result -> {
                     results.add(result);
                     boolean progresses = !owner.startsWith("open") && roundCount % ROUNDS_PER_PROGRESS == 0;
-                    Duration nextWork = progresses
-                            ? Duration.ZERO
-                            : result.attempts().stream().map(Attempt::runTime).reduce(stalledWork, Duration::plus);
+                    Duration work =
+                            result.attempts().stream().map(Attempt::runTime).reduce(Duration.ZERO, Duration::plus);
+                    OwnerProgress next = new OwnerProgress(
+                            progress.totalWork().plus(work),
+                            progresses ? Duration.ZERO : progress.stalledWork().plus(work),
+                            /* lacksResult= */ false);
                     cluster.scheduleAction(
-                            DRIVER_TIME, () -> runRounds(owner, workload, roundCount - 1, nextWork, completion));
+                            DRIVER_TIME, () -> runRounds(owner, workload, roundCount - 1, next, completion));
                 });
     }
 

@@ -16,7 +16,6 @@ import java.util.List;
  * @param combineInput passed to every {@link TaskFunction#combineSummaries} call
  * @param timeLimit the time from submission, launch delay included, after which unfinished tasks are abandoned
  * @param maxSlotWait a backend may extend {@code timeLimit} by up to this while tasks wait for other owners' slots
- * @param stalledWork the worker time that the owner has used since it last made progress; guides only scheduling
  * @param minWorkerCount a backend that cannot run this many tasks at once may abandon those that have not started
  * @param needsConfirmation whether a task has a result only once {@link ResultVotes#REQUIRED_MACHINE_COUNT} machines
  *     have returned it. The job is incomplete if too few machines exist
@@ -31,7 +30,7 @@ public record Job(
         ByteString combineInput,
         Duration timeLimit,
         Duration maxSlotWait,
-        Duration stalledWork,
+        OwnerProgress progress,
         int minWorkerCount,
         boolean needsConfirmation,
         String team) {
@@ -53,7 +52,7 @@ public record Job(
                 combineInput,
                 timeLimit,
                 Duration.ZERO,
-                Duration.ZERO,
+                OwnerProgress.NONE,
                 0,
                 /* needsConfirmation= */ false,
                 /* team= */ "");
@@ -67,6 +66,15 @@ public record Job(
         }
     }
 
+    /** Returns the owner's worker time if all tasks use their budgets. It is the best estimate of how much more the owner needs. */
+    public double computeSizeSeconds() {
+        double seconds = progress.totalWork().toMillis() / 1e3;
+        for (Task task : tasks) {
+            seconds += task.expectedDuration().toNanos() / 1e9;
+        }
+        return seconds;
+    }
+
     public Job withTimeLimit(Duration limit) {
         return new Job(
                 owner,
@@ -77,7 +85,7 @@ public record Job(
                 combineInput,
                 limit,
                 maxSlotWait,
-                stalledWork,
+                progress,
                 minWorkerCount,
                 needsConfirmation,
                 team);
@@ -93,13 +101,13 @@ public record Job(
                 combineInput,
                 timeLimit,
                 wait,
-                stalledWork,
+                progress,
                 minWorkerCount,
                 needsConfirmation,
                 team);
     }
 
-    public Job withStalledWork(Duration work) {
+    public Job withProgress(OwnerProgress newProgress) {
         return new Job(
                 owner,
                 epoch,
@@ -109,7 +117,7 @@ public record Job(
                 combineInput,
                 timeLimit,
                 maxSlotWait,
-                work,
+                newProgress,
                 minWorkerCount,
                 needsConfirmation,
                 team);
@@ -125,7 +133,7 @@ public record Job(
                 combineInput,
                 timeLimit,
                 maxSlotWait,
-                stalledWork,
+                progress,
                 minWorkerCount,
                 needsConfirmation,
                 newTeam);
@@ -141,7 +149,7 @@ public record Job(
                 combineInput,
                 timeLimit,
                 maxSlotWait,
-                stalledWork,
+                progress,
                 minWorkerCount,
                 needsConfirmation,
                 team);
@@ -157,7 +165,7 @@ public record Job(
                 combineInput,
                 timeLimit,
                 maxSlotWait,
-                stalledWork,
+                progress,
                 minWorkerCount,
                 needsConfirmation,
                 team);
@@ -173,7 +181,7 @@ public record Job(
                 combineInput,
                 timeLimit,
                 maxSlotWait,
-                stalledWork,
+                progress,
                 minWorkerCount,
                 isNeeded,
                 team);

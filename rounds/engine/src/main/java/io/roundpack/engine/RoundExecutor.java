@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import io.roundpack.batch.Job;
 import io.roundpack.batch.JobResult;
+import io.roundpack.batch.OwnerProgress;
 import io.roundpack.batch.Task;
 import io.roundpack.engine.merge.RoundMerger;
 import io.roundpack.engine.plan.PlanningOptions;
@@ -96,11 +97,13 @@ final class RoundExecutor {
      *
      * @param replacesSearchRound whether a run with more time would search instead. The manifest then marks the round as
      *     shortened, although it may have its whole budget.
+     * @param lacksResult whether the round's phase has no complete round yet, which gives its job priority on a cluster
      */
     RunningRound startRound(
             RoundState state,
             RoundRequest request,
             boolean replacesSearchRound,
+            boolean lacksResult,
             Function<RoundRequest, RoundSchedule> scheduler,
             ResultMerger merger) {
         long workerNanos = log.getLastManifest().getTimings().getTotalWorkerNanos();
@@ -110,7 +113,7 @@ final class RoundExecutor {
                 clock.getWorkerTimeBudget(request.countSlots(), workerNanos));
         boolean shortened = affordableBudget < request.getLength();
         RoundSchedule schedule = scheduler.apply(request.limitLength(affordableBudget));
-        Job job = createJob(schedule, new SlotLimit(slotCount, state.feedback()));
+        Job job = createJob(schedule, new SlotLimit(slotCount, state.feedback()), lacksResult);
         RoundTimings.Builder timings = RoundTimings.newBuilder()
                 .setTotalWorkerNanos(workerNanos)
                 .setShortenedForDeadline(shortened || replacesSearchRound)
@@ -160,7 +163,8 @@ final class RoundExecutor {
         return round.state();
     }
 
-    private Job createJob(RoundSchedule schedule, SlotLimit slotLimit) {
+    private Job createJob(RoundSchedule schedule, SlotLimit slotLimit, boolean lacksResult) {
+        RoundTimings timings = log.getLastManifest().getTimings();
         Duration timeLimit = clock.getJobTimeLimit(
                 schedule.request().getLength(),
                 schedule.request().countSlots(),
@@ -176,7 +180,12 @@ final class RoundExecutor {
                 spec.id().bytes(),
                 timeLimit,
                 clock.getTimeAfter(timeLimit),
-                Duration.ofNanos(log.getLastManifest().getTimings().getStalledWorkerNanos()),
+                lacksResult
+                        ? OwnerProgress.WITHOUT_RESULT
+                        : new OwnerProgress(
+                                Duration.ofNanos(timings.getTotalWorkerNanos()),
+                                Duration.ofNanos(timings.getStalledWorkerNanos()),
+                                /* lacksResult= */ false),
                 slotLimit.getMinWorkerCount(schedule.request().countSlots()),
                 /* needsConfirmation= */ false,
                 /* team= */ "");

@@ -253,6 +253,7 @@ public final class RoundLoop implements Closeable {
                 state,
                 request,
                 /* replacesSearchRound= */ false,
+                /* lacksResult= */ log.getLastManifest().getCompleteTaskCount() == 0,
                 granted -> createScheduler(granted).scheduleRound(),
                 (schedule, result, shortened) -> mergeSearchRound(schedule, result));
     }
@@ -272,6 +273,7 @@ public final class RoundLoop implements Closeable {
                 state,
                 new RoundRequest(request.getLength() + ampleLength, List.of(), request.countSlots(), 0),
                 /* replacesSearchRound= */ false,
+                /* lacksResult= */ true,
                 granted -> {
                     spareLength.set(granted.getLength() - request.getLength());
                     return createScheduler(request.limitLength(granted.getLength()))
@@ -320,6 +322,7 @@ public final class RoundLoop implements Closeable {
                 state,
                 requested,
                 replacesSearchRound,
+                /* lacksResult= */ previous.getCompletedRoundCount() == 0,
                 request -> new RoundScheduler(spec, options.seed(), options.planning(), refinedState, request)
                         .scheduleRefinementRound(),
                 (schedule, result, shortened) -> rounds.mergeResults(

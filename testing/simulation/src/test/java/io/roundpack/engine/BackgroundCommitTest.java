@@ -73,7 +73,7 @@ class BackgroundCommitTest {
     void aJobCarriesTheWorkerTimeSinceTheBoundsLastMoved() throws Exception {
         List<Duration> stalledWork = new ArrayList<>();
         createDriver((backend, job) -> {
-                    stalledWork.add(job.stalledWork());
+                    stalledWork.add(job.progress().stalledWork());
                     return backend.runJob(job);
                 })
                 .startRun(run.options, RunLimits.NONE, report -> {});

@@ -12,6 +12,7 @@ import io.roundpack.batch.Attempt.Outcome;
 import io.roundpack.batch.Job;
 import io.roundpack.batch.JobResult;
 import io.roundpack.batch.JobResult.Status;
+import io.roundpack.batch.OwnerProgress;
 import io.roundpack.batch.Task;
 import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.Blob;
@@ -107,7 +108,7 @@ class SlurmBackendTest {
                 ByteString.EMPTY,
                 Duration.ofMinutes(20),
                 Duration.ZERO,
-                Duration.ZERO,
+                OwnerProgress.NONE,
                 minWorkerCount,
                 /* needsConfirmation= */ false,
                 /* team= */ "");

@@ -27,6 +27,10 @@ final class AdmissionQueue<T> {
     private static final int COMMITS_PER_LEVEL = 4;
     /** Enough jobs to keep the workers of a small cluster busy while their drivers merge and commit. */
     private static final int MIN_NEW_RUN_COUNT = 64;
+    /** A run whose job is larger waits in the scheduler without delaying the smaller ones. */
+    private static final double MAX_SMALL_JOB_SECONDS = 2;
+    /** So this many of them count as one new run, and a backlog of them keeps no small run from the scheduler. */
+    private static final int LARGE_RUNS_PER_NEW_RUN = 4;
     /** Keeps the loads of a backlog from delaying the steps of the runs that have begun. */
     private static final int MAX_LOADING_COUNT = 64;
 
@@ -43,13 +47,13 @@ final class AdmissionQueue<T> {
     }
 
     /** @param entry that with which the driver was admitted */
-    private record Admission<T>(Entry<T> entry, int commitCount, long byteCount, boolean loading) {}
+    private record Admission<T>(Entry<T> entry, int commitCount, long byteCount, boolean loading, double jobSeconds) {}
 
     private final class Team {
         final NavigableSet<Entry<T>> byPriority = new TreeSet<>(Comparator.<Entry<T>>comparingInt(Entry::getLevel)
                 .thenComparingLong(Entry::deadlineNanos)
                 .thenComparingLong(Entry::sequenceNumber));
-        /** The deadlines of the admitted runs of level 0. */
+        /** The deadlines of the admitted runs of level 0: once for a large run, and {@link #LARGE_RUNS_PER_NEW_RUN} times for another. */
         final SortedMultiset<Long> newRunDeadlines = TreeMultiset.create();
 
         long byteCount;
@@ -65,7 +69,7 @@ final class AdmissionQueue<T> {
             return newRunDeadlines
                                     .headMultiset(first.deadlineNanos(), BoundType.CLOSED)
                                     .size()
-                            < MIN_NEW_RUN_COUNT + workerCount
+                            < LARGE_RUNS_PER_NEW_RUN * (MIN_NEW_RUN_COUNT + workerCount)
                     ? first
                     : byPriority.ceiling(
                             new Entry<>(first.driver(), COMMITS_PER_LEVEL, 0, Long.MIN_VALUE, 0, Long.MIN_VALUE));
@@ -134,7 +138,7 @@ final class AdmissionQueue<T> {
             if (next == null) {
                 break;
             }
-            setAdmission(new Admission<>(next, next.commitCount(), next.byteCount(), /* loading= */ true));
+            setAdmission(new Admission<>(next, next.commitCount(), next.byteCount(), /* loading= */ true, 0));
             getTeam(next.driver()).lastAdmissionNumber = ++admissionCount;
             drivers.add(next.driver());
         }
@@ -160,15 +164,17 @@ final class AdmissionQueue<T> {
         } else if (byteCount - admission.byteCount() >= maxByteCount) {
             return false;
         }
-        setAdmission(new Admission<>(admission.entry(), admission.commitCount(), driverByteCount, /* loading= */ true));
+        setAdmission(
+                new Admission<>(admission.entry(), admission.commitCount(), driverByteCount, /* loading= */ true, 0));
         return true;
     }
 
-    /** Records the progress and the memory of {@code driver}, if it is admitted. */
-    void updateDriver(T driver, int commitCount, long driverByteCount) {
+    /** Records the progress and the memory of {@code driver}, if it is admitted. {@code jobSeconds} is the size of its next job, or 0. */
+    void updateDriver(T driver, int commitCount, long driverByteCount, double jobSeconds) {
         Admission<T> admission = admissions.get(driver);
         if (admission != null) {
-            setAdmission(new Admission<>(admission.entry(), commitCount, driverByteCount, /* loading= */ false));
+            setAdmission(
+                    new Admission<>(admission.entry(), commitCount, driverByteCount, /* loading= */ false, jobSeconds));
         }
     }
 
@@ -236,7 +242,8 @@ final class AdmissionQueue<T> {
         team.byteCount += sign * admission.byteCount();
         if (admission.commitCount() < COMMITS_PER_LEVEL) {
             long deadlineNanos = admission.entry().deadlineNanos();
-            team.newRunDeadlines.setCount(deadlineNanos, team.newRunDeadlines.count(deadlineNanos) + sign);
+            int count = admission.jobSeconds() > MAX_SMALL_JOB_SECONDS ? 1 : LARGE_RUNS_PER_NEW_RUN;
+            team.newRunDeadlines.setCount(deadlineNanos, team.newRunDeadlines.count(deadlineNanos) + sign * count);
         }
         loadingCount += admission.loading() ? sign : 0;
     }

@@ -99,9 +99,9 @@ final class DriverPool {
         return queue.reserveMemory(driver, driver.getByteCount());
     }
 
-    /** Records that {@code driver} has loaded its run or committed a round, and now holds {@code byteCount} bytes. */
-    synchronized void recordStep(HostedDriver driver, long byteCount) {
-        queue.updateDriver(driver, driver.getCommitCount(), byteCount);
+    /** Records that {@code driver} has loaded its run or committed a round, and now holds {@code byteCount} bytes and a job of size {@code jobSeconds}. */
+    synchronized void recordStep(HostedDriver driver, long byteCount, double jobSeconds) {
+        queue.updateDriver(driver, driver.getCommitCount(), byteCount, jobSeconds);
         admitDrivers();
     }
 

@@ -215,7 +215,7 @@ final class HostedDriver {
         }
         if (!passedTrial && context.trial().isRequired(specBytes, suspected)) {
             // A run that waits for its trial must not keep others from loading.
-            pool.recordStep(this, 0);
+            pool.recordStep(this, 0, 0);
             inTrial = true;
             CompletableFuture<Boolean> exhaustsHeap = context.trial()
                     .startTrial(
@@ -307,7 +307,7 @@ final class HostedDriver {
 
     /** Returns null without submitting {@code job} if a queued run needs this driver's memory. */
     private @Nullable CompletableFuture<JobResult> submitOrYield(Job job) throws IOException {
-        pool.recordStep(this, getByteCount());
+        pool.recordStep(this, getByteCount(), job.computeSizeSeconds());
         return pool.shouldYield(this) ? null : context.host().submitJob(job.withTeam(getTeam()));
     }
 

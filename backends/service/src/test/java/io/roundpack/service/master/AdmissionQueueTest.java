@@ -14,7 +14,7 @@ class AdmissionQueueTest {
         for (int index = 0; index < 100; index++) {
             queue.addDriver("new-" + index, 0, 1, DEADLINE_NANOS, 0);
         }
-        queue.admitDrivers(0).forEach(driver -> queue.updateDriver(driver, 1, 1));
+        queue.admitDrivers(0).forEach(driver -> queue.updateDriver(driver, 1, 1, 0));
 
         queue.addDriver("old", 20, 1, DEADLINE_NANOS, 0);
 
@@ -27,7 +27,7 @@ class AdmissionQueueTest {
         queue.addDriver("second", 0, 0, DEADLINE_NANOS, 0);
 
         assertThat(queue.admitDrivers(0)).containsExactly("first");
-        queue.updateDriver("first", 1, 10);
+        queue.updateDriver("first", 1, 10, 0);
         assertThat(queue.admitDrivers(0)).containsExactly("second");
     }
 }

@@ -113,6 +113,21 @@ class OverloadSimulationTest {
     }
 
     @Test
+    void aShortRunPassesABacklogOfLargerRunsWithEarlierDeadlines() {
+        startCluster(AMPLE_HEAP_BYTES, 1);
+        for (int index = 0; index < 200; index++) {
+            leader.submitRun(createDefinition("large-" + index, Duration.ofSeconds(3)), SHORT_MAX_ROUND, DEADLINE);
+        }
+        cluster.advanceTime(Duration.ofSeconds(1));
+        submitShortRun("short", DEADLINE);
+
+        // Each of its two rounds waits for the end of one task.
+        cluster.advanceTime(Duration.ofSeconds(7));
+
+        assertThat(leader.runs.get("short").closeReason).isEqualTo(new CloseReason(StopReason.MAX_ROUNDS, ""));
+    }
+
+    @Test
     void aRunWithAnEarlierDeadlinePassesTheQueue() {
         startCluster(AMPLE_HEAP_BYTES, 1);
         for (int index = 0; index < 1000; index++) {

@@ -8,6 +8,7 @@ import io.roundpack.batch.Attempt.Outcome;
 import io.roundpack.batch.Job;
 import io.roundpack.batch.JobResult;
 import io.roundpack.batch.JobResult.Status;
+import io.roundpack.batch.OwnerProgress;
 import io.roundpack.batch.cluster.scheduler.ClusterStatus;
 import io.roundpack.batch.cluster.scheduler.ClusterStatus.WorkerHealth;
 import io.roundpack.batch.cluster.scheduler.Feature;
@@ -211,6 +212,59 @@ class SchedulingPolicyTest {
     }
 
     @Test
+    void smallOwnersAreServedWholeInTheOrderOfTheirSizes() {
+        SimulatedCluster cluster = createBusyCluster();
+        List<String> owners = new ArrayList<>();
+        for (int seconds : List.of(40, 0, 20)) {
+            Job job = createJob(
+                    "used-" + seconds, 8, new OwnerProgress(Duration.ofSeconds(seconds), Duration.ZERO, false));
+            cluster.submitJob(job, result -> owners.add(job.owner()));
+        }
+
+        cluster.advanceTime(Duration.ofSeconds(7));
+        assertThat(owners).containsExactly("used-0");
+        cluster.advanceTime(Duration.ofSeconds(13));
+        assertThat(owners).containsExactly("used-0", "used-20", "used-40");
+    }
+
+    @Test
+    void aLargeFirstResultPrecedesSmallerImprovements() {
+        SimulatedCluster cluster = createBusyCluster();
+        List<JobResult> improvements = new ArrayList<>();
+        for (int index = 0; index < 20; index++) {
+            cluster.submitJob(createJob("improvement-" + index, 10, OwnerProgress.NONE), improvements::add);
+        }
+
+        JobResult result = cluster.runJob(createJob("first", 100, OwnerProgress.WITHOUT_RESULT));
+
+        assertThat(improvements).isEmpty();
+        assertThat(result.attempts()).noneMatch(attempt -> attempt.outcome() == Outcome.PREEMPTED);
+    }
+
+    @Test
+    void aFirstResultIsInTimeBesideAnEndlessOverloadOfSmallerOwners() {
+        SimulatedCluster cluster = createBusyCluster();
+        for (int index = 0; index < 3000; index++) {
+            Job job = createJob("small-" + index, 1, OwnerProgress.WITHOUT_RESULT);
+            cluster.scheduleAction(Duration.ofMillis(100L * index), () -> cluster.submitJob(job, result -> {}));
+        }
+
+        assertThat(cluster.runJob(createJob("large", 100, OwnerProgress.WITHOUT_RESULT))
+                        .status())
+                .isEqualTo(Status.COMPLETE);
+    }
+
+    private static SimulatedCluster createBusyCluster() {
+        SimulatedCluster cluster = createCluster(ECHO, DEFAULT, 4);
+        cluster.submitJob(createJob("earlier", 4, OwnerProgress.WITHOUT_RESULT), result -> {});
+        return cluster;
+    }
+
+    private static Job createJob(String owner, int taskCount, OwnerProgress progress) {
+        return ECHO.createJob(owner, 1, taskCount, Duration.ofMinutes(5)).withProgress(progress);
+    }
+
+    @Test
     void aStalledOwnerYieldsMostOfItsSlotsButNotAll() {
         assertThat(countAttemptsBesideStalledOwner(DEFAULT)).containsExactly(2, 34);
         assertThat(countAttemptsBesideStalledOwner(DEFAULT.withFeature(Feature.PROGRESS_PRIORITY, false)))
@@ -219,8 +273,9 @@ class SchedulingPolicyTest {
 
     @Test
     void theWaitForOtherOwnersSlotsExtendsATimeLimitUpToItsMaximum() {
-        // Alone, the job would take about 5 s. Beside seven other owners it takes eight times as long.
-        Job job = ECHO.createJob("owner", 1, 40, Duration.ofSeconds(15));
+        // Alone, the job would take about 5 s. Its owner is large, so beside seven others it takes eight times as long.
+        Job job = ECHO.createJob("owner", 1, 40, Duration.ofSeconds(15))
+                .withProgress(new OwnerProgress(ONE_HOUR, Duration.ZERO, false));
 
         assertThat(runBesideOwners(job.withMaxSlotWait(ONE_HOUR), 7).status()).isEqualTo(JobResult.Status.COMPLETE);
         JobResult limited = runBesideOwners(job.withMaxSlotWait(Duration.ofSeconds(5)), 7);
@@ -247,7 +302,9 @@ class SchedulingPolicyTest {
 
     private static List<Integer> countAttemptsBesideStalledOwner(SchedulerOptions options) {
         SimulatedCluster cluster = createCluster(ECHO, options, 36);
-        cluster.submitJob(ECHO.createJob("stalled", 1, 1000, ONE_HOUR).withStalledWork(ONE_HOUR), result -> {});
+        cluster.submitJob(
+                ECHO.createJob("stalled", 1, 1000, ONE_HOUR).withProgress(new OwnerProgress(ONE_HOUR, ONE_HOUR, false)),
+                result -> {});
         cluster.submitJob(ECHO.createJob("new", 1, 100, ONE_HOUR), result -> {});
         cluster.advanceTime(Duration.ofMillis(2500));
         return cluster.getStatus().jobs().stream()

@@ -1,6 +1,7 @@
 package io.roundpack.batch.cluster.scheduler;
 
 import io.roundpack.batch.AttemptPolicy;
+import io.roundpack.batch.OwnerProgress;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -14,7 +15,10 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
 
-/** Divides the slots of one team among its owners by weighted max-min fairness. See journal/many-runs.md. */
+/**
+ * Divides the slots of one team among its owners. Small owners are served one after the other, by their {@link DueTime},
+ * and large ones share the other slots by weighted max-min fairness. See journal/run-order.md and journal/many-runs.md.
+ */
 final class FairDispatcher {
     /**
      * How long an owner waits with no slots before it preempts; with half its share, twice as long.
@@ -39,11 +43,8 @@ final class FairDispatcher {
     /** Leaves a stalled owner a share, and makes owners that have all stalled for long equal. */
     private static final double MIN_WEIGHT = 1.0 / 32;
 
-    /** An owner's turn among equals is later by this multiple of its stalled work, so an early deadline is no monopoly. */
-    private static final double STALLED_WORK_PENALTY = 8;
-
-    /** Owners that are due within this multiple of the shortest time to a deadline are served round-robin, by job. */
-    private static final double EQUAL_DUE_RATIO = 2;
+    /** Up to this size, an owner gets all the slots that it can use when it is next. */
+    private static final double MAX_SMALL_SIZE_SECONDS = 60;
 
     /** A task excludes at most two workers or machines by identity, so if the three best idle workers are unsuitable, all are. */
     private static final int CANDIDATE_WORKER_COUNT = 3;
@@ -53,8 +54,11 @@ final class FairDispatcher {
         /** The worker time since the owner last made progress, plus that of its present job. */
         double sizeSeconds;
 
-        /** The deadline of the present job, plus the penalty for stalled work. */
-        double dueNanos;
+        /** That of the present job. */
+        DueTime dueTime;
+
+        /** Whether the slots that the owner already has do not count against it. */
+        boolean isServedWhole;
 
         double weight;
         double slotShare;
@@ -62,6 +66,10 @@ final class FairDispatcher {
         double deficitNanos;
         /** The time since the owner last had its share or one slot, whichever is more, or since it last passed. */
         long waitNanos;
+
+        Owner(DueTime dueTime) {
+            this.dueTime = dueTime;
+        }
 
         // Loops, because every dispatch calls these for every owner.
         int countAttempts() {
@@ -94,20 +102,21 @@ final class FairDispatcher {
         }
     }
 
-    private record Candidate(Owner owner, double load, double dueNanos, int arrivalIndex)
+    /** The order in which owners get slots. */
+    private record Candidate(Owner owner, double load, DueTime dueTime, int arrivalIndex)
             implements Comparable<Candidate> {
-        Candidate(Owner owner, double minDueNanos, int arrivalIndex) {
-            this(owner, owner.countAttempts() / owner.weight, Math.max(minDueNanos, owner.dueNanos), arrivalIndex);
+        Candidate(Owner owner, long nowNanos, int arrivalIndex) {
+            this(
+                    owner,
+                    owner.isServedWhole ? 0 : owner.countAttempts() / owner.weight,
+                    owner.dueTime.advanceTo(nowNanos),
+                    arrivalIndex);
         }
 
         @Override
         public int compareTo(Candidate other) {
-            if (load != other.load) {
-                return Double.compare(load, other.load);
-            }
-            return dueNanos != other.dueNanos
-                    ? Double.compare(dueNanos, other.dueNanos)
-                    : Integer.compare(arrivalIndex, other.arrivalIndex);
+            int order = load != other.load ? Double.compare(load, other.load) : dueTime.compareTo(other.dueTime);
+            return order != 0 ? order : Integer.compare(arrivalIndex, other.arrivalIndex);
         }
     }
 
@@ -123,12 +132,16 @@ final class FairDispatcher {
     }
 
     void addJob(JobState job, double teamSlotCount) {
-        Owner owner = owners.computeIfAbsent(job.job.owner(), unused -> new Owner());
+        OwnerProgress progress = job.job.progress();
+        double totalSeconds = job.job.computeSizeSeconds();
+        DueTime dueTime =
+                DueTime.forJob(context.getNowNanos(), job.maxDeadlineNanos, totalSeconds, progress.lacksResult());
+        Owner owner = owners.computeIfAbsent(job.job.owner(), unused -> new Owner(dueTime));
         owner.jobs.add(job);
+        owner.dueTime = dueTime;
+        owner.isServedWhole = progress.lacksResult() || totalSeconds <= MAX_SMALL_SIZE_SECONDS;
         // The job's own work counts as stalled, so that a very wide round yields at once.
-        owner.sizeSeconds = (double) job.job.stalledWork().toSeconds() + job.queue.getTotalExpectedNanos() / 1e9;
-        owner.dueNanos = (double) job.maxDeadlineNanos
-                + STALLED_WORK_PENALTY * 1e9 * (double) job.job.stalledWork().toSeconds();
+        owner.sizeSeconds = (double) progress.stalledWork().toSeconds() + job.queue.getTotalExpectedNanos() / 1e9;
         double ratio = owner.sizeSeconds / HALF_WEIGHT_SECONDS;
         owner.weight = context.options.isEnabled(Feature.PROGRESS_PRIORITY)
                 ? Math.max(MIN_WEIGHT, 1 / (1 + ratio * ratio))
@@ -164,40 +177,27 @@ final class FairDispatcher {
     }
 
     /**
-     * Returns an action that fills one idle slot, and returns false if it cannot. The task is of the owner that has the
-     * fewest for its weight, and then is due first. Any other change of the jobs or attempts invalidates the action.
+     * Returns an action that fills one idle slot with a task of the first {@link Candidate}, and returns false if it
+     * cannot. Any other change of the jobs or attempts invalidates the action.
      */
     BooleanSupplier startDispatch() {
-        double minDueNanos = computeEqualDueLimit();
+        long nowNanos = context.getNowNanos();
         PriorityQueue<Candidate> candidates = new PriorityQueue<>();
         for (Owner owner : owners.values()) {
             if (owner.hasCandidates()) {
-                candidates.add(new Candidate(owner, minDueNanos, candidates.size()));
+                candidates.add(new Candidate(owner, nowNanos, candidates.size()));
             }
         }
         return () -> {
             while (!candidates.isEmpty()) {
                 Candidate next = candidates.remove();
                 if (dispatchTask(next.owner())) {
-                    candidates.add(new Candidate(next.owner(), minDueNanos, next.arrivalIndex()));
+                    candidates.add(new Candidate(next.owner(), nowNanos, next.arrivalIndex()));
                     return true;
                 }
             }
             return false;
         };
-    }
-
-    /**
-     * Returns the time up to which all values of {@code dueNanos} count as equal. In strict deadline order, a burst of
-     * runs with one time limit is served first come, first served, and the short runs wait for whole long ones.
-     */
-    private double computeEqualDueLimit() {
-        double minDueNanos = Double.POSITIVE_INFINITY;
-        for (Owner owner : owners.values()) {
-            minDueNanos = Math.min(minDueNanos, owner.dueNanos);
-        }
-        double nowNanos = (double) context.getNowNanos();
-        return nowNanos + EQUAL_DUE_RATIO * Math.max(0, minDueNanos - nowNanos);
     }
 
     private boolean dispatchTask(Owner owner) {
@@ -247,39 +247,49 @@ final class FairDispatcher {
         }
         if ((claimedCount > 0 || !passingOwners.isEmpty()) && context.options.isEnabled(Feature.PREEMPTION)) {
             List<Victim> victims = listVictims();
-            int preemptedCount = Math.min(claimedCount, victims.size());
-            victims.subList(0, preemptedCount).forEach(FairDispatcher::preemptAttempt);
-            passLargeOwners(passingOwners, victims.subList(preemptedCount, victims.size()));
-            if (victims.isEmpty()) {
+            // An owner that is served whole would get the slot back.
+            List<Victim> shareVictims = victims.stream()
+                    .filter(victim -> !victim.owner().isServedWhole)
+                    .limit(claimedCount)
+                    .toList();
+            shareVictims.forEach(FairDispatcher::preemptAttempt);
+            boolean hasPassed = passLargeOwners(passingOwners, victims);
+            if (shareVictims.isEmpty() && !hasPassed) {
                 passLateOwner(passingOwners);
             }
         }
     }
 
     /**
-     * With more owners than slots, none is above its share. The owner that gets the next slot then takes it from one
-     * whose deadline is much further away, unless a slot is about to become free.
+     * The owner that gets the next slot takes it from one whose deadline is much further away, unless it has a slot or
+     * one is about to become free.
      */
     private void passLateOwner(List<Owner> waitingOwners) {
-        double minDueNanos = computeEqualDueLimit();
+        long nowNanos = context.getNowNanos();
         Owner next = owners.values().stream()
                 .filter(owner -> owner.countAttempts() == 0 && owner.countDemand() > 0)
-                .min(Comparator.comparingDouble(owner -> Math.max(minDueNanos, owner.dueNanos)))
+                .min(Comparator.comparing(owner -> owner.dueTime.advanceTo(nowNanos)))
                 .orElse(null);
-        if (next == null || !waitingOwners.contains(next) || group.hasIdleWorker()) {
+        if (next == null
+                || !waitingOwners.contains(next)
+                || group.hasIdleWorker()
+                || listAttempts().stream().anyMatch(this::endsSoon)) {
             return;
         }
-        List<AttemptState> attempts = listAttempts();
-        if (attempts.stream().anyMatch(this::endsSoon)) {
-            return;
-        }
-        double nowNanos = (double) context.getNowNanos();
-        double minDeadlineNanos = nowNanos + PASSING_RATIO * Math.max(0, next.dueNanos - nowNanos);
-        attempts.stream()
-                .filter(attempt ->
-                        !attempt.task.isCombination() && (double) attempt.job.maxDeadlineNanos > minDeadlineNanos)
+        double minDeadlineNanos =
+                nowNanos + PASSING_RATIO * Math.max(0, (double) next.dueTime.deadlineNanos() - nowNanos);
+        owners.values().stream()
+                .filter(owner -> (double) owner.dueTime.deadlineNanos() > minDeadlineNanos && isDueBefore(next, owner))
+                .flatMap(owner -> owner.jobs.stream())
+                .flatMap(job -> job.attempts.active.stream())
+                .filter(attempt -> !attempt.task.isCombination())
                 .max(Comparator.comparingLong(attempt -> attempt.startNanos))
                 .ifPresent(attempt -> attempt.job.preemptAttempt(attempt));
+    }
+
+    private boolean isDueBefore(Owner first, Owner second) {
+        long nowNanos = context.getNowNanos();
+        return first.dueTime.advanceTo(nowNanos).compareTo(second.dueTime.advanceTo(nowNanos)) < 0;
     }
 
     private void computeShares(double teamSlotCount) {
@@ -297,19 +307,24 @@ final class FairDispatcher {
         }
     }
 
-    /** Preempts long attempts of owners that are much larger than those in {@code waitingOwners}. */
-    private void passLargeOwners(List<Owner> waitingOwners, List<Victim> victims) {
+    /** Preempts long attempts of owners that are much larger than those in {@code waitingOwners}, and returns whether it has. */
+    private boolean passLargeOwners(List<Owner> waitingOwners, List<Victim> victims) {
         waitingOwners.sort(Comparator.comparingDouble(owner -> owner.sizeSeconds));
         Queue<Owner> claims = new ArrayDeque<>();
         waitingOwners.forEach(owner -> claims.addAll(Collections.nCopies(owner.countMissingSlots(1), owner)));
+        int claimCount = claims.size();
         for (Victim victim : victims) {
             if (!claims.isEmpty()
+                    && victim.attempt().stopOutcome == null
                     && victim.owner().sizeSeconds >= PASSING_RATIO * claims.element().sizeSeconds
+                    && (!victim.owner().isServedWhole
+                            || (claims.element().isServedWhole && isDueBefore(claims.element(), victim.owner())))
                     && !endsSoon(victim.attempt())) {
                 claims.remove();
                 preemptAttempt(victim);
             }
         }
+        return claims.size() < claimCount;
     }
 
     boolean endsSoon(AttemptState attempt) {
