@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param requiredLabels the entries of {@link Host#labels} that its host must have
  * @param allowedHosts the names of the hosts on which it may be; empty for all
  * @param minCapacities by dimension, the physical capacity that its host needs to start it; empty if every host has that
+ * @param id the platform's identifier; empty if the input has none
  */
 public record UnplannedVm(
         String name,
@@ -29,7 +30,8 @@ public record UnplannedVm(
         Set<String> requiredLabels,
         Set<String> allowedHosts,
         Set<String> spreadGroups,
-        List<BigDecimal> minCapacities) {
+        List<BigDecimal> minCapacities,
+        String id) {
     public enum Kind {
         /** A VM that is not running, or a template. Its only demand is storage. */
         STOPPED,
@@ -72,7 +74,8 @@ public record UnplannedVm(
                 Set.of(),
                 Set.of(),
                 Set.of(),
-                List.of());
+                List.of(),
+                "");
     }
 
     /** Creates a VM without rules. */
@@ -93,7 +96,8 @@ public record UnplannedVm(
                 newRequiredLabels,
                 newAllowedHosts,
                 spreadGroups,
-                minCapacities);
+                minCapacities,
+                id);
     }
 
     public UnplannedVm withSpreadGroups(Set<String> groups) {
@@ -109,7 +113,8 @@ public record UnplannedVm(
                 requiredLabels,
                 allowedHosts,
                 groups,
-                minCapacities);
+                minCapacities,
+                id);
     }
 
     public UnplannedVm withMinCapacities(List<BigDecimal> capacities) {
@@ -125,7 +130,25 @@ public record UnplannedVm(
                 requiredLabels,
                 allowedHosts,
                 spreadGroups,
-                capacities);
+                capacities,
+                id);
+    }
+
+    public UnplannedVm withId(String newId) {
+        return new UnplannedVm(
+                name,
+                row,
+                kind,
+                host,
+                demands,
+                affinityGroup,
+                antiAffinityGroups,
+                pinned,
+                requiredLabels,
+                allowedHosts,
+                spreadGroups,
+                minCapacities,
+                newId);
     }
 
     /** Returns whether its required labels, allowed hosts or minimum capacities may exclude a host. */

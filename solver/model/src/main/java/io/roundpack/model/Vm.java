@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param requiredLabels the entries of {@link Host#labels} that its host must have
  * @param allowedHosts the names of the hosts on which it may be; empty for all
  * @param spreadGroups VMs with a value in common must end in different failure domains
+ * @param id the platform's identifier; empty if the input has none
  */
 public record Vm(
         String name,
@@ -32,7 +33,8 @@ public record Vm(
         List<BigDecimal> exactDemands,
         Set<String> requiredLabels,
         Set<String> allowedHosts,
-        Set<String> spreadGroups) {
+        Set<String> spreadGroups,
+        String id) {
     public Vm {
         spreadGroups = ImmutableSortedSet.copyOf(spreadGroups);
         requiredLabels = ImmutableSortedSet.copyOf(requiredLabels);
@@ -70,7 +72,8 @@ public record Vm(
                 List.of(),
                 Set.of(),
                 Set.of(),
-                Set.of());
+                Set.of(),
+                "");
     }
 
     /** Creates a VM that is not pinned. */
@@ -103,7 +106,8 @@ public record Vm(
                 exactDemands,
                 requiredLabels,
                 allowedHosts,
-                spreadGroups);
+                spreadGroups,
+                id);
     }
 
     public Vm withHostRules(Set<String> newRequiredLabels, Set<String> newAllowedHosts) {
@@ -118,7 +122,8 @@ public record Vm(
                 exactDemands,
                 newRequiredLabels,
                 newAllowedHosts,
-                spreadGroups);
+                spreadGroups,
+                id);
     }
 
     public Vm withSpreadGroups(Set<String> groups) {
@@ -133,7 +138,8 @@ public record Vm(
                 exactDemands,
                 requiredLabels,
                 allowedHosts,
-                groups);
+                groups,
+                id);
     }
 
     public Vm withPin() {
@@ -148,7 +154,8 @@ public record Vm(
                 exactDemands,
                 requiredLabels,
                 allowedHosts,
-                spreadGroups);
+                spreadGroups,
+                id);
     }
 
     public Vm withExactDemands(List<BigDecimal> quantities) {
@@ -163,6 +170,23 @@ public record Vm(
                 quantities,
                 requiredLabels,
                 allowedHosts,
-                spreadGroups);
+                spreadGroups,
+                id);
+    }
+
+    public Vm withId(String newId) {
+        return new Vm(
+                name,
+                row,
+                demands,
+                affinityGroup,
+                antiAffinityGroups,
+                currentHost,
+                pinned,
+                exactDemands,
+                requiredLabels,
+                allowedHosts,
+                spreadGroups,
+                newId);
     }
 }

@@ -204,6 +204,12 @@ public final class Workload {
         return vms;
     }
 
+    /** Returns whether any row has an id. */
+    public boolean hasVmIds() {
+        return vms.stream().anyMatch(vm -> !vm.id().isEmpty())
+                || unplannedVms.stream().anyMatch(vm -> !vm.id().isEmpty());
+    }
+
     public Instance getInstance() {
         return instance;
     }

@@ -75,6 +75,16 @@ public record Binding(
                         .toList());
     }
 
+    /** Returns the id of each VM, which is empty if it has none. */
+    public List<String> readIds(Table table, ReadOptions options) {
+        return readCells(table, VmFields.ID)
+                .map(cells -> cells.stream()
+                        .map(cell ->
+                                cell.isUnreadable() || LabelChecker.isEmpty(cell.text(), options) ? "" : cell.text())
+                        .toList())
+                .orElse(Collections.nCopies(table.getRows().size(), ""));
+    }
+
     /** Returns the unchecked current host of each VM. */
     public List<Optional<String>> listHostTexts(Table table, ReadOptions options) {
         return readCells(table, VmFields.CURRENT_HOST)

@@ -89,7 +89,8 @@ final class ClusterBuilder {
         List<BigDecimal> noDemands = Collections.nCopies(columns.size(), BigDecimal.ZERO);
         excludedVms.forEach((host, hostVms) -> hostVms.forEach(
                 vm -> unplannedVms.add(new UnplannedVm(vm.name(), vm.row(), UnplannedVm.Kind.IMMOVABLE, host, noDemands)
-                        .withSpreadGroups(vm.spreadGroups()))));
+                        .withSpreadGroups(vm.spreadGroups())
+                        .withId(vm.id()))));
         unplannedVms.sort(Comparator.comparingInt(UnplannedVm::row));
         vms.removeIf(vm -> roles.isExcluded(vm.row()) && excludedVms.containsKey(vm.currentHost()));
         checkAffinityGroups(Iterables.concat(excludedVms.values()));

@@ -136,6 +136,7 @@ public final class TableReader {
         }
         errors.throwIfAny();
 
+        List<String> ids = binding.readIds(table, reading);
         Map<Optional<String>, List<Vm>> vmsByCluster = new LinkedHashMap<>();
         for (int index = 0; index < names.size(); index++) {
             List<Long> demands = new ArrayList<>();
@@ -157,7 +158,8 @@ public final class TableReader {
                                 List.of(),
                                 rule.requiredLabels(),
                                 rule.allowedHosts(),
-                                rule.spreadGroups()));
+                                rule.spreadGroups(),
+                                ids.get(index)));
             }
         }
         vmsByCluster.values().forEach(SizeLimits::checkGroupMemberships);

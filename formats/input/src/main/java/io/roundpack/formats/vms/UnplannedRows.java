@@ -350,6 +350,7 @@ public final class UnplannedRows {
                 .map(cells ->
                         errors.parseCells(cells, cell -> cell.text().isEmpty() ? 1L : TableReader.parseCount(cell), 0L))
                 .orElse(Collections.nCopies(rowVms.size(), 1L));
+        List<String> ids = binding.readIds(rows, options);
         List<UnplannedVm> result = new ArrayList<>();
         for (int index = 0; index < rowVms.size(); index++) {
             UnplannedVm vm = rowVms.get(index);
@@ -370,7 +371,8 @@ public final class UnplannedRows {
                         .withHostRules(
                                 isStopped ? getRules(vm.row()).requiredLabels() : Set.of(),
                                 isStopped ? getRules(vm.row()).allowedHosts() : Set.of())
-                        .withSpreadGroups(hasRules ? getRules(vm.row()).spreadGroups() : Set.of()));
+                        .withSpreadGroups(hasRules ? getRules(vm.row()).spreadGroups() : Set.of())
+                        .withId(ids.get(index)));
             }
         }
         return result;

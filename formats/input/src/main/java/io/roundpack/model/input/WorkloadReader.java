@@ -152,7 +152,7 @@ public final class WorkloadReader {
                         && other.getResources().equals(workload.getResources())
                         && listComparableVms(other, workload).equals(workload.getVms())
                         && other.getInventory().equals(workload.getInventory())
-                        && listRecordedVms(other, source).equals(workload.getUnplannedVms())
+                        && listRecordedVms(other, workload).equals(workload.getUnplannedVms())
                         && other.getSource().skippedClusters().equals(source.skippedClusters())
                         && (isEarlierRelease || other.getSource().hostRecords().equals(source.hostRecords())));
     }
@@ -175,19 +175,23 @@ public final class WorkloadReader {
                                 reading.toBuilder().setSchema(schema.build()).build());
     }
 
-    /** Returns the VMs of {@code workload} as {@code stored} would have them. Up to 0.3.0, none has exact demands. */
+    /** Returns the VMs of {@code workload} as {@code stored} would have them. Up to 0.3.0, none has exact demands, and up to 0.7.0 none an id. */
     private static List<Vm> listComparableVms(Workload workload, Workload stored) {
         boolean hasExactDemands =
                 stored.getVms().stream().anyMatch(vm -> !vm.exactDemands().isEmpty());
+        boolean hasIds = stored.hasVmIds();
         return workload.getVms().stream()
+                .map(vm -> hasIds ? vm : vm.withId(""))
                 .map(vm -> hasExactDemands ? vm : vm.withExactDemands(List.of()))
                 .toList();
     }
 
-    /** Returns the unplanned VMs as a run of {@code source} has them. Up to 0.3.0, it has no host records, and they have no rules. */
-    private static List<UnplannedVm> listRecordedVms(Workload workload, InputSource source) {
+    /** Returns the unplanned VMs as {@code stored} would have them. Up to 0.3.0, it has no host records, and they have no rules. */
+    private static List<UnplannedVm> listRecordedVms(Workload workload, Workload stored) {
+        boolean hasIds = stored.hasVmIds();
         return workload.getUnplannedVms().stream()
-                .map(vm -> source.hostRecords().isEmpty()
+                .map(vm -> hasIds ? vm : vm.withId(""))
+                .map(vm -> stored.getSource().hostRecords().isEmpty()
                         ? new UnplannedVm(vm.name(), vm.row(), vm.kind(), vm.host(), vm.demands())
                         : vm)
                 .toList();

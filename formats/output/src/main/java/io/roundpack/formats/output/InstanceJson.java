@@ -224,6 +224,7 @@ public final class InstanceJson {
     private static Map<String, @Nullable Object> formatVm(Vm vm) {
         Map<String, @Nullable Object> fields = new LinkedHashMap<>();
         fields.put("name", vm.name());
+        putUnlessDefault(fields, "id", Strings.emptyToNull(vm.id()));
         fields.put("row", vm.row());
         fields.put("demands", vm.demands());
         putUnlessDefault(fields, "exact_demands", vm.exactDemands());
@@ -250,7 +251,8 @@ public final class InstanceJson {
                 fields.findNumbers("exact_demands"),
                 Set.copyOf(fields.findTexts("required_labels")),
                 Set.copyOf(fields.findTexts("allowed_hosts")),
-                Set.copyOf(fields.findTexts("spread_groups")));
+                Set.copyOf(fields.findTexts("spread_groups")),
+                Strings.nullToEmpty(fields.findText("id")));
     }
 
     static Map<String, Object> formatHost(Host host) {
@@ -286,6 +288,7 @@ public final class InstanceJson {
     private static Map<String, Object> formatUnplannedVm(UnplannedVm vm) {
         Map<String, Object> fields = new LinkedHashMap<>();
         fields.put("name", vm.name());
+        putUnlessDefault(fields, "id", Strings.emptyToNull(vm.id()));
         fields.put("row", vm.row());
         fields.put("kind", Ascii.toLowerCase(vm.kind().name()));
         fields.put("host", vm.host());
@@ -312,6 +315,7 @@ public final class InstanceJson {
                 Set.copyOf(fields.findTexts("required_labels")),
                 Set.copyOf(fields.findTexts("allowed_hosts")),
                 Set.copyOf(fields.findTexts("spread_groups")),
-                fields.findNumbers("min_capacities"));
+                fields.findNumbers("min_capacities"),
+                Strings.nullToEmpty(fields.findText("id")));
     }
 }
