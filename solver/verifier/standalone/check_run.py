@@ -365,6 +365,43 @@ def replay_moves(instance, result, moves, final_hosts):
     return headroom_move_count, peak_loads
 
 
+def check_dependencies(instance, moves, dependencies):
+    """Gives each host its arrivals in order, and removes only the VMs whose departures they depend on."""
+    vms, vms_by_host = {vm["name"]: vm for vm in instance["vms"]}, defaultdict(dict)
+    for name, vm in vms.items():
+        vms_by_host[vm.get("current_host")][name] = vm
+    awaited_by_host, last_moves, rules = defaultdict(set), {}, HostRules(instance)
+    for index, ((name, _, target, step, *_), awaited) in enumerate(zip(moves, dependencies)):
+        departures = {other for other in awaited if moves[other][1] == target}
+        is_complete = awaited_by_host[target] <= departures and (name not in last_moves or last_moves[name] in awaited)
+        is_acyclic = all(int(moves[other][3]) < int(step) for other in awaited)
+        check_condition(is_complete and is_acyclic, f"schedule.csv: the dependencies of move {index + 1} are wrong")
+        for other in departures - awaited_by_host[target]:
+            del vms_by_host[target][moves[other][0]]
+        awaited_by_host[target], last_moves[name], vms_by_host[target][name] = departures, index, vms[name]
+        check_target(rules.resources_by_host[target], target, vms_by_host[target].values(), vms[name])
+
+
+def check_schedule(instance, result, moves, rows):
+    """Checks the dependencies of schedule.csv, the sum of its durations and the limits on the steps."""
+    expected_rows = [[str(number), move[0], move[3]] for number, move in enumerate(moves, start=1)]
+    check_condition([row[:3] for row in rows] == expected_rows, "schedule.csv must list the rows of migrations.csv")
+    dependencies = [{int(number) - 1 for number in row[5].split()} for row in rows]
+    check_dependencies(instance, moves, dependencies)
+    affinity_groups, seconds = {vm["name"]: vm.get("affinity_group") for vm in instance["vms"]}, 0
+    for step, step_rows in groupby(rows, key=lambda row: row[2]):
+        step_rows = list(step_rows)
+        groups = {affinity_groups[row[1]] for row in step_rows}
+        is_within_limit = len(step_rows) <= result.get("max_total_parallel_moves", len(step_rows))
+        is_one_group = len(groups) == 1 and None not in groups
+        check_condition(is_within_limit or is_one_group, f"step {step} has {len(step_rows)} moves at once")
+        seconds += max(int(row[4] or 0) for row in step_rows)
+    if "estimated_seconds" in result:
+        check_fields(result, {"estimated_seconds": seconds})
+    is_in_time = seconds <= result.get("window_seconds", seconds) or result["outcome"] != "executable"
+    check_condition(is_in_time, f"the outcome is executable, but the moves take {seconds} s, above window_seconds")
+
+
 def check_sizes(instance, moves):
     """Checks that each row of migrations.csv ends with its VM's demands, and with the peak of a time series."""
     demands_by_name = {vm["name"]: vm["demands"] for vm in instance["vms"]}
@@ -566,6 +603,8 @@ def check_plan(directory, instance, result, rows, restart_loads):
     check_fields(result, {"migrations": len(moves)})
     is_ordered = "migration_steps" in result
     headroom_move_count, peak_loads = replay_moves(instance, result, moves, host_by_name) if is_ordered else (0, {})
+    if "result_id" in result:
+        check_schedule(instance, result, moves, read_rows(directory / "schedule.csv"))
     host_rows = read_rows(directory / "hosts.csv")
     active_hosts = {*host_by_name.values(), *restart_loads}
     actions = check_host_actions(instance, result, host_rows, active_hosts, {move[2] for move in moves})

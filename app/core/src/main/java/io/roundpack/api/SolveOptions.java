@@ -6,6 +6,7 @@ import io.roundpack.engine.plan.PlanningOptions;
 import io.roundpack.migration.MoveLimits;
 import io.roundpack.migration.MovePolicy;
 import io.roundpack.model.BadInputException;
+import io.roundpack.model.ScheduleLimits;
 import io.roundpack.packing.ParameterParser;
 import io.roundpack.records.packing.SolverParameters;
 import io.roundpack.service.client.RunLabels;
@@ -133,21 +134,28 @@ public final class SolveOptions implements Cloneable {
     /** Asks for the fewest hosts that {@code moveCount} moves reach. The workload must have current hosts. */
     @CanIgnoreReturnValue
     public SolveOptions setMaxMoves(int moveCount) {
-        this.moveLimits = new MoveLimits(OptionalInt.of(moveCount), moveLimits.maxParallelMoves(), moveLimits.policy());
+        this.moveLimits = new MoveLimits(OptionalInt.of(moveCount), moveLimits.maxParallelMoves(), moveLimits.policy(), moveLimits.schedule());
         return this;
     }
 
     /** Sets the greatest number of moves to or from one host in one step. */
     @CanIgnoreReturnValue
     public SolveOptions setMaxParallelMoves(int moveCount) {
-        this.moveLimits = new MoveLimits(moveLimits.maxMoves(), moveCount, moveLimits.policy());
+        this.moveLimits = new MoveLimits(moveLimits.maxMoves(), moveCount, moveLimits.policy(), moveLimits.schedule());
         return this;
     }
 
     /** Sets what hosts and moved memory are worth in moves. The workload must have current hosts. */
     @CanIgnoreReturnValue
     public SolveOptions setMovePolicy(MovePolicy policy) {
-        this.moveLimits = new MoveLimits(moveLimits.maxMoves(), moveLimits.maxParallelMoves(), policy);
+        this.moveLimits = new MoveLimits(moveLimits.maxMoves(), moveLimits.maxParallelMoves(), policy, moveLimits.schedule());
+        return this;
+    }
+
+    /** Sets the window, the greatest number of moves in one step and the speed of the links that the hosts do not state. */
+    @CanIgnoreReturnValue
+    public SolveOptions setScheduleLimits(ScheduleLimits limits) {
+        this.moveLimits = new MoveLimits(moveLimits.maxMoves(), moveLimits.maxParallelMoves(), moveLimits.policy(), limits);
         return this;
     }
 

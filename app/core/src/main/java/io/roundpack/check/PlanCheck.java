@@ -3,6 +3,7 @@ package io.roundpack.check;
 import static io.roundpack.verifier.VerificationException.checkCondition;
 import static io.roundpack.verifier.VerificationException.checkValue;
 
+import io.roundpack.verifier.output.ScheduleAudit;
 import com.google.protobuf.ByteString;
 import io.roundpack.formats.output.PlanCsv;
 import io.roundpack.migration.DeliveredPlan;
@@ -53,6 +54,7 @@ public final class PlanCheck {
                             MigrationReplay.replayMigrations(
                                     parsed.withMigrations(PlanCsv.parseMigrations(PlanCsv.formatMigrations(plan))),
                                     moves.limits().maxParallelMoves())));
+            delivered.moves().ifPresent(moves -> ScheduleAudit.checkStepSizes(plan, moves.limits().schedule()));
             if (!plan.getWorkload().getUnplannedVms().isEmpty()) {
                 checkValue(
                         "vms_to_relocate",

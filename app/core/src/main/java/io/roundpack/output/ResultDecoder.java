@@ -59,7 +59,7 @@ record ResultDecoder(RunDefinition definition, Workload workload, List<RoundRepo
         MigrationPhase phase = MigrationPhase.fromRounds(rounds);
         // A run of release 0.1.0 has no migration phase that could be continued.
         boolean isMoveSearchMissing = moves.isPresent()
-                && moves.get().limits().maxMoves().isEmpty()
+                && !moves.get().limits().limitsPlans()
                 && record.getSearchedHostCount() != delivered.plan().getObjective()
                 && phase.needsSearch(
                         delivered.plan().listMigrations().size() - moves.get().lowerBound(),

@@ -3,6 +3,7 @@ package io.roundpack.output;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.roundpack.formats.output.ScheduleCsv;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.roundpack.engine.CommittedRun;
 import io.roundpack.formats.hosts.NextHostsCsv;
@@ -36,6 +37,7 @@ public final class ResultFiles {
             RootPrices.FILE_NAME,
             PlanCsv.PLACEMENT_FILE_NAME,
             PlanCsv.MIGRATIONS_FILE_NAME,
+            ScheduleCsv.FILE_NAME,
             PlanCsv.HOSTS_FILE_NAME,
             NextHostsCsv.FILE_NAME,
             PlanCsv.UNPLANNED_FILE_NAME,
@@ -95,6 +97,9 @@ public final class ResultFiles {
         Map<String, byte[]> tables = formatTables(plan);
         for (Map.Entry<String, byte[]> table : tables.entrySet()) {
             transaction.stageFile(path.resolve(table.getKey()), table.getValue());
+        }
+        if (result.moves().isPresent()) {
+            transaction.stageFile(path.resolve(ScheduleCsv.FILE_NAME), ScheduleCsv.formatSchedule(result.moves().get().getSchedule(plan)));
         }
         // A fleet has one such file for all its clusters.
         if (plan.getWorkload().hasCurrentHosts()

@@ -1,5 +1,7 @@
 package io.roundpack.output;
 
+import io.roundpack.model.MoveSchedule;
+import io.roundpack.model.ScheduleLimits;
 import com.google.common.base.Ascii;
 import com.google.common.hash.Hashing;
 import io.roundpack.engine.RoundReport;
@@ -116,6 +118,14 @@ final class ResultJson {
             fields.put("move_cost_per_gib", BigDecimal.valueOf(policy.costPerGibibyte()));
         }
         fields.put("max_parallel_moves", moves.limits().maxParallelMoves());
+        ScheduleLimits limits = moves.limits().schedule();
+        limits.maxTotalParallelMoves().ifPresent(moveCount -> fields.put("max_total_parallel_moves", moveCount));
+        limits.window().ifPresent(window -> fields.put("window_seconds", window.toSeconds()));
+        limits.linkSpeed().ifPresent(speed -> fields.put("link_speed", speed));
+        MoveSchedule schedule = moves.getSchedule(plan);
+        if (schedule.hasEstimate()) {
+            fields.put("estimated_seconds", schedule.getDuration().toSeconds());
+        }
         fields.put(
                 "trade_offs",
                 moves.tradeOffs().stream()

@@ -33,7 +33,7 @@ public enum MigrationPhase {
      */
     public List<TradeOff> listSearchedRows(MoveSummary moves, int vmCount) {
         Predicate<TradeOff> isSearched = row -> !needsSearch(row.moveCount() - row.lowerBound(), vmCount);
-        return moves.limits().maxMoves().isPresent()
+        return moves.limits().limitsPlans()
                         || moves.tradeOffs().stream()
                                 .filter(TradeOff::delivered)
                                 .anyMatch(isSearched)

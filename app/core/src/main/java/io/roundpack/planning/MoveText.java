@@ -1,5 +1,9 @@
 package io.roundpack.planning;
 
+import java.time.Duration;
+import java.util.Comparator;
+import io.roundpack.model.MoveSchedule;
+import io.roundpack.model.ScheduleLimits;
 import io.roundpack.formats.output.PlanCsv;
 import io.roundpack.migration.MoveLimits;
 import io.roundpack.migration.MovePolicy;
@@ -30,6 +34,7 @@ public final class MoveText {
                 + (moveCount == moves.lowerBound()
                         ? "That is proven minimal for " + limit + "."
                         : "The lower bound for " + limit + " is " + moves.lowerBound() + "."));
+        describeDuration(List.of(plan), moves.limits().schedule()).ifPresent(text -> lines.add("Duration:   " + text));
         if (moves.tradeOffs().size() > 1) {
             List<List<String>> rows = new ArrayList<>();
             rows.add(List.of(unit.isCost() ? "Cost" : "Hosts", "Moves", "Lower bound", "Temporary hosts", ""));
@@ -62,7 +67,7 @@ public final class MoveText {
      */
     static String describeRow(
             MoveSummary.TradeOff row, int deliveredObjective, MoveLimits limits, boolean mayNeedSearch) {
-        boolean limitsMoves = limits.maxMoves().isPresent()
+        boolean limitsMoves = limits.limitsPlans()
                 || limits.policy().fewestMoves()
                 || limits.policy().powerOffPrice().isPresent();
         return row.objective() < deliveredObjective && !limitsMoves
@@ -86,9 +91,45 @@ public final class MoveText {
                         plans.stream().map(memory::sumMovedQuantity).reduce(BigDecimal.ZERO, BigDecimal::add)));
     }
 
-    /** Returns an error message if {@code plan} has more moves than the run allows. */
+    /** Returns the estimate for the slowest of {@code plans}, which run side by side, if they have moves and an estimate. */
+    public static Optional<String> describeDuration(List<Plan> plans, ScheduleLimits limits) {
+        boolean isAssumed = plans.stream().anyMatch(plan -> limits.findHostWithAssumedSpeed(plan.getWorkload()).isPresent());
+        return findDuration(plans, limits)
+                .filter(duration -> !duration.isZero())
+                .map(duration -> "About " + formatDuration(duration)
+                        + (isAssumed ? ", if the hosts without a link_speed have 10 Gbit/s." : "."));
+    }
+
+    /** Returns the estimate for the slowest of {@code plans}, if they have one. */
+    public static Optional<Duration> findDuration(List<Plan> plans, ScheduleLimits limits) {
+        return plans.stream()
+                .filter(Plan::isOrdered)
+                .map(plan -> plan.getSchedule(limits))
+                .filter(MoveSchedule::hasEstimate)
+                .map(MoveSchedule::getDuration)
+                .max(Comparator.naturalOrder());
+    }
+
+    /** Rounds up to whole minutes from two minutes on, as in 1 h 5 min. */
+    public static String formatDuration(Duration duration) {
+        if (duration.toMinutes() < 2) {
+            return duration.toSeconds() + " s";
+        }
+        Duration rounded = duration.plusSeconds(59);
+        return (rounded.toHours() > 0 ? rounded.toHours() + " h " : "") + rounded.toMinutesPart() + " min";
+    }
+
+    /** Returns an error message if {@code plan} has more moves, or takes longer, than the run allows. */
     public static Optional<String> explainExceededLimit(Plan plan, MoveSummary moves) {
-        return explainExceededLimit(List.of(plan), moves.limits().maxMoves(), moves.unavoidableMoveCount());
+        return explainExceededLimit(List.of(plan), moves.limits().maxMoves(), moves.unavoidableMoveCount()).or(() -> explainExceededWindow(plan, moves));
+    }
+
+    public static Optional<String> explainExceededWindow(Plan plan, MoveSummary moves) {
+        return moves.limits().schedule().window()
+                .filter(unused -> moves.exceedsWindow(plan))
+                .map(window -> "No plan was found within --window (" + window.toSeconds() + " s). The overloads and rules need at least "
+                        + moves.unavoidableMoveCount() + " moves, and the plan that was written takes about "
+                        + moves.getSchedule(plan).getDuration().toSeconds() + " s.");
     }
 
     public static Optional<String> explainExceededLimit(List<Plan> plans, OptionalInt limit, int unavoidableMoveCount) {

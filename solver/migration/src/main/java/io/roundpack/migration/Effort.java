@@ -66,7 +66,7 @@ record Effort(int itemCount, boolean limitsMoves, boolean hasCosts) {
     Effort(Fleet fleet) {
         this(
                 fleet.getItemCount(),
-                fleet.getRecord().hasMaxMoves(),
+                new PlanGoal(fleet.getRecord()).hasLimit(),
                 fleet.getInstance().getHostSupply().hasCosts());
     }
 

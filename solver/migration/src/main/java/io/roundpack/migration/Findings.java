@@ -159,7 +159,7 @@ final class Findings {
     /** Adds the plan for {@code hostByItem} as it is, if that is feasible. */
     void orderMoves(int[] hostByItem, WorkBudget budget) {
         if (fleet.isFeasible(hostByItem)) {
-            plans = plans.addPlans(StoppedStorage.createPlans(fleet, hostByItem, random, budget));
+            plans = plans.addPlans(WindowPlans.createPlans(fleet, hostByItem, random, budget));
         }
     }
 

@@ -76,7 +76,7 @@ public final class MigrationProblem implements MigrationPhase {
                     MAX_COST_RESERVE_SHARE);
         }
         return new Reserve(
-                fleet.getRecord().hasMaxMoves() ? LIMITED_RESERVED_ROUND_COUNT : RESERVED_ROUND_COUNT,
+                new PlanGoal(fleet.getRecord()).hasLimit() ? LIMITED_RESERVED_ROUND_COUNT : RESERVED_ROUND_COUNT,
                 effort.computeReservedBudget(limits),
                 effort.countTasks(limits));
     }

@@ -27,6 +27,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.time.Duration;
+import java.util.function.ToIntFunction;
+import io.roundpack.model.ScheduleLimits;
+import io.roundpack.migration.proto.ScheduleRecord;
 import java.util.stream.IntStream;
 
 /** Removes the names from a workload. */
@@ -76,7 +82,26 @@ public final class MigrationRecords {
                                 ? OptionalInt.of(goal.getHostPrice())
                                 : OptionalInt.empty(),
                         goal.getFewestMoves(),
-                        goal.getCostPerGibibyte()));
+                        goal.getCostPerGibibyte()),
+                getScheduleLimits(record.getSchedule()));
+    }
+
+    private static ScheduleLimits getScheduleLimits(ScheduleRecord record) {
+        return new ScheduleLimits(
+                record.hasWindowSeconds() ? Optional.of(Duration.ofSeconds(record.getWindowSeconds())) : Optional.empty(),
+                record.hasMaxTotalParallelMoves() ? OptionalInt.of(record.getMaxTotalParallelMoves()) : OptionalInt.empty(),
+                record.hasLinkSpeed() ? OptionalLong.of(record.getLinkSpeed()) : OptionalLong.empty());
+    }
+
+    private static ScheduleRecord createSchedule(Workload workload, ScheduleLimits limits) {
+        ScheduleRecord.Builder record = ScheduleRecord.newBuilder();
+        limits.window().map(Duration::toSeconds).ifPresent(record::setWindowSeconds);
+        limits.maxTotalParallelMoves().ifPresent(record::setMaxTotalParallelMoves);
+        limits.linkSpeed().ifPresent(record::setLinkSpeed);
+        if (workload.getHosts().stream().anyMatch(host -> host.linkSpeed() > 0)) {
+            workload.getHosts().forEach(host -> record.addHostLinkSpeeds(limits.getLinkSpeed(workload, host.name())));
+        }
+        return record.build();
     }
 
     private static GoalRecord createGoal(
@@ -124,6 +149,8 @@ public final class MigrationRecords {
     private static MigrationRecord.Builder createMigrationRecord(Workload workload, MoveLimits limits) {
         MigrationRecord.Builder record = MigrationRecord.newBuilder().setMaxParallelMoves(limits.maxParallelMoves());
         limits.maxMoves().ifPresent(record::setMaxMoves);
+        record.setSchedule(createSchedule(workload, limits.schedule()));
+        ToIntFunction<Vm> sizes = MemoryResource.findSizeFunction(workload).orElse(vm -> 0);
         Map<String, Integer> hostIndexes = new HashMap<>();
         ListMultimap<String, UnplannedVm> stoppedVms = Multimaps.index(
                 Iterables.filter(
@@ -164,7 +191,7 @@ public final class MigrationRecords {
                         .setItem(workload.getItemOfVm(vmIndex))
                         .setUnit(assignId(unitIds, vm.affinityGroup() == null ? vmIndex : vm.affinityGroup()))
                         .setHost(assignId(hostIndexes, vm.currentHost()))
-                        .addAllDemands(vm.demands());
+                        .addAllDemands(vm.demands()).setMemoryMebibytes(sizes.applyAsInt(vm));
                 if (loweredItems.get(vmRecord.getItem())) {
                     for (int dimension = 0; dimension < vm.demands().size(); dimension++) {
                         vmRecord.addDeficits(ExactDemands.computeDeficit(workload, List.of(vm), dimension));

@@ -3,6 +3,7 @@ package io.roundpack.migration;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.MemoryResource;
 import io.roundpack.model.Workload;
+import io.roundpack.model.ScheduleLimits;
 import java.util.OptionalInt;
 
 /**
@@ -11,12 +12,16 @@ import java.util.OptionalInt;
  * @param maxMoves the greatest number of rows in migrations.csv
  * @param maxParallelMoves the greatest number of moves to or from one host in one step
  */
-public record MoveLimits(OptionalInt maxMoves, int maxParallelMoves, MovePolicy policy) {
+public record MoveLimits(OptionalInt maxMoves, int maxParallelMoves, MovePolicy policy, ScheduleLimits schedule) {
     public static final int DEFAULT_MAX_PARALLEL_MOVES = 2;
     public static final MoveLimits DEFAULT = new MoveLimits(OptionalInt.empty(), DEFAULT_MAX_PARALLEL_MOVES);
 
     public MoveLimits(OptionalInt maxMoves, int maxParallelMoves) {
         this(maxMoves, maxParallelMoves, MovePolicy.DEFAULT);
+    }
+
+    public MoveLimits(OptionalInt maxMoves, int maxParallelMoves, MovePolicy policy) {
+        this(maxMoves, maxParallelMoves, policy, ScheduleLimits.NONE);
     }
 
     public MoveLimits {
@@ -39,14 +44,16 @@ public record MoveLimits(OptionalInt maxMoves, int maxParallelMoves, MovePolicy 
         checkCurrentHosts(workload, "power-off-price", policy.powerOffPrice().isPresent());
         checkCurrentHosts(workload, "fewest-moves", policy.fewestMoves());
         checkCurrentHosts(workload, "move-cost-per-gib", policy.costPerGibibyte() > 0);
-        if (policy.costPerGibibyte() > 0
-                && MemoryResource.findResource(workload)
-                        .flatMap(MemoryResource::gibibytesPerUnit)
-                        .isEmpty()) {
-            throw new BadInputException(
-                    "move-cost-per-gib requires a resource named memory, mem or ram that has a unit,"
-                            + " as in --host memory=512GiB --unit memory=MiB.");
+        checkCurrentHosts(workload, "window", schedule.window().isPresent());
+        if (policy.costPerGibibyte() > 0) {
+            MemoryResource.requireUnit(workload, "move-cost-per-gib");
         }
+        schedule.checkWorkload(workload);
+    }
+
+    /** Returns whether a limit on the number or the duration of the moves may exclude a plan. */
+    public boolean limitsPlans() {
+        return maxMoves.isPresent() || schedule.window().isPresent();
     }
 
     private static void checkCurrentHosts(Workload workload, String option, boolean isSet) {

@@ -1,5 +1,7 @@
 package io.roundpack.migration;
 
+import io.roundpack.model.MoveSchedule;
+import io.roundpack.model.Plan;
 import java.util.List;
 
 /**
@@ -13,7 +15,16 @@ import java.util.List;
 public record MoveSummary(
         MoveLimits limits, int lowerBound, int unavoidableMoveCount, int headroomMoveCount, List<TradeOff> tradeOffs) {
 
-    /** One plan, and the bound for its {@code objective}, which is that of {@link io.roundpack.model.Plan#getObjective}. */
+    /** Returns the estimated times and the dependencies of the moves of the delivered {@code plan}. */
+    public MoveSchedule getSchedule(Plan plan) {
+        return plan.getSchedule(limits.schedule());
+    }
+
+    public boolean exceedsWindow(Plan plan) {
+        return limits.schedule().window().isPresent() && limits.schedule().isWindowExceeded(getSchedule(plan).getDuration());
+    }
+
+    /** One plan, and the bound for its {@code objective}, which is that of {@link Plan#getObjective}. */
     public record TradeOff(
             int hostCount, int objective, int moveCount, int lowerBound, int temporaryHostCount, boolean delivered) {
         /** Creates a row for the objective of the fewest hosts. */

@@ -1,5 +1,6 @@
 package io.roundpack.migration;
 
+import io.roundpack.migration.order.MoveTimes;
 import io.roundpack.migration.proto.GoalRecord;
 import io.roundpack.migration.proto.MigrationRecord;
 import io.roundpack.migration.proto.MoveRecord;
@@ -21,12 +22,13 @@ record PlanGoal(MigrationRecord record) {
      * The figures that decide among plans with different host counts.
      *
      * @param excessHostCount the hosts above {@link GoalRecord#getHostLimit}
+     * @param excessSeconds the time by which the plans exceed the window
      * @param missingCount the plans that need a missing host
      * @param overfilledCount the other plans with an overfilled host
      */
     record Score(
-            long hostCount, int excessHostCount, int missingCount, int overfilledCount, int moveCount, double cost) {
-        static final Score ZERO = new Score(0, 0, 0, 0, 0, 0);
+            long hostCount, int excessHostCount, int missingCount, int overfilledCount, int moveCount, double cost, long excessSeconds) {
+        static final Score ZERO = new Score(0, 0, 0, 0, 0, 0, 0);
 
         Score addScore(Score other) {
             return new Score(
@@ -35,7 +37,8 @@ record PlanGoal(MigrationRecord record) {
                     missingCount + other.missingCount,
                     overfilledCount + other.overfilledCount,
                     moveCount + other.moveCount,
-                    cost + other.cost);
+                    cost + other.cost,
+excessSeconds + other.excessSeconds);
         }
     }
 
@@ -47,6 +50,19 @@ record PlanGoal(MigrationRecord record) {
 
     int getMaxMoves() {
         return record.hasMaxMoves() ? record.getMaxMoves() : Integer.MAX_VALUE;
+    }
+
+    /** Returns whether a limit on the number or the duration of the moves may exclude a plan. */
+    boolean hasLimit() {
+        return record.hasMaxMoves() || record.getSchedule().hasWindowSeconds();
+    }
+
+    boolean isWithinLimits(PlanRecord plan) {
+        return plan.getMovesCount() <= getMaxMoves() && computeExcessSeconds(plan) == 0;
+    }
+
+    long computeExcessSeconds(PlanRecord plan) {
+        return new MoveTimes(record).computeExcessSeconds(plan);
     }
 
     /** Returns the scaled memory of all moves, or 0 if memory is not a resource. */
@@ -93,7 +109,7 @@ record PlanGoal(MigrationRecord record) {
 
     /** Returns whether an order of the moves to a placement could beat {@code plan}, which has no more hosts. */
     boolean canImprove(PlanRecord plan, int movedVmCount, double memory) {
-        if (hasAvoidableObstacle(plan)
+        if (hasAvoidableObstacle(plan) || computeExcessSeconds(plan) > 0
                 || (movedVmCount < plan.getMovesCount()
                         && (plan.getMovesCount() > getMaxMoves() || needsAlternatives()))) {
             return true;
@@ -105,6 +121,7 @@ record PlanGoal(MigrationRecord record) {
     /** Orders plans without regard to their hosts, best first. */
     Comparator<PlanRecord> orderByCost() {
         return Comparator.<PlanRecord>comparingInt(plan -> Math.max(0, plan.getMovesCount() - getMaxMoves()))
+                .thenComparingLong(this::computeExcessSeconds)
                 .thenComparingInt(PlanRecord::getObstacleValue)
                 .thenComparingDouble(this::computeCost);
     }
@@ -116,13 +133,15 @@ record PlanGoal(MigrationRecord record) {
                 plan.getObstacle() == Obstacle.MISSING_HOST ? 1 : 0,
                 plan.getObstacle() == Obstacle.OVERFILLED_HOST ? 1 : 0,
                 plan.getMovesCount(),
-                computeCost(plan));
+                computeCost(plan),
+computeExcessSeconds(plan));
     }
 
     /** Orders the candidates for delivery, best first. {@code maxHostCount} is a further limit on their hosts. */
     Comparator<Score> orderScores(int maxHostCount) {
         GoalRecord goal = record.getGoal();
         return Comparator.<Score>comparingInt(score -> Math.max(0, score.moveCount - getMaxMoves()))
+                .thenComparingLong(Score::excessSeconds)
                 .thenComparingInt(Score::missingCount)
                 .thenComparingLong(score -> Math.max(0, score.hostCount - maxHostCount))
                 .thenComparing(BY_OBSTACLES)

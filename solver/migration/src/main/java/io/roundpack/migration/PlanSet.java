@@ -84,7 +84,7 @@ record PlanSet(List<PlanRecord> plans, List<PlanRecord> alternatives, PlanGoal g
     }
 
     boolean isWithinLimit(PlanRecord plan) {
-        return plan.getMovesCount() <= goal.getMaxMoves();
+        return goal.isWithinLimits(plan);
     }
 
     /** Returns the plan to deliver. There must be one. */

@@ -88,7 +88,7 @@ final class TaskSelector {
     MigrationTask selectFallback() {
         IntStream steps = IntStream.concat(
                 IntStream.of(0),
-                fleet.getRecord().hasMaxMoves() || table.isDecisive()
+                new PlanGoal(fleet.getRecord()).hasLimit() || table.isDecisive()
                         ? IntStream.of(table.listSteps())
                         : IntStream.empty());
         return createTask(Method.REPAIR, table.listHostCounts(steps));
@@ -152,7 +152,7 @@ final class TaskSelector {
     private List<MigrationTask> selectPlanTasks(int taskCount) {
         PlanRecord selected = plans.selectPlan();
         if (round <= LAST_LIMIT_ROUND
-                && fleet.getRecord().hasMaxMoves()
+                && new PlanGoal(fleet.getRecord()).hasLimit()
                 && (!plans.isWithinLimit(selected) || selected.getHostCount() > minHostCount)) {
             List<MigrationTask> tasks = selectLimitTasks(selected, taskCount);
             if (!tasks.isEmpty()) {

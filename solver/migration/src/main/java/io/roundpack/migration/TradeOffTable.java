@@ -37,15 +37,15 @@ record TradeOffTable(MoveBounds bounds, int minHostCount) {
         return bounds.fleet().getHosts().getHostStep();
     }
 
-    private boolean hasMaxMoves() {
-        return bounds.fleet().getRecord().hasMaxMoves();
+    private boolean hasLimit() {
+        return new PlanGoal(bounds.fleet().getRecord()).hasLimit();
     }
 
     /** Returns whether a price or a site may select any row, so that the table needs them all. */
     boolean isDecisive() {
         GoalRecord goal = getGoal();
         return goal.getSharesLimits()
-                ? goal.hasHostPrice() || hasMaxMoves()
+                ? goal.hasHostPrice() || bounds.fleet().getRecord().hasMaxMoves()
                 : goal.hasHostPrice() && !goal.getFewestMoves();
     }
 
@@ -56,7 +56,7 @@ record TradeOffTable(MoveBounds bounds, int minHostCount) {
             return IntStream.iterate(1, step -> step < 2 * range, step -> step + Math.max(1, step / STEP_DIVISOR))
                     .toArray();
         }
-        int range = hasMaxMoves()
+        int range = hasLimit()
                 ? IntMath.divide(computeMaxUsefulHostCount() - minHostCount, getHostStep(), RoundingMode.CEILING)
                 : DEFAULT_RANGE;
         return IntStream.iterate(1, step -> step < 2 * range, step -> 2 * step).toArray();
@@ -85,7 +85,7 @@ record TradeOffTable(MoveBounds bounds, int minHostCount) {
 
     private int computeMaxHostCount() {
         return Math.max(
-                hasMaxMoves() ? computeMaxUsefulHostCount() : minHostCount,
+                hasLimit() ? computeMaxUsefulHostCount() : minHostCount,
                 getGoal().hasHostPrice() ? getGoal().getHostLimit() : 0);
     }
 

@@ -29,7 +29,7 @@ class SitePlansTest {
                     random.nextInt(8) / 7,
                     random.nextInt(8) / 7,
                     moveCount,
-                    moveCount));
+moveCount, 0));
         }
         return front;
     }
@@ -38,7 +38,7 @@ class SitePlansTest {
     void aCombinationCopiesNoHostCountsOfEarlierClusters() {
         int clusterCount = 1000;
         List<List<Score>> fronts =
-                Collections.nCopies(clusterCount, List.of(new Score(1, 0, 0, 0, 1, 1), new Score(2, 0, 0, 0, 0, 0)));
+                Collections.nCopies(clusterCount, List.of(new Score(1, 0, 0, 0, 1, 1, 0), new Score(2, 0, 0, 0, 0, 0, 0)));
         long combinationCount = 3L * clusterCount * clusterCount;
         ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
         long startBytes = threads.getCurrentThreadAllocatedBytes();
@@ -61,7 +61,7 @@ class SitePlansTest {
             if (hasMoveLimit) {
                 record.setMaxMoves(random.nextInt(50));
                 fronts.forEach(front -> front.replaceAll(
-                        score -> new Score(score.hostCount(), 0, 0, 0, score.moveCount(), score.cost())));
+                        score -> new Score(score.hostCount(), 0, 0, 0, score.moveCount(), score.cost(), 0)));
             }
             if (random.nextBoolean()) {
                 record.getGoalBuilder().setHostPrice(random.nextInt(10));

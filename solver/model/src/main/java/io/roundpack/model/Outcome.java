@@ -17,6 +17,8 @@ public enum Outcome {
     /** The migration phase was needed, and ran too little for the moves to be worth making. */
     MOVES_NOT_SEARCHED(5),
     MAX_MOVES_EXCEEDED(1),
+    /** The estimated duration of the moves exceeds --window. */
+    WINDOW_EXCEEDED(1),
     MAX_GAP_EXCEEDED(1),
     /** It is proven that the hosts of --max-hosts do not suffice. */
     MAX_HOSTS_INSUFFICIENT(3),

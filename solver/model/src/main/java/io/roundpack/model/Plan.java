@@ -3,6 +3,7 @@ package io.roundpack.model;
 import static io.roundpack.model.BadInputException.quoteText;
 import static java.util.Objects.requireNonNull;
 
+import java.util.concurrent.ConcurrentHashMap;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
@@ -37,6 +38,8 @@ public final class Plan {
     private final Supplier<HostFailures> hostFailures = Suppliers.memoize(() -> RestartSearch.analyzeFailures(this));
     private final Supplier<List<HostAction>> hostActions = Suppliers.memoize(this::computeHostActions);
     private final Supplier<List<UnplannedAction>> unplannedActions;
+
+    private final Map<ScheduleLimits, MoveSchedule> schedules = new ConcurrentHashMap<>();
 
     /** Null if the moves are not ordered. */
     private final @Nullable List<Migration> orderedMigrations;
@@ -344,6 +347,11 @@ public final class Plan {
         return listMigrations().stream()
                 .map(move -> requireNonNull(vmsByName.get(move.vmName())))
                 .toList();
+    }
+
+    /** Returns the estimated times and the dependencies of the moves, which must be {@linkplain #isOrdered ordered}. */
+    public MoveSchedule getSchedule(ScheduleLimits limits) {
+        return schedules.computeIfAbsent(limits, unused -> MoveSchedule.fromPlan(this, limits));
     }
 
     public int countSteps() {

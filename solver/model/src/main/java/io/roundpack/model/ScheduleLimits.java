@@ -40,11 +40,11 @@ public record ScheduleLimits(Optional<Duration> window, OptionalInt maxTotalPara
         int host = workload.findHostIndex(hostName);
         long speed =
                 host == Workload.NO_HOST ? 0 : workload.getHosts().get(host).linkSpeed();
-        return speed == 0 ? getDefaultLinkSpeed() : speed;
+        return speed == 0 ? linkSpeed.orElse(LinkSpeeds.ASSUMED_SPEED) : speed;
     }
 
-    public long getDefaultLinkSpeed() {
-        return linkSpeed.orElse(LinkSpeeds.ASSUMED_SPEED);
+    public boolean isWindowExceeded(Duration duration) {
+        return window.filter(limit -> duration.compareTo(limit) > 0).isPresent();
     }
 
     /** Returns a host that may take part in a move, and for which the estimate uses {@link LinkSpeeds#ASSUMED_SPEED}. */

@@ -93,6 +93,7 @@ record FleetPresenter(RunPresenter presenter, Path directory) {
                                 answer, fleet.limits().maxHosts().orElseThrow())));
         if (hasCurrentHosts) {
             MoveText.describeMemory(fleet.listPlans()).ifPresent(text -> presenter.printLine("Memory moved: " + text));
+            fleet.describeDuration().ifPresent(text -> presenter.printLine("Duration:     " + text));
             presenter.printLine(PlanRisks.describeFailures(fleet.listPlans()));
         }
         presenter.printLine("Proof check:  "

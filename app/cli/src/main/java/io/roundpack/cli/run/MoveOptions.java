@@ -4,6 +4,17 @@ import io.roundpack.api.SolveOptions;
 import io.roundpack.migration.MoveLimits;
 import io.roundpack.migration.MovePolicy;
 import java.util.OptionalInt;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.time.Duration;
+import java.math.BigDecimal;
+import io.roundpack.model.ScheduleLimits;
+import io.roundpack.model.Unit;
+import io.roundpack.model.LinkSpeeds;
+import io.roundpack.model.BadInputException;
+import io.roundpack.formats.table.NumberParser;
+import io.roundpack.formats.table.QuantityText;
+
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -20,6 +31,25 @@ final class MoveOptions {
             paramLabel = "N",
             description = "The most moves to or from one host in one step. Default: ${DEFAULT-VALUE}.")
     private int maxParallelMoves = MoveLimits.DEFAULT_MAX_PARALLEL_MOVES;
+
+    @Option(
+            names = "--max-total-parallel-moves",
+            paramLabel = "N",
+            description = "The most moves of one step in a cluster. Default: no limit.")
+    private @Nullable Integer maxTotalParallelMoves;
+
+    @Option(
+            names = "--window",
+            paramLabel = "DURATION",
+            description = "Find the fewest hosts that the moves reach in this estimated time, such as 2h. Exit status 1 if"
+                    + " no plan fits.")
+    private @Nullable Duration window;
+
+    @Option(
+            names = "--link-speed",
+            paramLabel = "SPEED",
+            description = "The bandwidth for migrations of each host without a link_speed, such as 25Gbit/s.")
+    private @Nullable String linkSpeed;
 
     @Option(
             names = "--power-off-price",
@@ -44,9 +74,20 @@ final class MoveOptions {
                 .setMovePolicy(new MovePolicy(
                         powerOffPrice == null ? OptionalInt.empty() : OptionalInt.of(powerOffPrice),
                         fewestMoves,
-                        costPerGibibyte));
+                        costPerGibibyte))
+.setScheduleLimits(new ScheduleLimits(Optional.ofNullable(window),
+ maxTotalParallelMoves == null ? OptionalInt.empty() : OptionalInt.of(maxTotalParallelMoves),
+ linkSpeed == null ? OptionalLong.empty() : OptionalLong.of(parseLinkSpeed(linkSpeed))));
         if (maxMoves != null) {
             options.setMaxMoves(maxMoves);
         }
+    }
+
+    private static long parseLinkSpeed(String option) {
+        QuantityText text = QuantityText.splitQuantity(option);
+        BigDecimal number = NumberParser.parseOptionNumber(text.number());
+        return (number == null ? OptionalLong.empty() : LinkSpeeds.convertSpeed(number, Unit.findUnit(text.unit())))
+                .orElseThrow(() -> new BadInputException(
+                        "link-speed (" + BadInputException.quoteText(option) + ") " + LinkSpeeds.REQUIREMENT));
     }
 }

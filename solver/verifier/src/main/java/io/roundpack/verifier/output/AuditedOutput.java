@@ -156,7 +156,7 @@ public record AuditedOutput(Plan plan, Manifest manifest, int lowerBound) {
                                         && plan.getWorkload().getInstance().getItemCount() > MAX_SMALL_FLEET_ITEM_COUNT)
                                 || plan.getWorkload().getUnplannedVms().stream()
                                         .anyMatch(vm -> vm.kind() == UnplannedVm.Kind.STOPPED)
-                                || Stream.of("max_moves", "power_off_price", "fewest_moves")
+                                || Stream.of("max_moves", "window_seconds", "power_off_price", "fewest_moves")
                                         .anyMatch(result::hasField)),
                 "%s %s, outside the ledger's range [%d, %d]",
                 PlanCsv.PLACEMENT_FILE_NAME,

@@ -67,7 +67,7 @@ public final class MigrationReplay {
         }
     }
 
-    private MigrationReplay(Plan plan, int maxParallelMoves) {
+    MigrationReplay(Plan plan, int maxParallelMoves) {
         this.workload = plan.getWorkload();
         rules = new HostRules(workload);
         this.maxParallelMoves = maxParallelMoves;
@@ -154,7 +154,7 @@ public final class MigrationReplay {
                 .distinct()
                 .forEach(group -> checkAffinityGroup(group, targets));
         for (int index = 0; index < vms.size(); index++) {
-            changeLoad(vms.get(index), migrations.get(index).fromHost(), false);
+            leaveHost(vms.get(index), migrations.get(index).fromHost());
         }
         hostByVm.putAll(targets);
     }
@@ -193,7 +193,11 @@ public final class MigrationReplay {
         return vm;
     }
 
-    private void enterHost(Vm vm, String host) {
+    void leaveHost(Vm vm, String host) {
+        changeLoad(vm, host, false);
+    }
+
+    void enterHost(Vm vm, String host) {
         checkCondition(!closedHosts.contains(host), "host %s is in maintenance or unavailable", quoteText(host));
         rules.checkAccepted(vm, host);
         checkAntiAffinity(vm, host);

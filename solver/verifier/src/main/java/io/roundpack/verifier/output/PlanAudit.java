@@ -3,6 +3,7 @@ package io.roundpack.verifier.output;
 import static io.roundpack.verifier.VerificationException.checkCondition;
 import static io.roundpack.verifier.output.AuditedOutput.checkContent;
 
+import io.roundpack.formats.output.ScheduleCsv;
 import io.roundpack.formats.output.PlanCsv;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.HostAction;
@@ -29,6 +30,7 @@ final class PlanAudit {
             "vms_to_relocate",
             "max_moves",
             "max_parallel_moves",
+"estimated_seconds",
             "trade_offs");
 
     private PlanAudit() {}
@@ -86,7 +88,7 @@ final class PlanAudit {
 
     private static void checkNoPlan(Path directory, JsonRecord result) {
         for (String name :
-                List.of(PlanCsv.MIGRATIONS_FILE_NAME, PlanCsv.HOSTS_FILE_NAME, PlanCsv.UNPLANNED_FILE_NAME)) {
+                List.of(PlanCsv.MIGRATIONS_FILE_NAME, ScheduleCsv.FILE_NAME, PlanCsv.HOSTS_FILE_NAME, PlanCsv.UNPLANNED_FILE_NAME)) {
             checkCondition(
                     Files.notExists(directory.resolve(name), LinkOption.NOFOLLOW_LINKS),
                     "%s exists, but the input has no current hosts",
@@ -109,6 +111,7 @@ final class PlanAudit {
         }
         result.checkField(
                 "headroom_moves", MigrationReplay.replayMigrations(plan, result.getCount("max_parallel_moves")));
+        ScheduleAudit.auditFile(directory, result, plan);
         result.checkField("moved_vms", plan.countMovedVms());
         result.checkField("migration_steps", plan.countSteps());
         result.checkField(

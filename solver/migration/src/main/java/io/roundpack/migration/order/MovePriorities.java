@@ -1,0 +1,150 @@
+package io.roundpack.migration.order;
+
+import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.fleet.RunningVm;
+import io.roundpack.search.WorkBudget;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Reorders a valid sequence so that its gains come early. It relieves the overloads and ends the violated rules first, and then
+ * empties one host after another, the quickest first. A transfer brings forward only those that it needs.
+ */
+final class MovePriorities {
+    private final Fleet fleet;
+    private final PendingTransfers pending;
+    private final List<Transfer> ordered = new ArrayList<>();
+    /** The hosts that may be above their usable capacity. */
+    private final Deque<Integer> loadedHosts = new ArrayDeque<>();
+
+    private final List<Integer> milestones = new ArrayList<>();
+
+    /** {@code sequence} leads to {@code hostByItem}. */
+    MovePriorities(Fleet fleet, int[] hostByItem, List<Transfer> sequence, WorkBudget budget) {
+        this.fleet = fleet;
+        pending = new PendingTransfers(fleet, sequence);
+        sequence.forEach(transfer -> transfer.vms().forEach(vm -> loadedHosts.add(vm.host)));
+        relieveOverloads();
+        for (int index = 0; index < sequence.size(); index++) {
+            if (!pending.isFinished(index) && violatesRule(sequence.get(index))) {
+                advanceTransfer(index);
+            }
+        }
+        makeRoomForNewItems(hostByItem);
+        addMilestone();
+        for (int host : listEmptiedHosts(hostByItem, sequence)) {
+            pending.listDepartures(host).forEach(this::advanceTransfer);
+            addMilestone();
+        }
+        for (int index = 0; index < sequence.size(); index++) {
+            advanceTransfer(index);
+        }
+        budget.charge(pending.getLoads().getWorkUnits());
+    }
+
+    List<Transfer> getSequence() {
+        return ordered;
+    }
+
+    /** Returns the ascending lengths of the prefixes after which the current placement is repaired, and then each further host is empty. */
+    List<Integer> getMilestones() {
+        return milestones;
+    }
+
+    private void addMilestone() {
+        relieveOverloads();
+        if (milestones.isEmpty() || milestones.get(milestones.size() - 1) < ordered.size()) {
+            milestones.add(ordered.size());
+        }
+    }
+
+    private void relieveOverloads() {
+        while (!loadedHosts.isEmpty()) {
+            int host = loadedHosts.remove();
+            for (int departure : isOverloaded(host) ? pending.listDepartures(host) : List.<Integer>of()) {
+                if (isOverloaded(host)) {
+                    advanceTransfer(departure);
+                }
+            }
+        }
+    }
+
+    private boolean isOverloaded(int host) {
+        return !pending.getLoads().canReceive(host, List.of(), false);
+    }
+
+    /** Returns whether a VM of {@code transfer} is on a host that is closed to it, apart from its affinity group or beside a conflict. */
+    private boolean violatesRule(Transfer transfer) {
+        HostLoads loads = pending.getLoads();
+        for (RunningVm vm : transfer.vms()) {
+            if (pending.getHost(vm) == vm.host) {
+                if (vm.host != fleet.getOrigin(vm.item) || !fleet.getHosts().acceptsVms(vm.host)) {
+                    return true;
+                } else if (vm.groups.length > 0) {
+                    loads.removeVm(vm, vm.host);
+                    boolean mayStay = loads.canReceive(vm.host, List.of(vm), true);
+                    loads.addVm(vm, vm.host);
+                    if (!mayStay) {
+                        return true;
+                    }
+                }
+            }
+        }
+        return false;
+    }
+
+    private void makeRoomForNewItems(int[] hostByItem) {
+        BitSet runningItems = new BitSet();
+        fleet.getVms().forEach(vm -> runningItems.set(vm.item));
+        for (int item = runningItems.nextClearBit(0); item < hostByItem.length; item = runningItems.nextClearBit(item + 1)) {
+            pending.listDepartures(hostByItem[item]).forEach(this::advanceTransfer);
+        }
+    }
+
+    /** Returns the hosts that end without VMs, by the ascending time of their remaining departures. */
+    private List<Integer> listEmptiedHosts(int[] hostByItem, List<Transfer> sequence) {
+        BitSet finalHosts = new BitSet();
+        Arrays.stream(hostByItem).forEach(finalHosts::set);
+        Map<Integer, Long> secondsByHost = new TreeMap<>();
+        for (int index = 0; index < sequence.size(); index++) {
+            for (int source : pending.getSources(index)) {
+                if (!pending.isFinished(index) && !finalHosts.get(source)) {
+                    secondsByHost.merge(source, pending.getSeconds(index), Long::sum);
+                }
+            }
+        }
+        return secondsByHost.entrySet().stream()
+                .sorted(Comparator.<Map.Entry<Integer, Long>, Boolean>comparing(
+                                entry -> fleet.getHosts().isKeptOn(entry.getKey()))
+                        .thenComparing(Map.Entry::getValue))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    /** Appends a transfer after its prerequisites. Those are earlier in the sequence, so the loop ends. */
+    private void advanceTransfer(int goal) {
+        Deque<Integer> stack = new ArrayDeque<>(List.of(goal));
+        while (!pending.isFinished(goal)) {
+            WorkBudget.checkInterrupt();
+            int index = stack.element();
+            int prerequisite = pending.findPrerequisite(index);
+            if (prerequisite != PendingTransfers.NO_TRANSFER) {
+                stack.push(prerequisite);
+                continue;
+            }
+            stack.pop();
+            if (pending.startTransfer(index) > 0) {
+                loadedHosts.add(pending.getTransfer(index).targetHost());
+            }
+            pending.finishTransfer(index);
+            ordered.add(pending.getTransfer(index));
+        }
+    }
+}

@@ -1,0 +1,53 @@
+package io.roundpack.migration.order;
+
+import com.google.common.primitives.Longs;
+import io.roundpack.migration.proto.MigrationRecord;
+import io.roundpack.migration.proto.MoveRecord;
+import io.roundpack.migration.proto.PlanRecord;
+import io.roundpack.migration.proto.ScheduleRecord;
+import io.roundpack.model.LinkSpeeds;
+import io.roundpack.model.MoveDurations;
+import io.roundpack.model.MoveDurations.Copy;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Applies {@link MoveDurations} to the VMs and hosts of a record. */
+public record MoveTimes(MigrationRecord record) {
+    Copy<Integer> createCopy(int vm, int source, int target) {
+        return new Copy<>(
+                record.getVms(vm).getMemoryMebibytes(), source, getLinkSpeed(source), target, getLinkSpeed(target));
+    }
+
+    private long getLinkSpeed(int host) {
+        ScheduleRecord schedule = record.getSchedule();
+        if (host < schedule.getHostLinkSpeedsCount()) {
+            return schedule.getHostLinkSpeeds(host);
+        }
+        return schedule.hasLinkSpeed() ? schedule.getLinkSpeed() : LinkSpeeds.ASSUMED_SPEED;
+    }
+
+    /** Returns the seconds by which {@code plan} exceeds the window, which are 0 without one. */
+    public long computeExcessSeconds(PlanRecord plan) {
+        ScheduleRecord schedule = record.getSchedule();
+        return schedule.hasWindowSeconds() ? Math.max(0, computeSeconds(plan) - schedule.getWindowSeconds()) : 0;
+    }
+
+    private long computeSeconds(PlanRecord plan) {
+        Map<Integer, Integer> movedHosts = new HashMap<>();
+        List<Copy<Integer>> step = new ArrayList<>();
+        long seconds = 0;
+        for (int index = 0; index < plan.getMovesCount(); index++) {
+            MoveRecord move = plan.getMoves(index);
+            Integer source = movedHosts.put(move.getVm(), move.getTargetHost());
+            step.add(createCopy(
+                    move.getVm(), source == null ? record.getVms(move.getVm()).getHost() : source, move.getTargetHost()));
+            if (index + 1 == plan.getMovesCount() || plan.getMoves(index + 1).getStep() != move.getStep()) {
+                seconds += Longs.max(MoveDurations.computeSeconds(step));
+                step.clear();
+            }
+        }
+        return seconds;
+    }
+}

@@ -1,0 +1,34 @@
+package io.roundpack.migration.order;
+
+import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.packing.node.SeededRandom;
+import io.roundpack.search.WorkBudget;
+
+/** The placements on the way to a final one: after the repair of the current placement, and after each further host is empty. */
+public final class PartialPlacements {
+    private final Fleet fleet;
+    private final int[] finalHosts;
+    private final MovePriorities priorities;
+
+    public PartialPlacements(Fleet fleet, int[] finalHosts, SeededRandom random, WorkBudget budget) {
+        this.fleet = fleet;
+        this.finalHosts = finalHosts.clone();
+        priorities = new MovePriorities(
+                fleet, finalHosts, new MoveSequencer(fleet, finalHosts, random).findSequence(budget), budget);
+    }
+
+    public int getCount() {
+        return priorities.getMilestones().size();
+    }
+
+    /** Returns the host of each item at a milestone. New items are on their final hosts. The caller must check that it is feasible. */
+    public int[] createPlacement(int milestoneIndex) {
+        int[] hostByItem = finalHosts.clone();
+        fleet.getVms().forEach(vm -> hostByItem[vm.item] = vm.host);
+        for (Transfer transfer :
+                priorities.getSequence().subList(0, priorities.getMilestones().get(milestoneIndex))) {
+            transfer.vms().forEach(vm -> hostByItem[vm.item] = transfer.targetHost());
+        }
+        return hostByItem;
+    }
+}

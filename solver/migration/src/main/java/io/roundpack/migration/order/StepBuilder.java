@@ -1,0 +1,99 @@
+package io.roundpack.migration.order;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.fleet.RunningVm;
+import io.roundpack.migration.proto.MoveRecord;
+import io.roundpack.migration.proto.PlanRecord;
+import io.roundpack.migration.proto.ScheduleRecord;
+import io.roundpack.search.WorkBudget;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
+/** Groups a valid sequence of transfers into steps. An earlier transfer has precedence, and later ones use what it leaves. */
+final class StepBuilder {
+    private final PendingTransfers pending;
+    private final int maxHostMoveCount;
+    private final int maxStepMoveCount;
+    private final BitSet waiting = new BitSet();
+    /** By host, the moves to or from it in the current step. */
+    private final int[] moveCounts;
+
+    private int stepMoveCount;
+
+    private StepBuilder(Fleet fleet, List<Transfer> sequence) {
+        pending = new PendingTransfers(fleet, sequence);
+        maxHostMoveCount = fleet.getRecord().getMaxParallelMoves();
+        ScheduleRecord schedule = fleet.getRecord().getSchedule();
+        maxStepMoveCount =
+                schedule.hasMaxTotalParallelMoves() ? schedule.getMaxTotalParallelMoves() : Integer.MAX_VALUE;
+        waiting.set(0, sequence.size());
+        int hostLimit = sequence.stream().mapToInt(Transfer::targetHost).max().orElse(0) + 1;
+        moveCounts = new int[Math.max(hostLimit, fleet.getHosts().getListedCount())];
+    }
+
+    /** Sets the moves of {@code plan}, and the number of those that use headroom. */
+    static void addMoves(Fleet fleet, List<Transfer> sequence, PlanRecord.Builder plan, WorkBudget budget) {
+        StepBuilder builder = new StepBuilder(fleet, sequence);
+        for (int step = 1; !builder.waiting.isEmpty(); step++) {
+            WorkBudget.checkInterrupt();
+            builder.addStep(step, plan, budget);
+        }
+        budget.charge(builder.pending.getLoads().getWorkUnits());
+    }
+
+    private void addStep(int step, PlanRecord.Builder plan, WorkBudget budget) {
+        List<Integer> started = new ArrayList<>();
+        stepMoveCount = 0;
+        long visitedCount = 0;
+        for (int index = waiting.nextSetBit(0);
+                index >= 0 && stepMoveCount < maxStepMoveCount;
+                index = waiting.nextSetBit(index + 1)) {
+            visitedCount++;
+            if (started.isEmpty() || (isWithinLimits(index) && pending.canStart(index))) {
+                startTransfer(index, step, plan);
+                started.add(index);
+            }
+        }
+        for (int index : started) {
+            pending.finishTransfer(index);
+            moveCounts[pending.getTransfer(index).targetHost()] = 0;
+            Arrays.stream(pending.getSources(index)).forEach(source -> moveCounts[source] = 0);
+        }
+        budget.charge(10 * visitedCount);
+    }
+
+    /** An affinity group above the limit of a host has its hosts to itself, and one above that of a step has the step. */
+    private boolean isWithinLimits(int index) {
+        int vmCount = pending.getSources(index).length;
+        int maxCount = Math.max(0, maxHostMoveCount - vmCount);
+        if (vmCount > maxStepMoveCount - stepMoveCount
+                || moveCounts[pending.getTransfer(index).targetHost()] > maxCount) {
+            return false;
+        }
+        for (int source : pending.getSources(index)) {
+            if (moveCounts[source] > maxCount) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void startTransfer(int index, int step, PlanRecord.Builder plan) {
+        Transfer transfer = pending.getTransfer(index);
+        waiting.clear(index);
+        plan.setHeadroomMoveCount(plan.getHeadroomMoveCount() + pending.startTransfer(index));
+        for (RunningVm vm : transfer.vms()) {
+            stepMoveCount++;
+            moveCounts[transfer.targetHost()]++;
+            moveCounts[pending.getHost(vm)]++;
+            plan.addMoves(MoveRecord.newBuilder()
+                    .setVm(vm.index)
+                    .setTargetHost(transfer.targetHost())
+                    .setStep(step));
+        }
+    }
+}
