@@ -2,9 +2,9 @@ package io.roundpack.api;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.roundpack.model.BadInputException;
 import com.google.common.math.IntMath;
 import io.roundpack.migration.MoveSummary;
+import io.roundpack.model.BadInputException;
 import io.roundpack.model.Outcome;
 import io.roundpack.model.Plan;
 import io.roundpack.model.SiteLimits;
@@ -90,19 +90,33 @@ public record FleetResult(List<RunResult> clusterResults, SiteLimits limits) {
     /** Returns an error message if the clusters together have more moves than the site allows, or one exceeds the window. */
     public Optional<String> explainExceededLimit() {
         return MoveText.explainExceededLimit(
-                listPlans(),
-                limits.maxMoves(),
-                clusterResults.stream()
-                        .flatMap(result -> result.moves().stream())
-                        .mapToInt(MoveSummary::unavoidableMoveCount)
-                        .sum()).or(() -> clusterResults.stream()
-                        .flatMap(result -> result.moves().flatMap(moves -> MoveText.explainExceededWindow(result.plan(), moves)).map(text -> "Cluster " + BadInputException.quoteText(String.valueOf(result.plan().getWorkload().getSource().cluster())) + ": " + text).stream())
+                        listPlans(),
+                        limits.maxMoves(),
+                        clusterResults.stream()
+                                .flatMap(result -> result.moves().stream())
+                                .mapToInt(MoveSummary::unavoidableMoveCount)
+                                .sum())
+                .or(() -> clusterResults.stream()
+                        .flatMap(result -> result
+                                .moves()
+                                .flatMap(moves -> MoveText.explainExceededWindow(result.plan(), moves))
+                                .map(text -> "Cluster "
+                                        + BadInputException.quoteText(String.valueOf(result.plan()
+                                                .getWorkload()
+                                                .getSource()
+                                                .cluster()))
+                                        + ": " + text)
+                                .stream())
                         .findFirst());
     }
 
     /** Returns the estimated duration of the slowest cluster's moves, if there is one. */
     public Optional<String> describeDuration() {
-        return clusterResults.get(0).moves().flatMap(moves -> MoveText.describeDuration(listPlans(), moves.limits().schedule()));
+        return clusterResults
+                .get(0)
+                .moves()
+                .flatMap(moves ->
+                        MoveText.describeDuration(listPlans(), moves.limits().schedule()));
     }
 
     /** Returns whether the clusters' gaps have one unit. They do unless only some clusters minimize their cost. */

@@ -134,7 +134,8 @@ public final class SolveOptions implements Cloneable {
     /** Asks for the fewest hosts that {@code moveCount} moves reach. The workload must have current hosts. */
     @CanIgnoreReturnValue
     public SolveOptions setMaxMoves(int moveCount) {
-        this.moveLimits = new MoveLimits(OptionalInt.of(moveCount), moveLimits.maxParallelMoves(), moveLimits.policy(), moveLimits.schedule());
+        this.moveLimits = new MoveLimits(
+                OptionalInt.of(moveCount), moveLimits.maxParallelMoves(), moveLimits.policy(), moveLimits.schedule());
         return this;
     }
 
@@ -148,14 +149,16 @@ public final class SolveOptions implements Cloneable {
     /** Sets what hosts and moved memory are worth in moves. The workload must have current hosts. */
     @CanIgnoreReturnValue
     public SolveOptions setMovePolicy(MovePolicy policy) {
-        this.moveLimits = new MoveLimits(moveLimits.maxMoves(), moveLimits.maxParallelMoves(), policy, moveLimits.schedule());
+        this.moveLimits =
+                new MoveLimits(moveLimits.maxMoves(), moveLimits.maxParallelMoves(), policy, moveLimits.schedule());
         return this;
     }
 
     /** Sets the window, the greatest number of moves in one step and the speed of the links that the hosts do not state. */
     @CanIgnoreReturnValue
     public SolveOptions setScheduleLimits(ScheduleLimits limits) {
-        this.moveLimits = new MoveLimits(moveLimits.maxMoves(), moveLimits.maxParallelMoves(), moveLimits.policy(), limits);
+        this.moveLimits =
+                new MoveLimits(moveLimits.maxMoves(), moveLimits.maxParallelMoves(), moveLimits.policy(), limits);
         return this;
     }
 

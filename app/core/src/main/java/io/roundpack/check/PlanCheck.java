@@ -3,7 +3,6 @@ package io.roundpack.check;
 import static io.roundpack.verifier.VerificationException.checkCondition;
 import static io.roundpack.verifier.VerificationException.checkValue;
 
-import io.roundpack.verifier.output.ScheduleAudit;
 import com.google.protobuf.ByteString;
 import io.roundpack.formats.output.PlanCsv;
 import io.roundpack.migration.DeliveredPlan;
@@ -16,6 +15,7 @@ import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.output.MigrationReplay;
 import io.roundpack.verifier.output.MoveBoundCheck;
 import io.roundpack.verifier.output.PlacementAudit;
+import io.roundpack.verifier.output.ScheduleAudit;
 import io.roundpack.verifier.output.UnplannedAudit;
 import java.util.List;
 import java.util.Optional;
@@ -54,7 +54,10 @@ public final class PlanCheck {
                             MigrationReplay.replayMigrations(
                                     parsed.withMigrations(PlanCsv.parseMigrations(PlanCsv.formatMigrations(plan))),
                                     moves.limits().maxParallelMoves())));
-            delivered.moves().ifPresent(moves -> ScheduleAudit.checkStepSizes(plan, moves.limits().schedule()));
+            delivered
+                    .moves()
+                    .ifPresent(moves ->
+                            ScheduleAudit.checkStepSizes(plan, moves.limits().schedule()));
             if (!plan.getWorkload().getUnplannedVms().isEmpty()) {
                 checkValue(
                         "vms_to_relocate",

@@ -35,7 +35,9 @@ public final class ClaimLimits {
     /** Returns whether {@code problem} has a limit or a price of moves. */
     static boolean limitsMoves(ProblemRecord problem) {
         MigrationRecord migration = PackingRecords.parseMessage(MigrationRecord.parser(), problem.getMigration());
-        return migration.hasMaxMoves() || migration.getSchedule().hasWindowSeconds() || migration.getGoal().hasHostPrice();
+        return migration.hasMaxMoves()
+                || migration.getSchedule().hasWindowSeconds()
+                || migration.getGoal().hasHostPrice();
     }
 
     /** Derives the fields that a release up to 0.3.0 did not write. */

@@ -3,12 +3,12 @@ package io.roundpack.output;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.roundpack.formats.output.ScheduleCsv;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.roundpack.engine.CommittedRun;
 import io.roundpack.formats.hosts.NextHostsCsv;
 import io.roundpack.formats.output.FleetFiles;
 import io.roundpack.formats.output.PlanCsv;
+import io.roundpack.formats.output.ScheduleCsv;
 import io.roundpack.model.Plan;
 import io.roundpack.output.proto.ResultRecord;
 import io.roundpack.planning.PlanRisks;
@@ -99,7 +99,9 @@ public final class ResultFiles {
             transaction.stageFile(path.resolve(table.getKey()), table.getValue());
         }
         if (result.moves().isPresent()) {
-            transaction.stageFile(path.resolve(ScheduleCsv.FILE_NAME), ScheduleCsv.formatSchedule(result.moves().get().getSchedule(plan)));
+            transaction.stageFile(
+                    path.resolve(ScheduleCsv.FILE_NAME),
+                    ScheduleCsv.formatSchedule(result.moves().get().getSchedule(plan)));
         }
         // A fleet has one such file for all its clusters.
         if (plan.getWorkload().hasCurrentHosts()

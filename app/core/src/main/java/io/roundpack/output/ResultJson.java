@@ -1,7 +1,5 @@
 package io.roundpack.output;
 
-import io.roundpack.model.MoveSchedule;
-import io.roundpack.model.ScheduleLimits;
 import com.google.common.base.Ascii;
 import com.google.common.hash.Hashing;
 import io.roundpack.engine.RoundReport;
@@ -11,8 +9,10 @@ import io.roundpack.migration.MoveSummary;
 import io.roundpack.model.HostAction;
 import io.roundpack.model.HostFailures;
 import io.roundpack.model.MemoryResource;
+import io.roundpack.model.MoveSchedule;
 import io.roundpack.model.ObjectiveUnit;
 import io.roundpack.model.Plan;
+import io.roundpack.model.ScheduleLimits;
 import io.roundpack.model.Workload;
 import io.roundpack.service.proto.RunDefinition;
 import io.roundpack.store.BlobId;

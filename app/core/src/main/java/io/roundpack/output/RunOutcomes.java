@@ -74,7 +74,9 @@ final class RunOutcomes {
                         .flatMapToInt(moves -> moves.limits().maxMoves().stream())
                         .anyMatch(maxMoves -> result.plan().listMigrations().size() > maxMoves);
             case WINDOW_EXCEEDED ->
-                result.moves().filter(moves -> moves.exceedsWindow(result.plan())).isPresent();
+                result.moves()
+                        .filter(moves -> moves.exceedsWindow(result.plan()))
+                        .isPresent();
             case MAX_GAP_EXCEEDED -> result.getGap() > result.maxGap().orElse(Integer.MAX_VALUE);
             case MAX_HOSTS_INSUFFICIENT -> answer.equals(Optional.of(Answer.NO));
             case MAX_HOSTS_UNKNOWN -> answer.equals(Optional.of(Answer.UNKNOWN));

@@ -1,19 +1,19 @@
 package io.roundpack.planning;
 
-import java.time.Duration;
-import java.util.Comparator;
-import io.roundpack.model.MoveSchedule;
-import io.roundpack.model.ScheduleLimits;
 import io.roundpack.formats.output.PlanCsv;
 import io.roundpack.migration.MoveLimits;
 import io.roundpack.migration.MovePolicy;
 import io.roundpack.migration.MoveSummary;
 import io.roundpack.model.MemoryResource;
+import io.roundpack.model.MoveSchedule;
 import io.roundpack.model.ObjectiveUnit;
 import io.roundpack.model.Plan;
+import io.roundpack.model.ScheduleLimits;
 import io.roundpack.model.Workload;
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -93,7 +93,9 @@ public final class MoveText {
 
     /** Returns the estimate for the slowest of {@code plans}, which run side by side, if they have moves and an estimate. */
     public static Optional<String> describeDuration(List<Plan> plans, ScheduleLimits limits) {
-        boolean isAssumed = plans.stream().anyMatch(plan -> limits.findHostWithAssumedSpeed(plan.getWorkload()).isPresent());
+        boolean isAssumed = plans.stream()
+                .anyMatch(plan ->
+                        limits.findHostWithAssumedSpeed(plan.getWorkload()).isPresent());
         return findDuration(plans, limits)
                 .filter(duration -> !duration.isZero())
                 .map(duration -> "About " + formatDuration(duration)
@@ -121,13 +123,17 @@ public final class MoveText {
 
     /** Returns an error message if {@code plan} has more moves, or takes longer, than the run allows. */
     public static Optional<String> explainExceededLimit(Plan plan, MoveSummary moves) {
-        return explainExceededLimit(List.of(plan), moves.limits().maxMoves(), moves.unavoidableMoveCount()).or(() -> explainExceededWindow(plan, moves));
+        return explainExceededLimit(List.of(plan), moves.limits().maxMoves(), moves.unavoidableMoveCount())
+                .or(() -> explainExceededWindow(plan, moves));
     }
 
     public static Optional<String> explainExceededWindow(Plan plan, MoveSummary moves) {
-        return moves.limits().schedule().window()
+        return moves.limits()
+                .schedule()
+                .window()
                 .filter(unused -> moves.exceedsWindow(plan))
-                .map(window -> "No plan was found within --window (" + window.toSeconds() + " s). The overloads and rules need at least "
+                .map(window -> "No plan was found within --window (" + window.toSeconds()
+                        + " s). The overloads and rules need at least "
                         + moves.unavoidableMoveCount() + " moves, and the plan that was written takes about "
                         + moves.getSchedule(plan).getDuration().toSeconds() + " s.");
     }

@@ -9,6 +9,7 @@ import io.roundpack.migration.proto.GoalRecord;
 import io.roundpack.migration.proto.HostSize;
 import io.roundpack.migration.proto.HostState;
 import io.roundpack.migration.proto.MigrationRecord;
+import io.roundpack.migration.proto.ScheduleRecord;
 import io.roundpack.migration.proto.VmRecord;
 import io.roundpack.model.ExactDemands;
 import io.roundpack.model.Host;
@@ -16,23 +17,22 @@ import io.roundpack.model.HostSizes;
 import io.roundpack.model.MemoryResource;
 import io.roundpack.model.PackingRecords;
 import io.roundpack.model.Resource;
+import io.roundpack.model.ScheduleLimits;
 import io.roundpack.model.UnplannedVm;
 import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
 import io.roundpack.records.packing.ProblemRecord;
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
-import java.time.Duration;
 import java.util.function.ToIntFunction;
-import io.roundpack.model.ScheduleLimits;
-import io.roundpack.migration.proto.ScheduleRecord;
 import java.util.stream.IntStream;
 
 /** Removes the names from a workload. */
@@ -88,8 +88,12 @@ public final class MigrationRecords {
 
     private static ScheduleLimits getScheduleLimits(ScheduleRecord record) {
         return new ScheduleLimits(
-                record.hasWindowSeconds() ? Optional.of(Duration.ofSeconds(record.getWindowSeconds())) : Optional.empty(),
-                record.hasMaxTotalParallelMoves() ? OptionalInt.of(record.getMaxTotalParallelMoves()) : OptionalInt.empty(),
+                record.hasWindowSeconds()
+                        ? Optional.of(Duration.ofSeconds(record.getWindowSeconds()))
+                        : Optional.empty(),
+                record.hasMaxTotalParallelMoves()
+                        ? OptionalInt.of(record.getMaxTotalParallelMoves())
+                        : OptionalInt.empty(),
                 record.hasLinkSpeed() ? OptionalLong.of(record.getLinkSpeed()) : OptionalLong.empty());
     }
 
@@ -191,7 +195,8 @@ public final class MigrationRecords {
                         .setItem(workload.getItemOfVm(vmIndex))
                         .setUnit(assignId(unitIds, vm.affinityGroup() == null ? vmIndex : vm.affinityGroup()))
                         .setHost(assignId(hostIndexes, vm.currentHost()))
-                        .addAllDemands(vm.demands()).setMemoryMebibytes(sizes.applyAsInt(vm));
+                        .addAllDemands(vm.demands())
+                        .setMemoryMebibytes(sizes.applyAsInt(vm));
                 if (loweredItems.get(vmRecord.getItem())) {
                     for (int dimension = 0; dimension < vm.demands().size(); dimension++) {
                         vmRecord.addDeficits(ExactDemands.computeDeficit(workload, List.of(vm), dimension));

@@ -2,8 +2,8 @@ package io.roundpack.migration;
 
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.MemoryResource;
-import io.roundpack.model.Workload;
 import io.roundpack.model.ScheduleLimits;
+import io.roundpack.model.Workload;
 import java.util.OptionalInt;
 
 /**

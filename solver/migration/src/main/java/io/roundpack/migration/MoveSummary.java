@@ -21,7 +21,8 @@ public record MoveSummary(
     }
 
     public boolean exceedsWindow(Plan plan) {
-        return limits.schedule().window().isPresent() && limits.schedule().isWindowExceeded(getSchedule(plan).getDuration());
+        return limits.schedule().window().isPresent()
+                && limits.schedule().isWindowExceeded(getSchedule(plan).getDuration());
     }
 
     /** One plan, and the bound for its {@code objective}, which is that of {@link Plan#getObjective}. */

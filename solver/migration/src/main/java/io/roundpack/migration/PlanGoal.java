@@ -27,7 +27,13 @@ record PlanGoal(MigrationRecord record) {
      * @param overfilledCount the other plans with an overfilled host
      */
     record Score(
-            long hostCount, int excessHostCount, int missingCount, int overfilledCount, int moveCount, double cost, long excessSeconds) {
+            long hostCount,
+            int excessHostCount,
+            int missingCount,
+            int overfilledCount,
+            int moveCount,
+            double cost,
+            long excessSeconds) {
         static final Score ZERO = new Score(0, 0, 0, 0, 0, 0, 0);
 
         Score addScore(Score other) {
@@ -38,7 +44,7 @@ record PlanGoal(MigrationRecord record) {
                     overfilledCount + other.overfilledCount,
                     moveCount + other.moveCount,
                     cost + other.cost,
-excessSeconds + other.excessSeconds);
+                    excessSeconds + other.excessSeconds);
         }
     }
 
@@ -109,7 +115,8 @@ excessSeconds + other.excessSeconds);
 
     /** Returns whether an order of the moves to a placement could beat {@code plan}, which has no more hosts. */
     boolean canImprove(PlanRecord plan, int movedVmCount, double memory) {
-        if (hasAvoidableObstacle(plan) || computeExcessSeconds(plan) > 0
+        if (hasAvoidableObstacle(plan)
+                || computeExcessSeconds(plan) > 0
                 || (movedVmCount < plan.getMovesCount()
                         && (plan.getMovesCount() > getMaxMoves() || needsAlternatives()))) {
             return true;
@@ -134,7 +141,7 @@ excessSeconds + other.excessSeconds);
                 plan.getObstacle() == Obstacle.OVERFILLED_HOST ? 1 : 0,
                 plan.getMovesCount(),
                 computeCost(plan),
-computeExcessSeconds(plan));
+                computeExcessSeconds(plan));
     }
 
     /** Orders the candidates for delivery, best first. {@code maxHostCount} is a further limit on their hosts. */

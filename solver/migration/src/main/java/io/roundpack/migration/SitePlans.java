@@ -96,7 +96,8 @@ public final class SitePlans {
 
     static List<Integer> selectPlanIndexes(List<List<Score>> scores, Comparator<Score> order) {
         List<Combination> combinations = new ArrayList<>();
-        PARTIAL_ORDERS.forEach(partialOrder -> combinations.addAll(combinePlans(scores, Comparator.comparingLong(Score::excessSeconds).thenComparing(partialOrder))));
+        PARTIAL_ORDERS.forEach(partialOrder -> combinations.addAll(combinePlans(
+                scores, Comparator.comparingLong(Score::excessSeconds).thenComparing(partialOrder))));
         return Collections.min(combinations, Comparator.comparing(Combination::score, order))
                 .listPlanIndexes();
     }

@@ -67,7 +67,8 @@ final class StoppedStorage {
             // It may take the storage of stopped VMs, if only between two moves.
             return List.of(plan, addOverfilledHosts(unlimited, Math.max(1, plan.getOverfilledHostCount())));
         }
-        return new PlanGoal(fleet.getRecord()).hasLimit() && !plan.getHostsList().equals(Ints.asList(placement))
+        return new PlanGoal(fleet.getRecord()).hasLimit()
+                        && !plan.getHostsList().equals(Ints.asList(placement))
                 ? List.of(plan, createPlanWithoutExchanges(fleet, placement, random, budget))
                 : List.of(plan);
     }

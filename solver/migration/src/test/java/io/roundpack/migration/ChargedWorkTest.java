@@ -157,7 +157,8 @@ class ChargedWorkTest {
                 Arguments.of("pricing_prover", "findPrunedNodes"),
                 Arguments.of("local_search", "findFeasible"),
                 Arguments.of(Method.REPAIR, "assignEntries"),
-                Arguments.of(Method.IMPROVEMENT, "createPlan"),
+                Arguments.of(Method.IMPROVEMENT, "addMoves"),
+                Arguments.of(Method.IMPROVEMENT, "advanceTransfer"),
                 Arguments.of(Method.IMPROVEMENT, "completeUnits"),
                 Arguments.of(ORDER_KIND, "tryStaging"));
     }

@@ -29,7 +29,8 @@ class SitePlansTest {
                     random.nextInt(8) / 7,
                     random.nextInt(8) / 7,
                     moveCount,
-moveCount, 0));
+                    moveCount,
+                    0));
         }
         return front;
     }
@@ -37,8 +38,8 @@ moveCount, 0));
     @Test
     void aCombinationCopiesNoHostCountsOfEarlierClusters() {
         int clusterCount = 1000;
-        List<List<Score>> fronts =
-                Collections.nCopies(clusterCount, List.of(new Score(1, 0, 0, 0, 1, 1, 0), new Score(2, 0, 0, 0, 0, 0, 0)));
+        List<List<Score>> fronts = Collections.nCopies(
+                clusterCount, List.of(new Score(1, 0, 0, 0, 1, 1, 0), new Score(2, 0, 0, 0, 0, 0, 0)));
         long combinationCount = 3L * clusterCount * clusterCount;
         ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
         long startBytes = threads.getCurrentThreadAllocatedBytes();

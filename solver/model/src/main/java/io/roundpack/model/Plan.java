@@ -3,7 +3,6 @@ package io.roundpack.model;
 import static io.roundpack.model.BadInputException.quoteText;
 import static java.util.Objects.requireNonNull;
 
-import java.util.concurrent.ConcurrentHashMap;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;

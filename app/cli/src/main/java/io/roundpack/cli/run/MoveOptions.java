@@ -1,20 +1,19 @@
 package io.roundpack.cli.run;
 
 import io.roundpack.api.SolveOptions;
-import io.roundpack.migration.MoveLimits;
-import io.roundpack.migration.MovePolicy;
-import java.util.OptionalInt;
-import java.util.Optional;
-import java.util.OptionalLong;
-import java.time.Duration;
-import java.math.BigDecimal;
-import io.roundpack.model.ScheduleLimits;
-import io.roundpack.model.Unit;
-import io.roundpack.model.LinkSpeeds;
-import io.roundpack.model.BadInputException;
 import io.roundpack.formats.table.NumberParser;
 import io.roundpack.formats.table.QuantityText;
-
+import io.roundpack.migration.MoveLimits;
+import io.roundpack.migration.MovePolicy;
+import io.roundpack.model.BadInputException;
+import io.roundpack.model.LinkSpeeds;
+import io.roundpack.model.ScheduleLimits;
+import io.roundpack.model.Unit;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -41,8 +40,9 @@ final class MoveOptions {
     @Option(
             names = "--window",
             paramLabel = "DURATION",
-            description = "Find the fewest hosts that the moves reach in this estimated time, such as 2h. Exit status 1 if"
-                    + " no plan fits.")
+            description =
+                    "Find the fewest hosts that the moves reach in this estimated time, such as 2h. Exit status 1 if"
+                            + " no plan fits.")
     private @Nullable Duration window;
 
     @Option(
@@ -75,9 +75,10 @@ final class MoveOptions {
                         powerOffPrice == null ? OptionalInt.empty() : OptionalInt.of(powerOffPrice),
                         fewestMoves,
                         costPerGibibyte))
-.setScheduleLimits(new ScheduleLimits(Optional.ofNullable(window),
- maxTotalParallelMoves == null ? OptionalInt.empty() : OptionalInt.of(maxTotalParallelMoves),
- linkSpeed == null ? OptionalLong.empty() : OptionalLong.of(parseLinkSpeed(linkSpeed))));
+                .setScheduleLimits(new ScheduleLimits(
+                        Optional.ofNullable(window),
+                        maxTotalParallelMoves == null ? OptionalInt.empty() : OptionalInt.of(maxTotalParallelMoves),
+                        linkSpeed == null ? OptionalLong.empty() : OptionalLong.of(parseLinkSpeed(linkSpeed))));
         if (maxMoves != null) {
             options.setMaxMoves(maxMoves);
         }

@@ -192,8 +192,13 @@ final class RunPresenter {
             case INPUT_OUTDATED ->
                 "An earlier release may have dropped a rule of the input, so the plan is not to be executed.";
             case CLUSTERS_REFUSED -> "Some clusters have no plan. The plans of the others may be executed.";
-            case FAILED, MAX_MOVES_EXCEEDED, WINDOW_EXCEEDED, MAX_GAP_EXCEEDED, MAX_HOSTS_INSUFFICIENT, MAX_HOSTS_UNKNOWN, EXECUTABLE ->
-                "";
+            case FAILED,
+                    MAX_MOVES_EXCEEDED,
+                    WINDOW_EXCEEDED,
+                    MAX_GAP_EXCEEDED,
+                    MAX_HOSTS_INSUFFICIENT,
+                    MAX_HOSTS_UNKNOWN,
+                    EXECUTABLE -> "";
         };
         if (!explanation.isEmpty()) {
             Console.printError(explanation);

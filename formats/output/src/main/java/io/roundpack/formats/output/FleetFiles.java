@@ -66,7 +66,8 @@ public final class FleetFiles {
             "hosts_to_add",
             "nodes",
             "worker_seconds");
-    private static final List<String> MAXIMIZED_FIELDS = List.of("migration_steps", "estimated_seconds", "rounds", "wall_seconds");
+    private static final List<String> MAXIMIZED_FIELDS =
+            List.of("migration_steps", "estimated_seconds", "rounds", "wall_seconds");
     private static final List<String> CLUSTER_FIELDS = List.of(
             "run_id",
             RESULT_ID_FIELD,

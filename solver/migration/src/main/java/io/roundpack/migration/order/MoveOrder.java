@@ -5,7 +5,6 @@ import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import io.roundpack.migration.fleet.Fleet;
 import io.roundpack.migration.fleet.HostTable;
-import io.roundpack.migration.fleet.RunningVm;
 import io.roundpack.migration.proto.GoalRecord;
 import io.roundpack.migration.proto.MoveRecord;
 import io.roundpack.migration.proto.Obstacle;
@@ -13,9 +12,7 @@ import io.roundpack.migration.proto.PlanRecord;
 import io.roundpack.model.HostSupply;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -35,7 +32,8 @@ public final class MoveOrder {
         PlanRecord.Builder plan =
                 PlanRecord.newBuilder().setHostCount(fleet.getHosts().countHosts(hostByItem));
         Arrays.stream(hostByItem).forEach(plan::addHosts);
-        StepBuilder.addMoves(fleet, new MovePriorities(fleet, hostByItem, transfers, budget).getSequence(), plan, budget);
+        StepBuilder.addMoves(
+                fleet, new MovePriorities(fleet, hostByItem, transfers, budget).getSequence(), plan, budget);
         budget.charge(1000L * fleet.getVms().size());
         return plan.setObstacle(needsMissingHost(fleet, plan) ? Obstacle.MISSING_HOST : Obstacle.NO_OBSTACLE)
                 .setTemporaryHostCount(countTemporaryHosts(fleet.getHosts(), plan))

@@ -103,7 +103,9 @@ final class MovePriorities {
     private void makeRoomForNewItems(int[] hostByItem) {
         BitSet runningItems = new BitSet();
         fleet.getVms().forEach(vm -> runningItems.set(vm.item));
-        for (int item = runningItems.nextClearBit(0); item < hostByItem.length; item = runningItems.nextClearBit(item + 1)) {
+        for (int item = runningItems.nextClearBit(0);
+                item < hostByItem.length;
+                item = runningItems.nextClearBit(item + 1)) {
             pending.listDepartures(hostByItem[item]).forEach(this::advanceTransfer);
         }
     }

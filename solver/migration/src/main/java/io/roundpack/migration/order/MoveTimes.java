@@ -42,7 +42,9 @@ public record MoveTimes(MigrationRecord record) {
             MoveRecord move = plan.getMoves(index);
             Integer source = movedHosts.put(move.getVm(), move.getTargetHost());
             step.add(createCopy(
-                    move.getVm(), source == null ? record.getVms(move.getVm()).getHost() : source, move.getTargetHost()));
+                    move.getVm(),
+                    source == null ? record.getVms(move.getVm()).getHost() : source,
+                    move.getTargetHost()));
             if (index + 1 == plan.getMovesCount() || plan.getMoves(index + 1).getStep() != move.getStep()) {
                 seconds += Longs.max(MoveDurations.computeSeconds(step));
                 step.clear();

@@ -55,7 +55,10 @@ final class PendingTransfers {
             for (int member = 0; member < sources[index].length; member++) {
                 RunningVm vm = transfer.vms().get(member);
                 sources[index][member] = laterHosts[vm.index];
-                seconds[index] = Math.max(seconds[index], times.createCopy(vm.index, laterHosts[vm.index], transfer.targetHost()).computeSeconds(shareCount, shareCount));
+                seconds[index] = Math.max(
+                        seconds[index],
+                        times.createCopy(vm.index, laterHosts[vm.index], transfer.targetHost())
+                                .computeSeconds(shareCount, shareCount));
                 getPending(laterHosts[vm.index]).add(index);
                 laterHosts[vm.index] = transfer.targetHost();
             }
@@ -94,7 +97,7 @@ final class PendingTransfers {
     List<Integer> listDepartures(int host) {
         return getPending(host).stream()
                 .filter(index -> sequence.get(index).targetHost() != host)
-.sorted(Comparator.comparingLong(index -> -seconds[index]))
+                .sorted(Comparator.comparingLong(index -> -seconds[index]))
                 .toList();
     }
 

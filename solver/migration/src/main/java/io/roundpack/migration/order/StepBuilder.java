@@ -1,7 +1,5 @@
 package io.roundpack.migration.order;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import io.roundpack.migration.fleet.Fleet;
 import io.roundpack.migration.fleet.RunningVm;
 import io.roundpack.migration.proto.MoveRecord;

@@ -21,8 +21,15 @@ import java.util.Set;
 
 /** Checks that the audited runs of a fleet cover one input, share no host, and imply the fleet's own files. */
 public final class FleetAudit {
-    private static final List<String> MOVE_OPTION_FIELDS =
-            List.of("max_moves", "max_parallel_moves", "power_off_price", "fewest_moves", "move_cost_per_gib", "window_seconds", "max_total_parallel_moves", "link_speed");
+    private static final List<String> MOVE_OPTION_FIELDS = List.of(
+            "max_moves",
+            "max_parallel_moves",
+            "power_off_price",
+            "fewest_moves",
+            "move_cost_per_gib",
+            "window_seconds",
+            "max_total_parallel_moves",
+            "link_speed");
 
     private FleetAudit() {}
 

@@ -3,8 +3,8 @@ package io.roundpack.verifier.output;
 import static io.roundpack.verifier.VerificationException.checkCondition;
 import static io.roundpack.verifier.output.AuditedOutput.checkContent;
 
-import io.roundpack.formats.output.ScheduleCsv;
 import io.roundpack.formats.output.PlanCsv;
+import io.roundpack.formats.output.ScheduleCsv;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.HostAction;
 import io.roundpack.model.Plan;
@@ -30,7 +30,7 @@ final class PlanAudit {
             "vms_to_relocate",
             "max_moves",
             "max_parallel_moves",
-"estimated_seconds",
+            "estimated_seconds",
             "trade_offs");
 
     private PlanAudit() {}
@@ -87,8 +87,11 @@ final class PlanAudit {
     }
 
     private static void checkNoPlan(Path directory, JsonRecord result) {
-        for (String name :
-                List.of(PlanCsv.MIGRATIONS_FILE_NAME, ScheduleCsv.FILE_NAME, PlanCsv.HOSTS_FILE_NAME, PlanCsv.UNPLANNED_FILE_NAME)) {
+        for (String name : List.of(
+                PlanCsv.MIGRATIONS_FILE_NAME,
+                ScheduleCsv.FILE_NAME,
+                PlanCsv.HOSTS_FILE_NAME,
+                PlanCsv.UNPLANNED_FILE_NAME)) {
             checkCondition(
                     Files.notExists(directory.resolve(name), LinkOption.NOFOLLOW_LINKS),
                     "%s exists, but the input has no current hosts",

@@ -55,7 +55,9 @@ public final class ScheduleAudit {
         }
         checkCondition(
                 !limits.isWindowExceeded(schedule.getDuration())
-                        || !Outcome.EXECUTABLE.formatName().equals(result.fields().get("outcome")),
+                        || !Outcome.EXECUTABLE
+                                .formatName()
+                                .equals(result.fields().get("outcome")),
                 "the outcome is executable, but estimated_seconds (%d) exceeds window_seconds",
                 schedule.getDuration().toSeconds());
     }
@@ -95,7 +97,8 @@ public final class ScheduleAudit {
                             indexes.size() <= maxCount
                                     || (group != null
                                             && indexes.stream()
-                                                    .allMatch(index -> group.equals(vms.get(index).affinityGroup()))),
+                                                    .allMatch(index -> group.equals(
+                                                            vms.get(index).affinityGroup()))),
                             "step %d has %d moves, above max_total_parallel_moves (%d)",
                             step,
                             indexes.size(),
@@ -122,11 +125,13 @@ public final class ScheduleAudit {
                     .boxed()
                     .collect(Collectors.toSet());
             checkCondition(
-                    dependencies.stream().allMatch(other -> migrations.get(other).step() < move.step())
+                    dependencies.stream()
+                                    .allMatch(other -> migrations.get(other).step() < move.step())
                             && (lastMove == null || dependencies.contains(lastMove))
                             && departures.containsAll(awaitedByHost.get(move.toHost()))
                             && (!continuesGroup(migrations, vms, index)
-                                    || dependencies.equals(schedule.moves().get(index - 1).dependencies())),
+                                    || dependencies.equals(
+                                            schedule.moves().get(index - 1).dependencies())),
                     "%s: the dependencies of VM %s are incomplete, or not of earlier steps",
                     ScheduleCsv.FILE_NAME,
                     quoteText(move.vmName()));
@@ -147,6 +152,7 @@ public final class ScheduleAudit {
         return index > 0
                 && vms.get(index).affinityGroup() != null
                 && migrations.get(index).step() == migrations.get(index - 1).step()
-                && Objects.equals(vms.get(index).affinityGroup(), vms.get(index - 1).affinityGroup());
+                && Objects.equals(
+                        vms.get(index).affinityGroup(), vms.get(index - 1).affinityGroup());
     }
 }
