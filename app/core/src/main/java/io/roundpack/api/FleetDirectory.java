@@ -18,6 +18,7 @@ import io.roundpack.output.ResultFiles;
 import io.roundpack.output.ResultStore;
 import io.roundpack.output.StoredProof;
 import io.roundpack.planning.PlanRisks;
+import io.roundpack.report.AppliedReport;
 import io.roundpack.report.ReportHtml;
 import io.roundpack.report.SiteReport;
 import io.roundpack.store.AtomicFiles;
@@ -31,6 +32,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -175,7 +177,14 @@ final class FleetDirectory implements Closeable {
         }
         Path jsonFile = path.resolve(FleetFiles.RESULT_FILE_NAME);
         transaction.stageFile(jsonFile, json);
-        ReportFile.stageReport(transaction, path, !AtomicFiles.hasContent(jsonFile, json), () -> formatReport(fleet));
+        Set<String> resultIds = clusters.stream()
+                .map(cluster -> String.valueOf(cluster.fields().get(FleetFiles.RESULT_ID_FIELD)))
+                .collect(Collectors.toSet());
+        ReportFile.stageReport(
+                transaction,
+                path,
+                !AtomicFiles.hasContent(jsonFile, json),
+                () -> AppliedReport.addStoredResult(formatReport(fleet), path, resultIds));
     }
 
     /** Returns whether the bound of the run in {@code runDirectory} was refuted after the totals were written. */
@@ -205,8 +214,7 @@ final class FleetDirectory implements Closeable {
         PlanRisks.describeOutcome(fleet.getOutcome()).ifPresent(risks::add);
         fleet.explainExceededLimit().ifPresent(risks::add);
         fleet.listRefusedClusters().forEach(cluster -> risks.add(PlanRisks.describeRefusal(cluster)));
-        return SiteReport.formatReport(
-                index, fleet.clusterResults(), fleet.getOutcome().formatName(), risks);
+        return SiteReport.formatReport(index, fleet.clusterResults(), fleet.getOutcome(), risks);
     }
 
     /** Removes what a failed setup has written. Call it after closing the runs. */

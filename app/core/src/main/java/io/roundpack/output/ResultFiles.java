@@ -14,6 +14,7 @@ import io.roundpack.output.proto.ResultRecord;
 import io.roundpack.planning.PlanRisks;
 import io.roundpack.planning.RunReports;
 import io.roundpack.records.ledger.NodeCertificate;
+import io.roundpack.report.AppliedReport;
 import io.roundpack.report.ReportHtml;
 import io.roundpack.report.RunReport;
 import io.roundpack.store.AtomicFiles;
@@ -25,6 +26,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Renders a result as the files of its directory. A file that already has its content is not written. */
@@ -123,7 +125,14 @@ public final class ResultFiles {
                 path.resolve(RESULT_FILE_NAME), Json.formatDocument(fields).getBytes(UTF_8));
         directory.stageRunFile(transaction);
         boolean isNew = ResultStore.stageRecord(transaction, path, delivered.record());
-        ReportFile.stageReport(transaction, path, isNew, () -> formatReport(result, rootCertificate));
+        ReportFile.stageReport(
+                transaction,
+                path,
+                isNew,
+                () -> AppliedReport.addStoredResult(
+                        formatReport(result, rootCertificate),
+                        path,
+                        Set.of(DeliveredResult.computeId(delivered.record()))));
         return new FleetFiles.ClusterFiles(fields, tables);
     }
 
@@ -166,6 +175,7 @@ public final class ResultFiles {
         return reportFormatter.formatReport(RunReports.createReport(
                 directory.getRunFile().getDefinition().getRunId(),
                 result.stop().formatReason(),
+                result.getOutcome(),
                 result.plan(),
                 result.moves(),
                 result.bound(),

@@ -93,13 +93,18 @@ public final class MoveText {
 
     /** Returns the estimate for the slowest of {@code plans}, which run side by side, if they have moves and an estimate. */
     public static Optional<String> describeDuration(List<Plan> plans, ScheduleLimits limits) {
-        boolean isAssumed = plans.stream()
-                .anyMatch(plan ->
-                        limits.findHostWithAssumedSpeed(plan.getWorkload()).isPresent());
         return findDuration(plans, limits)
                 .filter(duration -> !duration.isZero())
                 .map(duration -> "About " + formatDuration(duration)
-                        + (isAssumed ? ", if the hosts without a link_speed have 10 Gbit/s." : "."));
+                        + (assumesLinkSpeed(plans, limits)
+                                ? ", if the hosts without a link_speed have 10 Gbit/s."
+                                : "."));
+    }
+
+    public static boolean assumesLinkSpeed(List<Plan> plans, ScheduleLimits limits) {
+        return plans.stream()
+                .anyMatch(plan ->
+                        limits.findHostWithAssumedSpeed(plan.getWorkload()).isPresent());
     }
 
     /** Returns the estimate for the slowest of {@code plans}, if they have one. */

@@ -8,6 +8,7 @@ import io.roundpack.engine.RoundReport;
 import io.roundpack.migration.MoveSummary;
 import io.roundpack.model.ConflictGroups;
 import io.roundpack.model.Instance;
+import io.roundpack.model.Outcome;
 import io.roundpack.model.Plan;
 import io.roundpack.model.RuleRelaxation;
 import io.roundpack.model.Workload;
@@ -32,6 +33,7 @@ public final class RunReports {
     public static RunReport createReport(
             String runId,
             String stopReason,
+            Outcome outcome,
             Plan plan,
             Optional<MoveSummary> moves,
             CheckedBound bound,
@@ -44,6 +46,7 @@ public final class RunReports {
         return new RunReport(
                 runId,
                 stopReason,
+                outcome,
                 plan,
                 moves,
                 bound,

@@ -34,6 +34,7 @@ record PlacementChanges(
         MoveSummary moves,
         List<TradeOffRow> tradeOffs,
         String movedMemory,
+        @Nullable EmptyingChart emptying,
         TableRows<MoveRow> migrations,
         String failures,
         String failureHosts) {
@@ -41,9 +42,12 @@ record PlacementChanges(
 
     record MoveRow(Plan.Migration move, String memory) {}
 
-    record HostList(int count, String names) {
+    /** A page collapses the names of a long list. */
+    record HostList(int count, String names, boolean isLong) {
+        private static final int MAX_SHORT_COUNT = 40;
+
         HostList(List<String> hosts) {
-            this(hosts.size(), String.join(", ", hosts));
+            this(hosts.size(), String.join(", ", hosts), hosts.size() > MAX_SHORT_COUNT);
         }
     }
 
@@ -78,6 +82,7 @@ record PlacementChanges(
                                 MoveText.describeRow(row, plan, moves.get().limits())))
                         .toList(),
                 MoveText.describeMemory(List.of(plan)).orElse(""),
+                plan.isOrdered() ? EmptyingChart.createChart(plan, moves.get().getSchedule(plan)) : null,
                 listMoveRows(plan),
                 PlanRisks.describeFailures(List.of(plan)),
                 PlanRisks.describeFailureHosts(plan));

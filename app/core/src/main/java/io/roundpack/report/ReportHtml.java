@@ -19,6 +19,8 @@ public final class ReportHtml {
     record Page(
             RunReport run,
             Plan plan,
+            Verdict verdict,
+            @Nullable Savings savings,
             List<String> ignoredContent,
             int vmCount,
             int lowerBound,
@@ -68,6 +70,9 @@ public final class ReportHtml {
         return new Page(
                 report,
                 plan,
+                Verdict.judgePlans(
+                        report.outcome(), report.caveats().size(), List.of(plan), plan.getObjective() == lowerBound),
+                Savings.sumPlans(List.of(plan), report.moves()),
                 InputSummary.listIgnoredContent(plan.getWorkload().getSource()),
                 plan.getWorkload().getVms().size(),
                 ArithmeticBound.convertToHosts(plan.getWorkload(), lowerBound),

@@ -2,6 +2,7 @@ package io.roundpack.report;
 
 import io.roundpack.check.CheckedBound;
 import io.roundpack.migration.MoveSummary;
+import io.roundpack.model.Outcome;
 import io.roundpack.model.Plan;
 import io.roundpack.records.ledger.TaskKindRecord;
 import io.roundpack.search.Estimates;
@@ -19,6 +20,7 @@ import java.util.Optional;
 public record RunReport(
         String runId,
         String stopReason,
+        Outcome outcome,
         Plan plan,
         Optional<MoveSummary> moves,
         CheckedBound bound,

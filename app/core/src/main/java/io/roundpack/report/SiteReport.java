@@ -4,6 +4,7 @@ import static io.roundpack.planning.Counts.sumCounts;
 
 import io.roundpack.formats.output.FleetIndex;
 import io.roundpack.model.HostAction;
+import io.roundpack.model.Outcome;
 import io.roundpack.model.Plan;
 import io.roundpack.output.RunResult;
 import io.roundpack.planning.InputSummary;
@@ -46,6 +47,8 @@ public final class SiteReport {
             String workerSeconds) {}
 
     record Page(
+            Verdict verdict,
+            @Nullable Savings savings,
             int clusterCount,
             int refusedClusterCount,
             Totals totals,
@@ -66,7 +69,7 @@ public final class SiteReport {
      * @param results one for each cluster of {@code index}
      * @param risks those of the site as a whole
      */
-    public static byte[] formatReport(FleetIndex index, List<RunResult> results, String outcome, List<String> risks)
+    public static byte[] formatReport(FleetIndex index, List<RunResult> results, Outcome outcome, List<String> risks)
             throws IOException {
         List<Cluster> clusters = new ArrayList<>();
         for (RunResult result : results) {
@@ -88,12 +91,21 @@ public final class SiteReport {
         return Templates.renderPage(
                 "site",
                 new Page(
+                        Verdict.judgePlans(
+                                outcome,
+                                siteRisks.size()
+                                        + sumCounts(
+                                                clusters,
+                                                cluster -> cluster.risks().size()),
+                                plans,
+                                results.stream().allMatch(RunResult::isOptimal)),
+                        Savings.sumPlans(plans, results.get(0).moves()),
                         clusters.size(),
                         index.listRefusedClusters().size(),
                         sumResults(results),
                         hasMoves,
                         results.stream().anyMatch(result -> result.getCost().isPresent()),
-                        outcome,
+                        outcome.formatName(),
                         siteRisks,
                         hasMoves ? PlanRisks.describeFailures(plans) : "",
                         clusters,

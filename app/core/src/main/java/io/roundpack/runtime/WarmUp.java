@@ -17,6 +17,7 @@ import io.roundpack.formats.output.InstanceJson;
 import io.roundpack.migration.DeliveredPlan;
 import io.roundpack.migration.MigrationRecords;
 import io.roundpack.migration.MoveLimits;
+import io.roundpack.model.Outcome;
 import io.roundpack.model.Workload;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.planning.RunReports;
@@ -152,6 +153,7 @@ public final class WarmUp {
         ReportHtml.formatReport(RunReports.createReport(
                 "",
                 "",
+                Outcome.EXECUTABLE,
                 delivered.plan(),
                 delivered.moves(),
                 CheckedBound.createUnchecked(1),

@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.within;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.roundpack.check.CheckedBound;
+import io.roundpack.formats.output.ApplyResult;
 import io.roundpack.migration.MoveLimits;
 import io.roundpack.migration.MoveSummary;
 import io.roundpack.model.InputOptions;
+import io.roundpack.model.Outcome;
 import io.roundpack.model.Plan;
+import io.roundpack.model.ReadOptions;
 import io.roundpack.model.Workload;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.records.ledger.TaskKindRecord;
@@ -22,6 +25,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,6 +37,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Rectangle;
 import org.openqa.selenium.WebElement;
@@ -79,6 +86,11 @@ class ReportBrowserTest {
     }
 
     private void openReport(Plan plan, RootBound rootBound, int lowerBound) throws IOException {
+        openReport(plan, rootBound, lowerBound, Outcome.EXECUTABLE, List.of());
+    }
+
+    private void openReport(Plan plan, RootBound rootBound, int lowerBound, Outcome outcome, List<String> caveats)
+            throws IOException {
         List<Round> rounds = List.of(
                 new Round(
                         0,
@@ -114,10 +126,11 @@ class ReportBrowserTest {
         byte[] html = ReportHtml.formatReport(new RunReport(
                 "run-1",
                 "deadline",
+                outcome,
                 plan,
                 Optional.of(MOVES).filter(moves -> plan.getWorkload().hasCurrentHosts()),
                 CheckedBound.createUnchecked(lowerBound),
-                List.of(),
+                caveats,
                 rootBound,
                 rounds,
                 ofSeconds(128),
@@ -142,6 +155,81 @@ class ReportBrowserTest {
         assertThat(findElement("#prices tbody tr").getText()).isEqualTo("b 10 76.9 70.0");
         assertThat(findElement("#hosts tbody .load").getCssValue("background-image"))
                 .contains(" 60%");
+    }
+
+    /** One of three hosts is emptied, and either of the others can restart the VMs of the second. */
+    private Plan createConsolidation() throws IOException {
+        Path hosts = Files.writeString(
+                directory.resolve("hosts.csv"),
+                "name,memory,cost,link_speed\nh1,64GiB,100,1Gbit/s\nh2,64GiB,100,1Gbit/s\nh3,64GiB,200,1Gbit/s\n");
+        Workload workload = WorkloadReader.readWorkload(
+                Files.writeString(
+                        directory.resolve("vms.csv"), "name,memory,current_host\na,7GiB,h1\nb,5GiB,h2\nc,16GiB,h3\n"),
+                InputOptions.NONE.withReading(
+                        new ReadOptions.Builder().setHostsFile(hosts.toString()).build()));
+        return new Plan(workload, List.of("h1", "h2", "h2"))
+                .withMigrations(List.of(new Plan.Migration("c", "h3", "h2", 1)));
+    }
+
+    @Test
+    void headlineStatesTheSavingAndIsGreenWithoutACaveat() throws IOException {
+        openReport(createConsolidation(), VOLUME_BOUND, 2);
+
+        assertThat(findElement("h1").getText()).isEqualTo("3 VMs from 3 hosts to 2: proven optimal");
+        assertThat(findElement(".verdict.safe").getText()).startsWith("Safe to run.");
+        assertThat(findElement("#savings").getText()).contains("Cost saved\n200\n50.0%, from 400 to 200", "5 min");
+        assertThat(findElement("#migrations svg path").getRect().height).isPositive();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "EXECUTABLE, 1, 0, Safe to run.",
+        "EXECUTABLE, 2, 1, 'Safe to run, with 1 caveat.'",
+        "HOSTS_MISSING, 2, 0, Do not run this plan."
+    })
+    void nothingIsGreenBesideACaveat(Outcome outcome, int lowerBound, int caveatCount, String expectedVerdict)
+            throws IOException {
+        openReport(
+                createConsolidation(),
+                VOLUME_BOUND,
+                lowerBound,
+                outcome,
+                Collections.nCopies(caveatCount, "A caveat."));
+
+        assertThat(findElement(".verdict").getText()).startsWith(expectedVerdict);
+        assertThat(browser.findElements(By.className("safe"))).isEmpty();
+    }
+
+    @Test
+    void resultOfApplyReplacesTheVerdict() throws IOException {
+        openReport(createConsolidation(), VOLUME_BOUND, 2);
+        String problem = "<!--/verdict--><img src=x> failed.";
+        for (ApplyResult.Status status : List.of(ApplyResult.Status.NONE, ApplyResult.Status.PART)) {
+            AppliedReport.updateFile(
+                    directory,
+                    new ApplyResult(
+                            Instant.EPOCH,
+                            Instant.EPOCH.plusSeconds(600),
+                            List.of(new ApplyResult.Cluster(
+                                    "",
+                                    "id",
+                                    status,
+                                    9,
+                                    7,
+                                    2,
+                                    1,
+                                    List.of("h3"),
+                                    List.of(),
+                                    List.of(),
+                                    List.of(problem)))));
+        }
+        browser.navigate().refresh();
+
+        assertThat(browser.findElements(By.cssSelector(".verdict, .safe, img")))
+                .singleElement()
+                .extracting(WebElement::getText)
+                .asString()
+                .contains("Applied in part.", "took 10 min", "Moves made\n7\n9 planned", problem);
     }
 
     @Test

@@ -1,0 +1,101 @@
+package io.roundpack.report;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.roundpack.formats.output.ApplyResult;
+import io.roundpack.planning.MoveText;
+import io.roundpack.store.AtomicFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.ToIntFunction;
+
+/** Replaces the verdict of a report by what {@code apply} has done. Pages escape all input, so no name can contain the markers. */
+public final class AppliedReport {
+    private static final String START_MARKER = "<!--verdict-->";
+    private static final String END_MARKER = "<!--/verdict-->";
+
+    record Page(
+            String style,
+            String title,
+            String startTime,
+            String duration,
+            int completedMoveCount,
+            int plannedMoveCount,
+            int failedMoveCount,
+            int replanCount,
+            int poweredOffCount,
+            int poweredOnCount,
+            List<ClusterRow> clusters) {}
+
+    record ClusterRow(
+            String name,
+            TableRows<String> problems,
+            PlacementChanges.HostList poweredOffHosts,
+            PlacementChanges.HostList disabledHosts) {}
+
+    private AppliedReport() {}
+
+    /** Adds {@code result} to the report of {@code directory}, if it has one. The caller must hold the directory's lock. */
+    public static void updateFile(Path directory, ApplyResult result) throws IOException {
+        Path file = directory.resolve(ReportHtml.FILE_NAME);
+        if (Files.exists(file)) {
+            AtomicFiles.updateFile(file, replaceVerdict(Files.readAllBytes(file), result));
+        }
+    }
+
+    /** Returns {@code page} with the result of {@code apply} in {@code directory}, if that was bound to {@code resultIds}. */
+    public static byte[] addStoredResult(byte[] page, Path directory, Set<String> resultIds) throws IOException {
+        Optional<ApplyResult> result = ApplyResult.readResult(directory)
+                .filter(stored -> stored.clusters().stream()
+                        .allMatch(cluster -> cluster.resultId().isEmpty() || resultIds.contains(cluster.resultId())));
+        return result.isEmpty() ? page : replaceVerdict(page, result.get());
+    }
+
+    /** The report of a release up to 0.7.0 has no markers, and stays as it is. */
+    static byte[] replaceVerdict(byte[] page, ApplyResult result) throws IOException {
+        String text = new String(page, UTF_8);
+        int start = text.indexOf(START_MARKER);
+        int end = text.indexOf(END_MARKER);
+        if (start < 0 || end < start) {
+            return page;
+        }
+        String verdict = new String(Templates.renderPage("applied", createPage(result)), UTF_8);
+        return (text.substring(0, start + START_MARKER.length()) + verdict + text.substring(end)).getBytes(UTF_8);
+    }
+
+    private static Page createPage(ApplyResult result) {
+        ApplyResult.Status status = result.getStatus();
+        return new Page(
+                status == ApplyResult.Status.ALL ? "neutral" : status == ApplyResult.Status.PART ? "caution" : "unsafe",
+                switch (status) {
+                    case ALL -> "Applied";
+                    case PART -> "Applied in part";
+                    case NONE -> "Not applied";
+                },
+                result.startTime().truncatedTo(ChronoUnit.SECONDS).toString(),
+                MoveText.formatDuration(Duration.between(result.startTime(), result.endTime())),
+                sumCounts(result, ApplyResult.Cluster::completedMoveCount),
+                sumCounts(result, ApplyResult.Cluster::plannedMoveCount),
+                sumCounts(result, ApplyResult.Cluster::failedMoveCount),
+                sumCounts(result, ApplyResult.Cluster::replanCount),
+                sumCounts(result, cluster -> cluster.poweredOffHosts().size()),
+                sumCounts(result, cluster -> cluster.poweredOnHosts().size()),
+                result.clusters().stream()
+                        .map(cluster -> new ClusterRow(
+                                result.clusters().size() > 1 ? cluster.name() : "",
+                                TableRows.createRows(cluster.problems(), problem -> problem),
+                                new PlacementChanges.HostList(cluster.poweredOffHosts()),
+                                new PlacementChanges.HostList(cluster.disabledHosts())))
+                        .toList());
+    }
+
+    private static int sumCounts(ApplyResult result, ToIntFunction<ApplyResult.Cluster> count) {
+        return result.clusters().stream().mapToInt(count).sum();
+    }
+}
