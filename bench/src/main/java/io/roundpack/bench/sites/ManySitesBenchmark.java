@@ -8,7 +8,9 @@ import com.google.common.net.HostAndPort;
 import io.roundpack.api.Backend;
 import io.roundpack.api.Run;
 import io.roundpack.api.SolveOptions;
+import io.roundpack.engine.RoundReport;
 import io.roundpack.model.InputOptions;
+import io.roundpack.model.ReadOptions;
 import io.roundpack.model.Workload;
 import io.roundpack.model.input.WorkloadReader;
 import java.io.IOException;
@@ -137,15 +139,20 @@ public final class ManySitesBenchmark implements Callable<Integer> {
             for (CSVRecord row : rows) {
                 Path file = index.resolveSibling(row.get("file"));
                 if (Files.isDirectory(path) || file.equals(path)) {
-                    nights.add(readNight(
-                            group,
-                            file,
-                            InputOptions.forHost(
-                                    Splitter.on(',').withKeyValueSeparator('=').split(row.get("host")))));
+                    nights.add(readNight(group, file, createInputOptions(index, row)));
                 }
             }
         }
         return nights;
+    }
+
+    private static InputOptions createInputOptions(Path index, CSVRecord row) {
+        if (row.isMapped("hosts_file")) {
+            Path hostsFile = index.resolveSibling(row.get("hosts_file"));
+            return InputOptions.NONE.withReading(
+                    new ReadOptions.Builder().setHostsFile(hostsFile.toString()).build());
+        }
+        return InputOptions.forHost(Splitter.on(',').withKeyValueSeparator('=').split(row.get("host")));
     }
 
     private static Night readNight(String group, Path file, InputOptions options) throws IOException {
@@ -160,12 +167,15 @@ public final class ManySitesBenchmark implements Callable<Integer> {
         Map<String, Object> line = new LinkedHashMap<>();
         line.put("group", night.group());
         line.put("name", night.name());
+        line.put("vms", night.workload().getVms().size());
+        line.put("directory", directory.toString());
         line.put("submit_unix_seconds", submitMillis / 1e3);
         line.put("deadline_seconds", deadlineSeconds);
         line.put("committed_rounds", rounds);
+        line.put("started_unix_seconds", System.currentTimeMillis() / 1e3);
         try (Run run = Run.create(night.workload(), directory, createOptions(submitMillis))) {
-            var unused = run.solve(round -> rounds.add(
-                    Map.of("unix_seconds", System.currentTimeMillis() / 1e3, "state_digest", round.stateDigest())));
+            line.put("created_seconds", (System.currentTimeMillis() - submitMillis) / 1e3);
+            var unused = run.solve(round -> rounds.add(describeRound(round)));
             line.put("seconds", (System.currentTimeMillis() - submitMillis) / 1e3);
             line.put("result", JSON.std.mapFrom(directory.resolve("result.json").toFile()));
             if (discardsOutput) {
@@ -175,6 +185,20 @@ public final class ManySitesBenchmark implements Callable<Integer> {
             line.put("error", e.toString());
         }
         return line;
+    }
+
+    private static Map<String, Object> describeRound(RoundReport round) {
+        return Map.of(
+                "unix_seconds",
+                System.currentTimeMillis() / 1e3,
+                "state_digest",
+                round.stateDigest(),
+                "hosts",
+                round.incumbentObjective(),
+                "lower_bound",
+                round.lowerBound(),
+                "moves",
+                round.findRefinementObjective().orElse(-1));
     }
 
     private SolveOptions createOptions(long submitMillis) {

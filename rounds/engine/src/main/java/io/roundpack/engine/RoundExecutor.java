@@ -146,6 +146,8 @@ final class RoundExecutor {
                 + jobNanos
                 + timings.getMergeNanos());
 
+        JobTrace.logRound(state.round() + 1, schedule, result, jobNanos, timings.build());
+
         if (!round.state().hasBetterBounds(state)) {
             timings.setStalledWorkerNanos(
                     previous.getStalledWorkerNanos() + timings.getTotalWorkerNanos() - previous.getTotalWorkerNanos());

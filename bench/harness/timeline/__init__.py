@@ -1,0 +1,1 @@
+"""Where the time of a load goes: the parts of bench/time-breakdown."""
