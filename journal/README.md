@@ -111,6 +111,7 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [A run that exhausts a master's memory](driver-memory.md)
 - [Overload on the leader](admission.md)
 - [Midnight on 400 cores](midnight.md)
+- [Where the time goes at full size](time-breakdown.md)
 - [Many runs on one cluster](many-runs.md)
 - [Short runs beside an open night](short-runs-first.md)
 - [The order of runs](run-order.md)

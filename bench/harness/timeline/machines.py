@@ -19,7 +19,7 @@ THREAD_PATTERNS = {
     RPC: re.compile(r"g?rpc|batch-sender"),
 }
 
-INPUT, DISPATCH, BARRIER = "An input", "The scheduler: a dispatch or a report", "Other tasks of the round"
+INPUT, DISPATCH, BARRIER = "An input", "The scheduler, or a proof check's task", "Other tasks of the round"
 DRIVER, CLIENT = "A driver", "A client, or a submission"
 WAITS = INPUT, DISPATCH, BARRIER, DRIVER, CLIENT
 STEP_SECONDS = 0.02
@@ -63,7 +63,8 @@ def count_overlaps(intervals: list[tuple[float, float]], start: float, end: floa
 def divide_idle_slots(nights: list[Night], slot_count: int, start: float, end: float) -> Counter:
     """Returns the slot-seconds without a running task, by WAITS.
 
-    A slot for which a task exists waits for the scheduler. The others are divided among the states of the open nights.
+    A slot for which a task exists waits for the scheduler, or runs a task of a proof check, which no driver logs.
+    The others are divided among the states of the open nights.
     """
     running, fetching, scheduled, jobs, searches, open_nights = [], [], [], [], [], []
     for night in nights:

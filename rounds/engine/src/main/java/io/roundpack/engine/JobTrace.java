@@ -47,7 +47,8 @@ final class JobTrace {
         List<String> rows = new ArrayList<>();
         for (int index = 0; index < schedule.tasks().size(); index++) {
             Optional<ByteString> output = result.results().get(index);
-            long workUnits = TaskResult.parseFrom(output.orElse(ByteString.EMPTY)).getWorkUnits();
+            long workUnits =
+                    TaskResult.parseFrom(output.orElse(ByteString.EMPTY)).getWorkUnits();
             RoundSchedule.ScheduledTask task = schedule.tasks().get(index);
             rows.add(task.kind() + " " + task.budget() + " " + workUnits);
         }
