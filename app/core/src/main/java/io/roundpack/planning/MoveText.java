@@ -67,6 +67,11 @@ public final class MoveText {
      */
     static String describeRow(
             MoveSummary.TradeOff row, int deliveredObjective, MoveLimits limits, boolean mayNeedSearch) {
+        if (limits.schedule().window().isPresent()) {
+            return row.objective() < deliveredObjective
+                    ? describeOption(row, limits.policy()) + " without --window"
+                    : describeOption(row, limits.policy());
+        }
         boolean limitsMoves = limits.limitsPlans()
                 || limits.policy().fewestMoves()
                 || limits.policy().powerOffPrice().isPresent();

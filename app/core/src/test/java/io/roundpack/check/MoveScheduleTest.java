@@ -86,7 +86,9 @@ class MoveScheduleTest {
 
     private Plan orderMoves(String vms, String finalHosts, int maxTotalParallelMoves) throws IOException {
         Plan placement = new Plan(readWorkload(vms), List.of(finalHosts.split(" ")));
-        return orderMoves(placement, 2, createLimits(maxTotalParallelMoves)).plan();
+        ScheduleLimits limits =
+                new ScheduleLimits(Optional.empty(), OptionalInt.of(maxTotalParallelMoves), OptionalLong.empty());
+        return orderMoves(placement, 2, limits).plan();
     }
 
     @Test
@@ -105,6 +107,17 @@ class MoveScheduleTest {
         assertThat(plan.listMigrations())
                 .extracting(Migration::fromHost)
                 .containsExactly("h3", "h2", "h2", "h1", "h1", "h1");
+    }
+
+    @Test
+    void movesOfSimilarLengthShareAStepIfTheWindowRequiresIt() throws IOException {
+        Workload workload =
+                readWorkload("a1,1,8,h1,,\na2,1,1,h1,,\nb1,1,8,h2,,\nb2,1,1,h2,,\nc,1,1,h3,,\nd,1,1,h4,,\n");
+        Plan placement = new Plan(workload, List.of("h3", "h3", "h4", "h4", "h3", "h4"));
+
+        assertThat(orderMoves(placement, 2, createLimits(2)).plan().listMigrations())
+                .extracting(Migration::vmName)
+                .containsExactly("a1", "b1", "a2", "b2");
     }
 
     @Test

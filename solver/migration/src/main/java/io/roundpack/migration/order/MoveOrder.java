@@ -5,6 +5,7 @@ import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import io.roundpack.migration.fleet.Fleet;
 import io.roundpack.migration.fleet.HostTable;
+import io.roundpack.migration.order.MovePriorities.Goal;
 import io.roundpack.migration.proto.GoalRecord;
 import io.roundpack.migration.proto.MoveRecord;
 import io.roundpack.migration.proto.Obstacle;
@@ -29,15 +30,27 @@ public final class MoveOrder {
 
     /** Returns the plan of {@code transfers}, which are valid one after the other and lead to {@code hostByItem}. */
     static PlanRecord createPlan(Fleet fleet, int[] hostByItem, List<Transfer> transfers, WorkBudget budget) {
-        PlanRecord.Builder plan =
-                PlanRecord.newBuilder().setHostCount(fleet.getHosts().countHosts(hostByItem));
+        PlanRecord.Builder plan = createSteps(fleet, hostByItem, transfers, Goal.EARLY_EMPTY_HOSTS, budget);
+        MoveTimes times = new MoveTimes(fleet.getRecord());
+        long excessSeconds = times.computeExcessSeconds(plan);
+        if (excessSeconds > 0) {
+            PlanRecord.Builder compact = createSteps(fleet, hostByItem, transfers, Goal.EARLY_END, budget);
+            plan = times.computeExcessSeconds(compact) < excessSeconds ? compact : plan;
+        }
+        plan.setHostCount(fleet.getHosts().countHosts(hostByItem));
         Arrays.stream(hostByItem).forEach(plan::addHosts);
-        StepBuilder.addMoves(
-                fleet, new MovePriorities(fleet, hostByItem, transfers, budget).getSequence(), plan, budget);
-        budget.charge(1000L * fleet.getVms().size());
         return plan.setObstacle(needsMissingHost(fleet, plan) ? Obstacle.MISSING_HOST : Obstacle.NO_OBSTACLE)
                 .setTemporaryHostCount(countTemporaryHosts(fleet.getHosts(), plan))
                 .build();
+    }
+
+    private static PlanRecord.Builder createSteps(
+            Fleet fleet, int[] hostByItem, List<Transfer> transfers, Goal goal, WorkBudget budget) {
+        PlanRecord.Builder plan = PlanRecord.newBuilder();
+        StepBuilder.addMoves(
+                fleet, new MovePriorities(fleet, hostByItem, transfers, goal, budget).getSequence(), plan, budget);
+        budget.charge(1000L * fleet.getVms().size());
+        return plan;
     }
 
     /** Returns the number of targets of the moves that are neither on before them nor counted after them. */

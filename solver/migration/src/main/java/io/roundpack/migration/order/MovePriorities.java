@@ -12,6 +12,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * Reorders a valid sequence so that its gains come early. It relieves the overloads and ends the violated rules first, and then
@@ -26,8 +27,15 @@ final class MovePriorities {
 
     private final List<Integer> milestones = new ArrayList<>();
 
+    /** What follows the repair of the current placement. */
+    enum Goal {
+        EARLY_EMPTY_HOSTS,
+        /** The longest transfers of all hosts come first, so that those of one step take similar times. */
+        EARLY_END
+    }
+
     /** {@code sequence} leads to {@code hostByItem}. */
-    MovePriorities(Fleet fleet, int[] hostByItem, List<Transfer> sequence, WorkBudget budget) {
+    MovePriorities(Fleet fleet, int[] hostByItem, List<Transfer> sequence, Goal goal, WorkBudget budget) {
         this.fleet = fleet;
         pending = new PendingTransfers(fleet, sequence);
         sequence.forEach(transfer -> transfer.vms().forEach(vm -> loadedHosts.add(vm.host)));
@@ -39,13 +47,14 @@ final class MovePriorities {
         }
         makeRoomForNewItems(hostByItem);
         addMilestone();
-        for (int host : listEmptiedHosts(hostByItem, sequence)) {
+        for (int host : goal == Goal.EARLY_EMPTY_HOSTS ? listEmptiedHosts(hostByItem, sequence) : List.<Integer>of()) {
             pending.listDepartures(host).forEach(this::advanceTransfer);
             addMilestone();
         }
-        for (int index = 0; index < sequence.size(); index++) {
-            advanceTransfer(index);
-        }
+        IntStream.range(0, sequence.size())
+                .boxed()
+                .sorted(Comparator.comparingLong(index -> -pending.getSeconds(index)))
+                .forEach(this::advanceTransfer);
         budget.charge(pending.getLoads().getWorkUnits());
     }
 
@@ -131,9 +140,9 @@ final class MovePriorities {
     }
 
     /** Appends a transfer after its prerequisites. Those are earlier in the sequence, so the loop ends. */
-    private void advanceTransfer(int goal) {
-        Deque<Integer> stack = new ArrayDeque<>(List.of(goal));
-        while (!pending.isFinished(goal)) {
+    private void advanceTransfer(int transfer) {
+        Deque<Integer> stack = new ArrayDeque<>(List.of(transfer));
+        while (!pending.isFinished(transfer)) {
             WorkBudget.checkInterrupt();
             int index = stack.element();
             int prerequisite = pending.findPrerequisite(index);

@@ -3,7 +3,7 @@ package io.roundpack.migration.order;
 import com.google.common.primitives.Longs;
 import io.roundpack.migration.proto.MigrationRecord;
 import io.roundpack.migration.proto.MoveRecord;
-import io.roundpack.migration.proto.PlanRecord;
+import io.roundpack.migration.proto.PlanRecordOrBuilder;
 import io.roundpack.migration.proto.ScheduleRecord;
 import io.roundpack.model.LinkSpeeds;
 import io.roundpack.model.MoveDurations;
@@ -29,12 +29,12 @@ public record MoveTimes(MigrationRecord record) {
     }
 
     /** Returns the seconds by which {@code plan} exceeds the window, which are 0 without one. */
-    public long computeExcessSeconds(PlanRecord plan) {
+    public long computeExcessSeconds(PlanRecordOrBuilder plan) {
         ScheduleRecord schedule = record.getSchedule();
         return schedule.hasWindowSeconds() ? Math.max(0, computeSeconds(plan) - schedule.getWindowSeconds()) : 0;
     }
 
-    private long computeSeconds(PlanRecord plan) {
+    private long computeSeconds(PlanRecordOrBuilder plan) {
         Map<Integer, Integer> movedHosts = new HashMap<>();
         List<Copy<Integer>> step = new ArrayList<>();
         long seconds = 0;

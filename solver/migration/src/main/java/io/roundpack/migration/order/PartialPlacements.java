@@ -14,7 +14,11 @@ public final class PartialPlacements {
         this.fleet = fleet;
         this.finalHosts = finalHosts.clone();
         priorities = new MovePriorities(
-                fleet, finalHosts, new MoveSequencer(fleet, finalHosts, random).findSequence(budget), budget);
+                fleet,
+                finalHosts,
+                new MoveSequencer(fleet, finalHosts, random).findSequence(budget),
+                MovePriorities.Goal.EARLY_EMPTY_HOSTS,
+                budget);
     }
 
     public int getCount() {

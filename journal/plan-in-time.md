@@ -1,0 +1,49 @@
+# The plan in time
+
+## Problem
+
+A plan was a list of steps without times, in the order in which moves happened to fit. On the estate of 122 hosts, 6 of the 52 freed hosts were empty after half
+of the plan's duration, and a cluster's steps took 2.5 times as long as its links required: each step waited for one VM of 64 GiB.
+
+Figures are for the estate of four clusters with seeds 1 to 3, `--tolerate-failures 1` and about 790 moves. All orders have the same placements and moves. Times
+come from the estate's own model (20 s, 1.3 times the memory, 70% of the link), and not from the product's. *By steps* executes each cluster's `migrations.csv`.
+*By dependencies* is an event simulation that starts each move when `schedule.csv` and the limit of two moves for each host allow it.
+
+## Where the priorities enter
+
+| Option | Verdict |
+|---|---|
+| A sequencer that chooses by priority | Not built. Its order decides how many VMs wait on a third host, so priorities would cost moves |
+| Keep each target's arrivals in their order, and only sort the rest | Not built. The first arrivals take a target's free room, whichever host they empty |
+| **Reorder a valid sequence: a move overtakes others only if they all still fit** | No move is added, and no order can deadlock. One replay of the target's pending moves decides it |
+
+The same test fills the steps, where a blocked arrival used to block all later ones at its target. That alone took one cluster from 21 steps to 16.
+
+## The order within a host, and the length of a step
+
+Minutes by steps for the four clusters of seed 1, and the share of the freed hosts that are empty at half of the time by dependencies, for seeds 1 to 3:
+
+| Order of a host's departures | By steps | By dependencies | Empty at half |
+|---|---|---|---|
+| The earlier order, without priorities | 24, 22, 23, 14 | | 12% by steps, seed 1 |
+| As in the sequence | 23, 19, 28, 13 | 15.5 | 33%, 35%, 42% |
+| Shortest first | 13, 11, 27, 15 | 16.1 | 46%, 35%, 45% |
+| **Longest first** | 13, 10, 26, 12 | 15.7 | 40%, 35%, 57% |
+| Longest first, and no move joins a step if it takes 30% longer than the step's first | 13, 11, 23, 12 | 16.1 | 31%, 20%, 36% |
+
+Sorting either way aligns the large VMs of all hosts in the same steps, and nearly halves the time of two clusters. Longest first also relieves an overload in the fewest moves, and
+gives the joined `migrations.csv` 35 minutes instead of 41. The cap on a step (one condition in `StepBuilder.addStep`) gains a tenth by steps, but moves the urgent long moves down the file, which is the
+order of priority for `apply`.
+
+We expected priorities to reach 40% in every cluster. They cannot where nothing is scarce: in three clusters each freed host sends at its link's speed from the first second, so all end
+together, and only slowing some down would improve the share. With `--max-total-parallel-moves 6`, 25 of 52 hosts are empty at half of the time by steps.
+
+## The estimate
+
+It sums the steps, although execution by dependencies takes about 60% of that. One figure then holds for both ways of execution, and both checkers can sum it.
+Without a stated link speed the estimate assumes one, but `--window` is refused: a wrong guess of ten times would overrun an unattended night.
+
+## The window
+
+The window ranks plans like `--max-moves`, so the same search narrows down the host count. A plan that exceeds it is first ordered again for an early end. With six moves at once, emptying
+three hosts and then a fourth leaves four slots idle for half of the time.
