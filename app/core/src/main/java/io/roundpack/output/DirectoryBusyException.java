@@ -6,7 +6,7 @@ import java.io.IOException;
 public final class DirectoryBusyException extends IOException {
     private static final long serialVersionUID = 1;
 
-    DirectoryBusyException(String message) {
+    public DirectoryBusyException(String message) {
         super(message);
     }
 }

@@ -36,6 +36,14 @@ public interface PlatformDriver extends Closeable {
      */
     void performAction(Action action, Duration timeout) throws IOException, InterruptedException;
 
+    /**
+     * Returns whether the last inventory has listed every migration that may still take effect, whatever became of the call that
+     * started it. Otherwise a migration whose outcome is unknown is not tried again, and its VM keeps its room on both hosts.
+     */
+    default boolean listsAllMigrations() {
+        return false;
+    }
+
     /** Returns whether it can power hosts on and off. Otherwise an emptied host is only disabled, and none is powered on. */
     default boolean controlsPower() {
         return true;

@@ -32,6 +32,7 @@ public final class CommandDriver implements PlatformDriver {
     private static final int MAX_FAILURE_STATUS = 127;
 
     private final SupervisedProgram program;
+    private volatile boolean listsAllMigrations;
 
     /**
      * Creates a driver.
@@ -57,10 +58,16 @@ public final class CommandDriver implements PlatformDriver {
                 .forEach(arguments -> Action.parseArguments(arguments).ifPresent(actions::add));
         runProgram(List.of("inventory", directory.toAbsolutePath().toString()), timeout);
         Path runningFile = directory.resolve(RUNNING_FILE_NAME);
-        if (Files.exists(runningFile)) {
+        listsAllMigrations = Files.exists(runningFile);
+        if (listsAllMigrations) {
             readMigrations(runningFile, actions);
         }
         return actions;
+    }
+
+    @Override
+    public boolean listsAllMigrations() {
+        return listsAllMigrations;
     }
 
     private static void readMigrations(Path file, Set<Action> actions) throws IOException {

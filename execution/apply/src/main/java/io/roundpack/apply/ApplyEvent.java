@@ -1,0 +1,56 @@
+package io.roundpack.apply;
+
+import com.google.common.base.Ascii;
+import io.roundpack.drivers.Action;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One line of the journal. The state of {@code apply} is a function of these events.
+ *
+ * @param cluster empty if the input names no cluster
+ * @param index the move's index in the cluster's current plan, the number of a new plan, or {@link #NO_INDEX}
+ * @param action present from {@link Kind#STARTED} to {@link Kind#LEFT_DISABLED}
+ */
+public record ApplyEvent(
+        Instant time,
+        String cluster,
+        Kind kind,
+        int index,
+        @Nullable Action action,
+        String detail) {
+    public static final int NO_INDEX = -1;
+
+    public enum Kind {
+        /** The detail is the id of the result to which the journal is bound. */
+        BOUND,
+        /** The detail is the time at which the window ends. */
+        WINDOW_SET,
+        /** The detail says how the first inventory differs from the input of the run. */
+        COMPARED,
+        /** The detail is the reason. */
+        REPLANNING,
+        /** The detail is the id of the result that replaces the current plan. */
+        PLANNED,
+        /** Durable before the driver is called. */
+        STARTED,
+        COMPLETED,
+        /** The action has ended without effect. */
+        FAILED,
+        /** The action may still take effect. */
+        UNKNOWN,
+        /** An earlier process has started the action, and the platform shows it as neither done nor running. */
+        RESET,
+        /** The move is not needed, because its VM has left the platform or is on its target. */
+        OBSOLETE,
+        SKIPPED,
+        /** The host is disabled and empty, and the driver cannot power it off. */
+        LEFT_DISABLED,
+        /** Nothing more can be done. The detail is the status. */
+        ENDED;
+
+        public String formatName() {
+            return Ascii.toLowerCase(name());
+        }
+    }
+}

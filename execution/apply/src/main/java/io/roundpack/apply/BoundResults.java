@@ -1,0 +1,112 @@
+package io.roundpack.apply;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.roundpack.api.FleetResult;
+import io.roundpack.formats.output.ApplyResult;
+import io.roundpack.formats.output.FleetIndex;
+import io.roundpack.model.BadInputException;
+import io.roundpack.model.InputOptions;
+import io.roundpack.model.Outcome;
+import io.roundpack.model.Plan;
+import io.roundpack.model.SiteLimits;
+import io.roundpack.model.Workload;
+import io.roundpack.output.RunResult;
+import io.roundpack.output.VerifiedResult;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.stream.Stream;
+
+/**
+ * The verified results of an output directory, divided into those that may be executed and the others.
+ *
+ * @param usesIds whether the input has the column id
+ * @param maxMoves the limit on the moves of all clusters
+ */
+record BoundResults(
+        List<VerifiedResult> executableResults,
+        List<ApplyResult.Cluster> refusals,
+        InputOptions inputOptions,
+        boolean usesIds,
+        OptionalInt maxMoves) {
+
+    static BoundResults readResults(Path directory) throws IOException {
+        List<VerifiedResult> results = new ArrayList<>();
+        for (Path runDirectory : FleetIndex.findRunDirectories(directory)) {
+            results.add(VerifiedResult.readResult(runDirectory));
+        }
+        List<RunResult> runResults =
+                results.stream().map(VerifiedResult::result).toList();
+        List<Workload> workloads =
+                runResults.stream().map(result -> result.plan().getWorkload()).toList();
+        if (runResults.stream().anyMatch(result -> result.moves().isEmpty())) {
+            throw new BadInputException(directory + " has no moves, because its input has no current_host column.");
+        }
+        boolean usesIds = workloads.stream().anyMatch(Workload::hasVmIds);
+        Multiset<String> idCounts = HashMultiset.create();
+        workloads.forEach(workload -> VmRow.listRows(workload, usesIds).forEach(row -> idCounts.add(row.id)));
+        OptionalInt maxMoves = runResults.get(0).moves().orElseThrow().limits().maxMoves();
+        Optional<String> siteRefusal = Optional.empty();
+        List<ApplyResult.Cluster> refusals = new ArrayList<>();
+        if (FleetIndex.holdsFleet(directory)) {
+            FleetIndex index = FleetIndex.readIndex(directory);
+            maxMoves = index.limits().maxMoves();
+            siteRefusal = checkTotals(runResults, index.limits());
+            index.listRefusedClusters()
+                    .forEach(cluster -> refusals.add(ApplyResult.Cluster.createRefused(
+                            cluster.name(), "", "It has no plan: " + cluster.error())));
+        } else if (workloads.get(0).getSource().clusterCount() > 1 && maxMoves.isPresent()) {
+            // The other clusters may need the rest of the limit.
+            maxMoves = OptionalInt.of(runResults.get(0).plan().listMigrations().size());
+        }
+        List<VerifiedResult> executableResults = new ArrayList<>();
+        for (VerifiedResult result : results) {
+            Optional<String> totalRefusal = siteRefusal;
+            checkOutcome(result.result())
+                    .or(() -> totalRefusal)
+                    .or(() -> checkIds(result.result().plan(), usesIds, idCounts))
+                    .ifPresentOrElse(
+                            reason -> refusals.add(ApplyResult.Cluster.createRefused(
+                                    ClusterExecution.getClusterName(result), result.id(), reason)),
+                            () -> executableResults.add(result));
+        }
+        return new BoundResults(
+                executableResults, refusals, workloads.get(0).getSource().options(), usesIds, maxMoves);
+    }
+
+    private static Optional<String> checkOutcome(RunResult result) {
+        return Optional.of(result.getOutcome())
+                .filter(outcome -> outcome != Outcome.EXECUTABLE)
+                .map(outcome -> "Its outcome is " + outcome.formatName() + ", so its plan is not to be executed.");
+    }
+
+    /** Executable plans may together exceed a limit on the totals. */
+    private static Optional<String> checkTotals(List<RunResult> results, SiteLimits limits) {
+        List<RunResult> executableResults = results.stream()
+                .filter(result -> result.getOutcome() == Outcome.EXECUTABLE)
+                .toList();
+        return executableResults.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new FleetResult(executableResults, limits).getOutcome())
+                        .filter(outcome -> outcome != Outcome.EXECUTABLE && outcome != Outcome.CLUSTERS_REFUSED)
+                        .map(outcome -> "The totals of the clusters have the outcome " + outcome.formatName() + ".");
+    }
+
+    private static Optional<String> checkIds(Plan plan, boolean usesIds, Multiset<String> idCounts) {
+        List<String> ambiguousIds = Stream.concat(
+                        plan.listMovingVms().stream().map(vm -> VmRow.selectId(vm.id(), vm.name(), usesIds)),
+                        plan.listVmsToRelocate().stream().map(vm -> VmRow.selectId(vm.id(), vm.name(), usesIds)))
+                .distinct()
+                .filter(id -> idCounts.count(id) > 1)
+                .map(BadInputException::quoteText)
+                .toList();
+        return ambiguousIds.isEmpty()
+                ? Optional.empty()
+                : Optional.of("Several VMs are called " + BadInputException.joinEntries(ambiguousIds)
+                        + ". Give each its own value in the column id.");
+    }
+}

@@ -1,0 +1,421 @@
+package io.roundpack.apply;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Strings;
+import io.roundpack.apply.ApplyEvent.Kind;
+import io.roundpack.drivers.Action;
+import io.roundpack.drivers.Action.HostChange;
+import io.roundpack.drivers.Action.Migration;
+import io.roundpack.formats.output.ApplyResult;
+import io.roundpack.formats.output.ApplyResult.Status;
+import io.roundpack.migration.MoveLimits;
+import io.roundpack.model.BadInputException;
+import io.roundpack.model.Host;
+import io.roundpack.model.MoveDurations;
+import io.roundpack.model.Outcome;
+import io.roundpack.model.Plan;
+import io.roundpack.model.Workload;
+import io.roundpack.output.VerifiedResult;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Takes one cluster from its plan to its end. It decides and records, and leaves all calls and waits to the {@link EventLoop}. */
+final class ClusterExecution {
+    private static final int MAX_IDLE_PLAN_COUNT = 2;
+
+    enum Phase {
+        EXECUTING,
+        /** No action is running, and {@link #createReplanInput} has the state. */
+        NEEDS_PLAN,
+        PLANNING,
+        ENDED
+    }
+
+    /** What all clusters share. */
+    record Context(ApplyOptions options, boolean usesIds, boolean controlsPower) {}
+
+    final String name;
+    final VerifiedResult bound;
+
+    private final Context context;
+    private final InventoryMerger merger;
+    private final History history = new History();
+    private final Map<Action, Attempt> attempts = new LinkedHashMap<>();
+    private final List<ApplyEvent> newEvents = new ArrayList<>();
+    private final int plannedMoveCount;
+    private final boolean startsAfterWindow;
+
+    private Plan plan;
+    private MoveQueue queue;
+    private Phase phase = Phase.EXECUTING;
+    private @Nullable ClusterState state;
+    private List<Problem> problems = List.of();
+    /** Why no inventory can be used any more. */
+    private @Nullable String inventoryFailure;
+
+    /** Restores the state that {@code events}, which are those of this cluster, describe. */
+    ClusterExecution(VerifiedResult bound, List<ApplyEvent> events, Replanner replanner, Context context)
+            throws IOException {
+        this.bound = bound;
+        this.context = context;
+        plan = bound.result().plan();
+        name = getClusterName(bound);
+        merger = new InventoryMerger(plan, context.usesIds);
+        queue = createQueue(plan);
+        plannedMoveCount = queue.countMoves();
+        events.forEach(history::addEvent);
+        if (!history.resultId.orElse(bound.id()).equals(bound.id())) {
+            throw new BadInputException("apply has begun the result " + history.resultId.get()
+                    + ", which another command has replaced. Solve a new inventory.");
+        }
+        restoreQueue(events, replanner);
+        history.startedActions.values().forEach(start -> addAttempt(start, /* isInherited= */ true));
+        if (history.resultId.isEmpty()) {
+            addEvent(Kind.BOUND, bound.id());
+        }
+        if (history.isComplete) {
+            phase = Phase.ENDED;
+        } else {
+            context.options
+                    .window
+                    .or(() -> getLimits().schedule().window().filter(window -> history.windowEnd.isEmpty()))
+                    .ifPresent(window ->
+                            addEvent(Kind.WINDOW_SET, Instant.now().plus(window).toString()));
+        }
+        startsAfterWindow = getRemainingTime().filter(Duration::isNegative).isPresent() && !events.isEmpty();
+    }
+
+    static String getClusterName(VerifiedResult result) {
+        return Strings.nullToEmpty(
+                result.result().plan().getWorkload().getSource().cluster());
+    }
+
+    private void restoreQueue(List<ApplyEvent> events, Replanner replanner) throws IOException {
+        int planIndex = events.stream().map(ApplyEvent::kind).toList().lastIndexOf(Kind.PLANNED);
+        if (planIndex >= 0) {
+            ApplyEvent event = events.get(planIndex);
+            VerifiedResult result = replanner.readResult(event.index());
+            if (!result.id().equals(event.detail())) {
+                throw new BadInputException("Another command has replaced the result of plan " + event.index()
+                        + " of apply. Solve a new inventory.");
+            }
+            plan = result.result().plan();
+            queue = createQueue(plan);
+        }
+        events.subList(planIndex + 1, events.size()).forEach(queue::addEvent);
+    }
+
+    private MoveQueue createQueue(Plan newPlan) {
+        return new MoveQueue(newPlan, getLimits().schedule(), context.usesIds);
+    }
+
+    MoveLimits getLimits() {
+        return bound.result().moves().orElseThrow().limits();
+    }
+
+    Phase getPhase() {
+        return phase;
+    }
+
+    MoveQueue getQueue() {
+        return queue;
+    }
+
+    Optional<Duration> getRemainingTime() {
+        return history.windowEnd.map(end -> Duration.between(Instant.now(), end));
+    }
+
+    /** Returns the moves that count against --max-moves: those that may have happened, and those that still will. */
+    int countCommittedMoves() {
+        return history.completedMoveCount
+                + history.unknownMoves.size()
+                + (phase == Phase.EXECUTING ? queue.countMoves() - queue.countEndedMoves() : 0);
+    }
+
+    /** Returns whether only another inventory can bring progress. */
+    boolean needsPolling() {
+        return attempts.values().stream().anyMatch(attempt -> !attempt.isCalling());
+    }
+
+    boolean needsInventory() {
+        return (phase == Phase.EXECUTING || phase == Phase.NEEDS_PLAN) && inventoryFailure == null;
+    }
+
+    boolean hasBegun() {
+        return history.isCompared;
+    }
+
+    /** Returns and forgets the events since the last call. */
+    List<ApplyEvent> takeEvents() {
+        List<ApplyEvent> events = List.copyOf(newEvents);
+        newEvents.clear();
+        return events;
+    }
+
+    Attempt getAttempt(Action action) {
+        return requireNonNull(attempts.get(action));
+    }
+
+    void recordReturn(Attempt attempt, @Nullable Throwable failure) {
+        attempt.recordReturn(failure);
+        attempt.judgeReturn().ifPresent(verdict -> endAttempt(attempt, verdict));
+    }
+
+    /**
+     * Confirms actions and starts the next ones.
+     *
+     * @param time when {@code inventory} began
+     * @throws BadInputException if the inventory lacks this cluster or contradicts its rules. Nothing has changed then.
+     */
+    void advance(Platform.Inventory inventory, Instant time, boolean isCancelled) {
+        ClusterState newState = new ClusterState(merger.mergeInventory(inventory.workloads()), context.usesIds);
+        if (state == null) {
+            forgetEnabledHosts(newState);
+        }
+        state = newState;
+        phase = Phase.EXECUTING;
+        StateReview review = new StateReview(newState, history, queue);
+        if (!history.isCompared) {
+            Optional<String> mismatch = review.findMismatch(plan, merger.getStoredRows());
+            if (mismatch.isPresent()) {
+                problems = List.of(new Problem(mismatch.get(), false));
+                end("");
+                return;
+            }
+            addEvent(Kind.COMPARED, review.describeChanges(merger.getStoredRows()));
+        }
+        confirmActions(newState, inventory, time);
+        boolean isStopping = isCancelled || startsAfterWindow;
+        boolean isIdle;
+        HostDispatcher hosts;
+        MoveDispatcher moves;
+        int eventCount;
+        do {
+            eventCount = newEvents.size();
+            moves = new MoveDispatcher(newState, history, queue, getLimits(), this::addActionEvent);
+            moves.dispatchMoves(isStopping, getRemainingTime());
+            hosts = new HostDispatcher(newState, history, queue, plan, context.controlsPower, this::addActionEvent);
+            hosts.dispatchChanges(isStopping);
+            isIdle = attempts.isEmpty();
+        } while (isIdle && (newEvents.size() > eventCount || moves.skipBlockedMoves()));
+        if (isIdle) {
+            problems = new ArrayList<>(review.listProblems());
+            problems.addAll(hosts.getProblems());
+            concludePlan(isCancelled);
+        }
+    }
+
+    /** Someone may have enabled a host since an earlier process disabled it. */
+    private void forgetEnabledHosts(ClusterState newState) {
+        for (String host : List.copyOf(history.disabledHosts)) {
+            if (newState.getHostState(host) == Host.State.ON
+                    && !attempts.containsKey(new HostChange(HostChange.Kind.POWER_OFF, host))) {
+                addActionEvent(
+                        Kind.RESET,
+                        ApplyEvent.NO_INDEX,
+                        new HostChange(HostChange.Kind.DISABLE, host),
+                        "The platform shows the host as enabled.");
+            }
+        }
+    }
+
+    private void confirmActions(ClusterState newState, Platform.Inventory inventory, Instant time) {
+        for (Attempt attempt : List.copyOf(attempts.values())) {
+            attempt.judgeInventory(newState, inventory, time).ifPresent(verdict -> endAttempt(attempt, verdict));
+        }
+        for (ApplyEvent event : List.copyOf(history.unknownActions.values())) {
+            Action action = requireNonNull(event.action());
+            if (!inventory.isRunning(action)) {
+                // The index of a move refers to the plan that was current then.
+                int index = queue.isUnknown(event.index(), action) ? event.index() : ApplyEvent.NO_INDEX;
+                (action instanceof Migration move
+                                ? Attempt.judgeLateMove(move, newState, inventory.listsAllMigrations())
+                                : Attempt.judgeLateChange((HostChange) action, newState))
+                        .ifPresent(verdict -> addActionEvent(
+                                verdict.kind(),
+                                index,
+                                action,
+                                verdict.kind() == Kind.FAILED
+                                        ? event.detail() + " " + verdict.detail()
+                                        : verdict.detail()));
+            }
+        }
+        history.unknownMoves.values().forEach(newState::reserveHosts);
+        attempts.keySet().forEach(newState::addRunningAction);
+        inventory.runningActions().forEach(newState::addRunningAction);
+    }
+
+    private void concludePlan(boolean isCancelled) {
+        if (isCancelled) {
+            // No event, so that the next apply continues the same plan.
+            stop("apply was stopped. Run it again to continue.");
+        } else if (startsAfterWindow) {
+            end("The window has ended. Pass --window to continue.");
+        } else if (problems.stream().noneMatch(Problem::needsNewPlan) || context.options.isDryRun) {
+            end("");
+        } else if (getRemainingTime()
+                .filter(time -> time.toSeconds() < 2L * MoveDurations.SETUP_SECONDS)
+                .isPresent()) {
+            end("The window leaves no time for another plan.");
+        } else if (history.recentReplanCount >= context.options.maxReplanCount) {
+            end("--max-replans (" + context.options.maxReplanCount + ") allows no further plan.");
+        } else if (history.idlePlanCount >= MAX_IDLE_PLAN_COUNT) {
+            end("Further plans have brought no progress.");
+        } else {
+            phase = Phase.NEEDS_PLAN;
+        }
+    }
+
+    /** Returns the workload of the next plan, or ends the execution if there can be none. */
+    Optional<Workload> createReplanInput() {
+        addEvent(
+                Kind.REPLANNING,
+                problems.stream()
+                        .filter(Problem::needsNewPlan)
+                        .findFirst()
+                        .orElseThrow()
+                        .text());
+        phase = Phase.PLANNING;
+        try {
+            return Optional.of(ReplanInput.createWorkload(
+                    requireNonNull(state),
+                    history,
+                    bound.result().plan().getWorkload(),
+                    context.usesIds,
+                    context.controlsPower));
+        } catch (BadInputException e) {
+            rejectPlan(e);
+            return Optional.empty();
+        }
+    }
+
+    void adoptPlan(Replanner.NumberedResult replan, boolean isCancelled) {
+        Outcome outcome = replan.result().result().getOutcome();
+        if (isCancelled) {
+            concludePlan(/* isCancelled= */ true);
+        } else if (outcome != Outcome.EXECUTABLE) {
+            end("The further plan " + replan.number() + " has the outcome " + outcome.formatName() + ".");
+        } else {
+            plan = replan.result().result().plan();
+            queue = createQueue(plan);
+            phase = Phase.EXECUTING;
+            addEvent(new ApplyEvent(
+                    Instant.now(),
+                    name,
+                    Kind.PLANNED,
+                    replan.number(),
+                    null,
+                    replan.result().id()));
+        }
+    }
+
+    void rejectPlan(Throwable failure) {
+        end("No further plan was found: " + failure.getMessage());
+    }
+
+    /** Stops the execution. The started actions stay in the journal for the next apply. */
+    void abandonInventory(String reason) {
+        inventoryFailure = reason;
+        phase = Phase.EXECUTING;
+    }
+
+    /** After {@link #abandonInventory}, awaits the driver's calls and enables the disabled hosts, which is safe in any state. */
+    void advanceWithoutInventory() {
+        if (inventoryFailure == null || phase == Phase.ENDED) {
+            return;
+        }
+        for (String host : List.copyOf(history.hostsToEnable)) {
+            HostChange change = new HostChange(HostChange.Kind.ENABLE, host);
+            if (!history.isAbandoned(change)
+                    && attempts.keySet().stream()
+                            .noneMatch(action -> action instanceof HostChange other
+                                    && other.host().equals(host))) {
+                addActionEvent(Kind.STARTED, ApplyEvent.NO_INDEX, change, "");
+            }
+        }
+        if (attempts.values().stream().noneMatch(Attempt::isCalling)) {
+            problems = new ArrayList<>();
+            attempts.keySet()
+                    .forEach(action -> problems.add(new Problem("Not confirmed: " + action.formatText() + ".", false)));
+            attempts.clear();
+            stop("The inventory cannot be used: " + inventoryFailure);
+        }
+    }
+
+    private void stop(String reason) {
+        List<Problem> allProblems = new ArrayList<>();
+        if (!reason.isEmpty()) {
+            allProblems.add(new Problem(reason, false));
+        }
+        history.hostsToEnable.forEach(host -> allProblems.add(
+                new Problem("Host " + BadInputException.quoteText(host) + " may still be disabled.", false)));
+        history.unknownChanges.forEach(change -> allProblems.add(new Problem(
+                "The outcome is unknown of: " + change.formatText() + ". " + history.getLastError(change), false)));
+        allProblems.addAll(problems);
+        problems = allProblems;
+        phase = Phase.ENDED;
+    }
+
+    private void end(String reason) {
+        stop(reason);
+        addEvent(Kind.ENDED, getStatus().formatName());
+    }
+
+    private Status getStatus() {
+        return problems.isEmpty() ? Status.ALL : history.hasChangedPlatform() ? Status.PART : Status.NONE;
+    }
+
+    ApplyResult.Cluster createResult() {
+        return new ApplyResult.Cluster(
+                name,
+                bound.id(),
+                getStatus(),
+                plannedMoveCount,
+                history.completedMoveCount,
+                history.failedMoveCount,
+                history.replanCount,
+                List.copyOf(history.poweredOffHosts),
+                List.copyOf(history.poweredOnHosts),
+                List.copyOf(history.leftDisabledHosts),
+                problems.stream().map(Problem::text).toList());
+    }
+
+    private void addAttempt(ApplyEvent start, boolean isInherited) {
+        Duration estimate = start.index() == ApplyEvent.NO_INDEX
+                ? Duration.ZERO
+                : queue.getMove(start.index()).estimate();
+        Attempt attempt = new Attempt(start, context.options.selectTimeout(estimate), isInherited);
+        attempts.put(attempt.action, attempt);
+    }
+
+    private void endAttempt(Attempt attempt, Attempt.Verdict verdict) {
+        attempts.remove(attempt.action);
+        addActionEvent(verdict.kind(), attempt.index, attempt.action, verdict.detail());
+    }
+
+    private void addActionEvent(Kind kind, int index, Action action, String detail) {
+        ApplyEvent event = new ApplyEvent(Instant.now(), name, kind, index, action, detail);
+        addEvent(event);
+        if (kind == Kind.STARTED) {
+            addAttempt(event, /* isInherited= */ false);
+        }
+    }
+
+    private void addEvent(Kind kind, String detail) {
+        addEvent(new ApplyEvent(Instant.now(), name, kind, ApplyEvent.NO_INDEX, null, detail));
+    }
+
+    private void addEvent(ApplyEvent event) {
+        history.addEvent(event);
+        queue.addEvent(event);
+        newEvents.add(event);
+    }
+}

@@ -1,0 +1,212 @@
+package io.roundpack.apply;
+
+import static io.roundpack.model.BadInputException.joinEntries;
+import static io.roundpack.model.BadInputException.quoteText;
+
+import com.google.common.base.Suppliers;
+import io.roundpack.drivers.Action.HostChange;
+import io.roundpack.drivers.Action.HostChange.Kind;
+import io.roundpack.model.Host;
+import io.roundpack.model.HostAction;
+import io.roundpack.model.Plan;
+import io.roundpack.model.UnplannedAction;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * One pass over the hosts of a plan for one inventory. The inventory must have begun after each change that the history has
+ * as complete, so that a host which it shows empty and which the history has as disabled can get no VM.
+ */
+final class HostDispatcher {
+    private final ClusterState state;
+    private final History history;
+    private final MoveQueue queue;
+    private final Plan plan;
+    private final boolean controlsPower;
+    private final EventSink events;
+
+    /** The hosts that the plan powers off, its temporary ones included. */
+    private final List<String> surplusHosts = new ArrayList<>();
+
+    private final Set<String> plannedOccupiedHosts = new HashSet<>();
+    private final Supplier<Set<String>> restartHosts;
+    private final List<Problem> problems = new ArrayList<>();
+
+    /** By how many the hosts that are on and enabled exceed those that the plan leaves on. */
+    private int excessCount;
+    /** By how many the empty ones among them exceed the spares. */
+    private int excessEmptyCount;
+
+    HostDispatcher(
+            ClusterState state, History history, MoveQueue queue, Plan plan, boolean controlsPower, EventSink events) {
+        this.state = state;
+        this.history = history;
+        this.queue = queue;
+        this.plan = plan;
+        this.controlsPower = controlsPower;
+        this.events = events;
+        for (HostAction action : plan.listHostActions()) {
+            switch (action.kind()) {
+                case KEEP, SPARE, POWER_ON, ADD -> excessCount--;
+                case POWER_OFF, POWER_OFF_AFTER_RELOCATION, TEMPORARY -> surplusHosts.add(action.hostName());
+                case OFF, MAINTENANCE, UNCHANGED -> {}
+            }
+        }
+        plan.listUnplannedActions().stream()
+                .filter(action -> action.kind() != UnplannedAction.Kind.STOP && action.targetHost() == null)
+                .forEach(action -> plannedOccupiedHosts.add(action.vm().host()));
+        excessEmptyCount = -plan.getWorkload().getSpareHostCount();
+        for (String host : state.workload.getCurrentHostNames()) {
+            if (isUsable(host)) {
+                excessCount++;
+                excessEmptyCount += isSpare(host) ? 1 : 0;
+            }
+        }
+        restartHosts = Suppliers.memoize(() -> RestartCheck.selectNeededHosts(
+                state,
+                plan,
+                surplusHosts.stream().filter(this::isEmptyAndOn).toList(),
+                host -> isUsable(host) || history.hostsToEnable.contains(host)));
+    }
+
+    /** Starts the next change of each host. If {@code isStopping}, that can only be to enable it again. */
+    void dispatchChanges(boolean isStopping) {
+        Set<String> retiringHosts = new HashSet<>();
+        if (!isStopping) {
+            powerOnHosts();
+            // Each host that is disabled already is missing from the counts.
+            surplusHosts.stream()
+                    .sorted((first, second) -> Boolean.compare(isUsable(first), isUsable(second)))
+                    .forEach(host -> {
+                        if (retireHost(host)) {
+                            retiringHosts.add(host);
+                        }
+                    });
+        }
+        for (String host : List.copyOf(history.hostsToEnable)) {
+            if (!retiringHosts.contains(host) && state.getHostState(host) != Host.State.OFF) {
+                startChange(Kind.ENABLE, host);
+            }
+        }
+    }
+
+    /** Returns what the pass has left undone. That is final once no action is running or can start. */
+    List<Problem> getProblems() {
+        return problems;
+    }
+
+    private void powerOnHosts() {
+        for (HostAction action : plan.listHostActions()) {
+            String host = action.hostName();
+            boolean isNeeded = action.kind() == HostAction.Kind.POWER_ON
+                    || (action.kind() == HostAction.Kind.TEMPORARY && queue.hasOpenMoves(host));
+            if (isNeeded && state.getHostState(host) == Host.State.OFF && !history.hostsToEnable.contains(host)) {
+                if (controlsPower) {
+                    startChange(Kind.POWER_ON, host);
+                }
+                problems.add(new Problem("Host " + quoteText(host) + " is needed, but is off.", true));
+            } else if (isNeeded && !isUsable(host)) {
+                problems.add(new Problem("Host " + quoteText(host) + " is needed, but is not on and enabled.", true));
+            }
+        }
+    }
+
+    /** Returns whether {@code host} is on its way to being powered off. */
+    private boolean retireHost(String host) {
+        if (history.isRetired(host) || state.getHostState(host) == Host.State.OFF) {
+            return false;
+        }
+        if (state.isChanging(host) || queue.hasOpenMoves(host)) {
+            return false;
+        }
+        Optional<Problem> obstacle = findObstacle(host);
+        if (obstacle.isPresent()) {
+            problems.add(new Problem(
+                    "Host " + quoteText(host) + " stays on. " + obstacle.get().text(),
+                    obstacle.get().needsNewPlan()));
+            return false;
+        }
+        if (!history.disabledHosts.contains(host)) {
+            excessCount -= isUsable(host) ? 1 : 0;
+            excessEmptyCount -= isUsable(host) ? 1 : 0;
+            startChange(Kind.DISABLE, host);
+        } else if (controlsPower) {
+            startChange(Kind.POWER_OFF, host);
+        } else {
+            events.addEvent(
+                    ApplyEvent.Kind.LEFT_DISABLED, ApplyEvent.NO_INDEX, new HostChange(Kind.POWER_OFF, host), "");
+        }
+        return true;
+    }
+
+    private Optional<Problem> findObstacle(String host) {
+        List<String> occupants = state.getOccupants(host).stream()
+                .filter(VmRow::occupiesHost)
+                .map(row -> quoteText(row.id))
+                .toList();
+        for (Kind kind : List.of(Kind.DISABLE, Kind.POWER_OFF)) {
+            HostChange change = new HostChange(kind, host);
+            if (history.isAbandoned(change) && (kind == Kind.POWER_OFF || !history.disabledHosts.contains(host))) {
+                return Optional.of(new Problem(
+                        "The action " + kind.formatVerb() + " has failed. " + history.getLastError(change), false));
+            }
+        }
+        int ownCount = isUsable(host) ? 1 : 0;
+        String text;
+        if (!occupants.isEmpty()) {
+            return Optional.of(
+                    new Problem("It holds " + joinEntries(occupants) + ".", !plannedOccupiedHosts.contains(host)));
+        } else if (!isOn(host)) {
+            text = "It is in maintenance or disconnected.";
+        } else if (state.findHost(host).orElseThrow().keepOn()) {
+            text = "It has keep_on.";
+        } else if (state.countRunningMoves(host) > 0 || state.hasMoveWithoutTarget()) {
+            text = "A running migration may use it.";
+        } else if (excessCount < ownCount) {
+            text = "A host that the plan keeps is not on and enabled.";
+        } else if (excessEmptyCount < ownCount) {
+            text = "It is needed as a spare.";
+        } else if (state.workload.toleratesFailure()
+                && (queue.hasOpenMoves() || restartHosts.get().contains(host))) {
+            text = "It may be needed for the restarts of --tolerate-failures.";
+        } else {
+            return Optional.empty();
+        }
+        return Optional.of(new Problem(text, true));
+    }
+
+    private void startChange(Kind kind, String host) {
+        HostChange change = new HostChange(kind, host);
+        if (!state.isChanging(host) && !history.isAbandoned(change)) {
+            events.addEvent(ApplyEvent.Kind.STARTED, ApplyEvent.NO_INDEX, change, "");
+            state.addRunningAction(change);
+        }
+    }
+
+    /** Returns whether {@code host} is on, and disabled by nobody else. */
+    private boolean isOn(String host) {
+        Host.State hostState = state.getHostState(host);
+        return !history.isRetired(host)
+                && (hostState == Host.State.ON
+                        || (hostState == Host.State.MAINTENANCE && history.hostsToEnable.contains(host)));
+    }
+
+    private boolean isEmptyAndOn(String host) {
+        return isOn(host) && state.getOccupants(host).stream().noneMatch(VmRow::occupiesHost);
+    }
+
+    private boolean isUsable(String host) {
+        return state.getHostState(host) == Host.State.ON
+                && history.allowsTarget(host)
+                && !history.startedActions.containsKey(new HostChange(Kind.DISABLE, host));
+    }
+
+    private boolean isSpare(String host) {
+        return !queue.hasOpenMoves(host)
+                && state.getOccupants(host).stream().noneMatch(row -> row.occupiesHost() && row.isRunning());
+    }
+}

@@ -1,0 +1,186 @@
+package io.roundpack.apply;
+
+import static io.roundpack.model.BadInputException.quoteText;
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import io.roundpack.model.BadInputException;
+import io.roundpack.model.Host;
+import io.roundpack.model.HostAction;
+import io.roundpack.model.Plan;
+import io.roundpack.model.Resource;
+import io.roundpack.model.SkippedCluster;
+import io.roundpack.model.UnplannedVm;
+import io.roundpack.model.Vm;
+import io.roundpack.model.Workload;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Finds the cluster of a run in an inventory, and adds the run's own rules, which the platform need not know. Where both state
+ * a rule, the stricter one holds. A host that the run's plan does not name is left out with its VMs.
+ */
+final class InventoryMerger {
+    private final Workload stored;
+    private final boolean usesIds;
+    private final Set<String> hostNames = new HashSet<>();
+    private final ListMultimap<String, VmRow> storedRows;
+
+    InventoryMerger(Plan plan, boolean usesIds) {
+        stored = plan.getWorkload();
+        this.usesIds = usesIds;
+        hostNames.addAll(stored.getCurrentHostNames());
+        plan.listHostActions().stream()
+                .filter(action -> action.kind() != HostAction.Kind.UNCHANGED)
+                .forEach(action -> hostNames.add(action.hostName()));
+        storedRows = Multimaps.index(VmRow.listRows(stored, usesIds), row -> row.id);
+    }
+
+    ListMultimap<String, VmRow> getStoredRows() {
+        return storedRows;
+    }
+
+    /** Throws a {@link BadInputException} if the inventory lacks the cluster, or contradicts the run. */
+    Workload mergeInventory(List<Workload> workloads) {
+        Workload fresh = selectWorkload(workloads);
+        if (stored.hasVmIds() && !fresh.hasVmIds()) {
+            throw new BadInputException("The run identifies its VMs by the column id, which the inventory lacks.");
+        }
+        List<Integer> storedDimensions = matchDimensions(stored, fresh);
+        List<Host> hosts = fresh.getHosts().stream()
+                .filter(this::isInScope)
+                .map(host -> mergeHost(host, fresh, storedDimensions))
+                .toList();
+        Set<String> names = hosts.stream().map(Host::name).collect(toSet());
+        List<VmRow> rows = VmRow.listRows(fresh, usesIds);
+        // The workload cannot show the members that it leaves out, so no member may move.
+        Set<String> externalGroups = new HashSet<>();
+        rows.stream()
+                .filter(row -> row.host != null && !names.contains(row.host) && row.isRunning())
+                .forEach(row -> externalGroups.addAll(listSpanningGroups(row)));
+        List<Vm> vms = new ArrayList<>();
+        List<UnplannedVm> unplannedVms = new ArrayList<>();
+        for (VmRow row : rows) {
+            if (row.host == null ? storedRows.containsKey(row.id) : names.contains(row.host)) {
+                VmBuilder builder = new VmBuilder(row);
+                storedRows.get(row.id).forEach(builder::addRules);
+                builder.retainAllowedHosts(names)
+                        .addPin(!externalGroups.isEmpty()
+                                && !Collections.disjoint(externalGroups, listSpanningGroups(row)))
+                        .appendTo(vms, unplannedVms);
+            }
+        }
+        return vms.equals(fresh.getVms())
+                        && unplannedVms.equals(fresh.getUnplannedVms())
+                        && hosts.equals(fresh.getHosts())
+                ? fresh
+                : new Workload(fresh.getSource(), fresh.getResources(), vms, hosts, unplannedVms);
+    }
+
+    private static List<String> listSpanningGroups(VmRow row) {
+        List<String> groups = new ArrayList<>(row.spreadGroups);
+        if (row.affinityGroup != null) {
+            groups.add(row.affinityGroup);
+        }
+        return groups;
+    }
+
+    /** Selects by hosts, because a run need not name its cluster as the platform does. */
+    private Workload selectWorkload(List<Workload> workloads) {
+        Workload best = Collections.max(
+                workloads, Comparator.comparingLong(workload -> countOwnHosts(workload.getCurrentHostNames())));
+        long hostCount = countOwnHosts(best.getCurrentHostNames());
+        for (SkippedCluster cluster : best.getSource().skippedClusters()) {
+            if (countOwnHosts(cluster.hosts()) > hostCount) {
+                throw new BadInputException(
+                        cluster.isRefused() ? String.valueOf(cluster.error()) : "The cluster has no running VM.");
+            }
+        }
+        if (hostCount == 0) {
+            throw new BadInputException("The inventory has no host of the plan, such as "
+                    + quoteText(stored.getCurrentHostNames().get(0)) + ".");
+        }
+        return best;
+    }
+
+    private long countOwnHosts(List<String> names) {
+        return names.stream().filter(hostNames::contains).count();
+    }
+
+    /** The run has not counted the VMs of a host that was unavailable. */
+    private boolean isInScope(Host host) {
+        int index = stored.findHostIndex(host.name());
+        return hostNames.contains(host.name())
+                && (index == Workload.NO_HOST
+                        || stored.getHosts().get(index).state() != Host.State.UNAVAILABLE
+                        || host.state() == Host.State.UNAVAILABLE);
+    }
+
+    /** Returns for each dimension of {@code fresh} that of {@code stored}, or -1. */
+    static List<Integer> matchDimensions(Workload stored, Workload fresh) {
+        List<List<String>> storedKeys = listResourceKeys(stored);
+        List<List<String>> freshKeys = listResourceKeys(fresh);
+        for (int dimension = 0; dimension < storedKeys.size(); dimension++) {
+            if (!freshKeys.contains(storedKeys.get(dimension))) {
+                Resource resource = stored.getResources().get(dimension);
+                throw new BadInputException("The inventory lacks the resource " + resource.formatName() + " of the run"
+                        + (resource.unit().isEmpty() ? ", in plain numbers." : ", in " + resource.unit() + "."));
+            }
+        }
+        return freshKeys.stream().map(storedKeys::indexOf).toList();
+    }
+
+    private static List<List<String>> listResourceKeys(Workload workload) {
+        return workload.getResources().stream()
+                .map(resource -> List.of(resource.name(), resource.sample(), resource.unit()))
+                .toList();
+    }
+
+    private Host mergeHost(Host host, Workload fresh, List<Integer> storedDimensions) {
+        int index = stored.findHostIndex(host.name());
+        if (index == Workload.NO_HOST) {
+            return host;
+        }
+        Host own = stored.getHosts().get(index);
+        Set<String> labelKeys =
+                host.labels().stream().map(InventoryMerger::getLabelKey).collect(toSet());
+        Set<String> labels = new HashSet<>(host.labels());
+        own.labels().stream()
+                .filter(label -> !labelKeys.contains(getLabelKey(label)))
+                .forEach(labels::add);
+        Host merged = host.withKeepOn(host.keepOn() || own.keepOn())
+                .withLabels(labels)
+                .withCost(host.cost() == null ? own.cost() : host.cost())
+                .withLinkSpeed(host.linkSpeed() == 0 ? own.linkSpeed() : host.linkSpeed())
+                .withFailureDomain(host.failureDomain().isEmpty() ? own.failureDomain() : host.failureDomain());
+        if (!own.acceptsVms()) {
+            return host.state() == Host.State.ON
+                    ? merged.withState(own.state())
+                    : host.state() == Host.State.OFF ? merged.withState(Host.State.UNAVAILABLE) : merged;
+        }
+        List<BigDecimal> capacities = fresh.getHostResources(host.name()).stream()
+                .map(Resource::hostCapacity)
+                .toList();
+        List<BigDecimal> lowerCapacities = IntStream.range(0, capacities.size())
+                .mapToObj(dimension -> storedDimensions.get(dimension) < 0
+                        ? capacities.get(dimension)
+                        : capacities
+                                .get(dimension)
+                                .min(stored.getHostResources(index)
+                                        .get(storedDimensions.get(dimension))
+                                        .hostCapacity()))
+                .toList();
+        return lowerCapacities.equals(capacities) ? merged : merged.withCapacities(lowerCapacities);
+    }
+
+    private static String getLabelKey(String label) {
+        return label.substring(0, label.indexOf('=') + 1);
+    }
+}

@@ -1,0 +1,149 @@
+package io.roundpack.apply;
+
+import static io.roundpack.model.BadInputException.quoteText;
+
+import com.google.common.collect.Iterables;
+import io.roundpack.drivers.Action.Migration;
+import io.roundpack.model.FailureDomain;
+import io.roundpack.model.Host;
+import io.roundpack.model.Resource;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Decides whether moves may start in the present state. The rules on order of docs/planning.md are checked without the plan.
+ * Headroom and spread groups apply only to where VMs end, for which it takes the moves that are still open.
+ */
+record MoveCheck(ClusterState state, History history, MoveQueue queue) {
+    /** Returns why {@code moves}, which start together, must not start. */
+    Optional<String> findObstacle(List<PlannedMove> moves) {
+        List<VmRow> rows = new ArrayList<>();
+        for (PlannedMove move : moves) {
+            Optional<String> obstacle = checkVm(move).or(() -> checkHosts(move.action()));
+            if (obstacle.isPresent()) {
+                return obstacle;
+            }
+            rows.add(state.listRows(move.action().vmId()).get(0));
+        }
+        for (int index = 0; index < moves.size(); index++) {
+            PlannedMove move = moves.get(index);
+            VmRow row = rows.get(index);
+            String target = move.action().toHost();
+            // A rollback restores a state that existed, in which its host need not have met the usable capacity.
+            boolean isFinal = !move.isRollback() && queue.findFinalHost(row.id).equals(Optional.of(target));
+            Optional<String> obstacle = checkAntiAffinity(row, target)
+                    .or(() -> checkCapacity(rows, target, /* isFinal= */ false))
+                    .or(() -> move.isRollback() ? Optional.empty() : checkAffinity(row, rows, target))
+                    .or(() -> isFinal ? checkCapacity(rows, target, /* isFinal= */ true) : Optional.empty())
+                    .or(() -> isFinal ? checkSpread(row, target) : Optional.empty());
+            if (obstacle.isPresent()) {
+                return obstacle;
+            }
+        }
+        return Optional.empty();
+    }
+
+    private Optional<String> checkVm(PlannedMove move) {
+        Migration action = move.action();
+        String name = "VM " + quoteText(action.vmId());
+        List<VmRow> rows = state.listRows(action.vmId());
+        if (rows.size() != 1) {
+            return Optional.of(name + " has " + rows.size() + " rows in the inventory.");
+        }
+        VmRow row = rows.get(0);
+        if (!action.fromHost().equals(row.host)) {
+            return Optional.of(name + " is on " + quoteText(String.valueOf(row.host)) + ".");
+        } else if (state.findMove(row.id).isPresent()) {
+            return Optional.of(name + " may be migrating already.");
+        } else if (row.isPinned) {
+            return Optional.of(name + " is pinned.");
+        } else if (move.isStopped() ? !row.isStopped() : !row.isPlaced()) {
+            return Optional.of(name + " has another state than in the plan.");
+        } else if (!row.mayRunOn(action.toHost())) {
+            return Optional.of("The labels, the allowed hosts or the size of " + name + " rule out its target.");
+        }
+        return Optional.empty();
+    }
+
+    private Optional<String> checkHosts(Migration move) {
+        String target = move.toHost();
+        if (state.getHostState(target) != Host.State.ON || !history.allowsTarget(target) || state.isChanging(target)) {
+            return Optional.of("Host " + quoteText(target) + " is not on and enabled.");
+        } else if (state.hasUncertainLoad(target)) {
+            return Optional.of("Host " + quoteText(target) + " has a migration of a VM that the inventory lacks.");
+        }
+        return Optional.empty();
+    }
+
+    /** A stopped VM blocks no running one, because its groups apply when it starts. */
+    private Optional<String> checkAntiAffinity(VmRow row, String target) {
+        return row.antiAffinityGroups.isEmpty()
+                ? Optional.empty()
+                : state.getOccupants(target).stream()
+                        .filter(other -> other.isRunning()
+                                && !Collections.disjoint(row.antiAffinityGroups, other.antiAffinityGroups))
+                        .findFirst()
+                        .map(other -> "Host " + quoteText(target) + " has VM " + quoteText(other.id)
+                                + " of the same anti_affinity_group.");
+    }
+
+    private Optional<String> checkAffinity(VmRow row, List<VmRow> movingRows, String target) {
+        return row.affinityGroup == null || !row.isPlaced()
+                ? Optional.empty()
+                : state.getAffinityGroup(row.affinityGroup).stream()
+                        .filter(other ->
+                                state.getOccupants(String.valueOf(row.host)).contains(other)
+                                        && !movingRows.contains(other)
+                                        && !state.listHosts(other).contains(target))
+                        .findFirst()
+                        .map(other -> "VM " + quoteText(other.id) + " of the same affinity_group would stay behind.");
+    }
+
+    private Optional<String> checkCapacity(List<VmRow> arrivals, String target, boolean isFinal) {
+        List<VmRow> occupants = state.getOccupants(target).stream()
+                .filter(other -> !isFinal || listFinalHosts(other).contains(target))
+                .toList();
+        List<Resource> resources = state.workload.getHostResources(target);
+        for (int dimension = 0; dimension < resources.size(); dimension++) {
+            Resource resource = resources.get(dimension);
+            BigDecimal limit = isFinal ? resource.computeUsableQuantity() : resource.computeLimitQuantity();
+            if (sumDemands(arrivals, dimension).signum() > 0
+                    && sumDemands(Iterables.concat(arrivals, occupants), dimension)
+                                    .compareTo(limit.multiply(new BigDecimal(resource.scale())))
+                            > 0) {
+                return Optional.of("Host " + quoteText(target) + " has too little " + resource.formatName()
+                        + (isFinal ? " beside its headroom." : "."));
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static BigDecimal sumDemands(Iterable<VmRow> rows, int dimension) {
+        BigDecimal sum = BigDecimal.ZERO;
+        for (VmRow row : rows) {
+            sum = sum.add(row.getScaledDemand(dimension));
+        }
+        return sum;
+    }
+
+    private Optional<String> checkSpread(VmRow row, String target) {
+        FailureDomain domain = state.workload.getFailureDomain(target);
+        return row.spreadGroups.stream()
+                .flatMap(group -> state.getSpreadGroup(group).stream())
+                .filter(other -> !other.id.equals(row.id)
+                        && other.isRunning()
+                        && listFinalHosts(other).stream()
+                                .anyMatch(host ->
+                                        state.workload.getFailureDomain(host).equals(domain)))
+                .findFirst()
+                .map(other -> "VM " + quoteText(other.id) + " of the same spread_group ends in the failure_domain of "
+                        + quoteText(target) + ".");
+    }
+
+    private List<String> listFinalHosts(VmRow row) {
+        return queue.findFinalHost(row.id).map(List::of).orElseGet(() -> state.listHosts(row));
+    }
+}

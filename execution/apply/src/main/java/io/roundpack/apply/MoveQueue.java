@@ -1,0 +1,204 @@
+package io.roundpack.apply;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import io.roundpack.drivers.Action;
+import io.roundpack.drivers.Action.Migration;
+import io.roundpack.model.MoveDurations;
+import io.roundpack.model.MoveSchedule;
+import io.roundpack.model.Plan;
+import io.roundpack.model.ScheduleLimits;
+import io.roundpack.model.UnplannedAction;
+import io.roundpack.model.Vm;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** The moves of one plan, their dependencies and their states. Only {@link #addEvent} changes a state. */
+final class MoveQueue {
+    enum State {
+        PENDING,
+        RUNNING,
+        COMPLETED,
+        OBSOLETE,
+        FAILED,
+        UNKNOWN,
+        SKIPPED;
+
+        boolean isOpen() {
+            return this == PENDING || this == RUNNING;
+        }
+
+        boolean isSuccess() {
+            return this == COMPLETED || this == OBSOLETE;
+        }
+    }
+
+    /** The moves that start together: one, or those of an affinity group in one step. Batches are compared by identity. */
+    static final class Batch {
+        final List<PlannedMove> moves = new ArrayList<>();
+        /** All precede this batch in the queue. */
+        final Set<Batch> dependencies = new LinkedHashSet<>();
+    }
+
+    private final List<Batch> batches = new ArrayList<>();
+    private final List<PlannedMove> moves = new ArrayList<>();
+    private final List<Batch> batchByMove = new ArrayList<>();
+    private final ListMultimap<String, PlannedMove> movesByVm = ArrayListMultimap.create();
+    private final ListMultimap<String, PlannedMove> movesByHost = ArrayListMultimap.create();
+    private final int moveCount;
+    /** Those of the moves, and then those of their rollbacks. */
+    private final State[] states;
+
+    private final Map<Integer, String> details = new HashMap<>();
+    private int endedCount;
+
+    MoveQueue(Plan plan, ScheduleLimits limits, boolean usesIds) {
+        record GroupStep(String group, int step) {}
+        Map<GroupStep, Batch> groupBatches = new HashMap<>();
+        List<Vm> vms = plan.listMovingVms();
+        for (MoveSchedule.ScheduledMove move :
+                MoveSchedule.fromPlan(plan, limits).moves()) {
+            Vm vm = vms.get(batchByMove.size());
+            Plan.Migration migration = move.migration();
+            Batch batch = vm.affinityGroup() == null
+                    ? addBatch()
+                    : groupBatches.computeIfAbsent(
+                            new GroupStep(vm.affinityGroup(), migration.step()), key -> addBatch());
+            move.dependencies().forEach(index -> batch.dependencies.add(batchByMove.get(index)));
+            addMove(
+                    batch,
+                    new Migration(
+                            VmRow.selectId(vm.id(), vm.name(), usesIds), migration.fromHost(), migration.toHost()),
+                    move.durationSeconds(),
+                    /* isStopped= */ false);
+        }
+        plan.listUnplannedActions().forEach(action -> addRelocation(action, usesIds));
+        moveCount = batchByMove.size();
+        states = new State[2 * moveCount];
+        Arrays.fill(states, State.PENDING);
+    }
+
+    /** The plan leaves a stopped VM its storage and its groups once the running VMs of both hosts have moved. */
+    private void addRelocation(UnplannedAction action, boolean usesIds) {
+        if (action.targetHost() == null) {
+            return;
+        }
+        Batch batch = addBatch();
+        for (String host : List.of(action.vm().host(), action.targetHost())) {
+            movesByHost.get(host).stream()
+                    .filter(move -> !move.isStopped())
+                    .forEach(move -> batch.dependencies.add(batchByMove.get(move.index())));
+        }
+        addMove(
+                batch,
+                new Migration(
+                        VmRow.selectId(action.vm().id(), action.vm().name(), usesIds),
+                        action.vm().host(),
+                        action.targetHost()),
+                MoveDurations.SETUP_SECONDS,
+                /* isStopped= */ true);
+    }
+
+    private Batch addBatch() {
+        batches.add(new Batch());
+        return batches.get(batches.size() - 1);
+    }
+
+    private void addMove(Batch batch, Migration action, long seconds, boolean isStopped) {
+        PlannedMove move = new PlannedMove(
+                batchByMove.size(), action, Duration.ofSeconds(seconds), isStopped, /* isRollback= */ false);
+        moves.add(move);
+        batch.moves.add(move);
+        batchByMove.add(batch);
+        movesByVm.put(action.vmId(), move);
+        movesByHost.put(action.fromHost(), move);
+        movesByHost.put(action.toHost(), move);
+    }
+
+    void addEvent(ApplyEvent event) {
+        if (!(event.action() instanceof Migration) || event.index() == ApplyEvent.NO_INDEX) {
+            return;
+        }
+        State state = switch (event.kind()) {
+            case STARTED -> State.RUNNING;
+            case RESET -> State.PENDING;
+            default -> State.valueOf(event.kind().name());
+        };
+        if (event.index() < moveCount) {
+            endedCount += (states[event.index()].isOpen() ? 1 : 0) - (state.isOpen() ? 1 : 0);
+        }
+        states[event.index()] = state;
+        details.put(event.index(), event.detail());
+    }
+
+    List<Batch> getBatches() {
+        return batches;
+    }
+
+    int countMoves() {
+        return moveCount;
+    }
+
+    int countEndedMoves() {
+        return endedCount;
+    }
+
+    State getState(PlannedMove move) {
+        return states[move.index()];
+    }
+
+    /** Returns the detail of the move's last event. */
+    String getDetail(PlannedMove move) {
+        return details.getOrDefault(move.index(), "");
+    }
+
+    PlannedMove getRollback(PlannedMove move) {
+        return move.createRollback(moveCount + move.index());
+    }
+
+    /** Returns the move or the rollback that a journal's {@code index} stands for. */
+    PlannedMove getMove(int index) {
+        return index < moveCount ? moves.get(index) : getRollback(moves.get(index - moveCount));
+    }
+
+    /** Returns whether {@code index} stands for {@code action}, and its outcome is unknown. */
+    boolean isUnknown(int index, Action action) {
+        return index >= 0
+                && index < states.length
+                && states[index] == State.UNKNOWN
+                && getMove(index).action().equals(action);
+    }
+
+    List<PlannedMove> listMovesOfVm(String vmId) {
+        return movesByVm.get(vmId);
+    }
+
+    /** Returns the target of the VM's last open move. */
+    Optional<String> findFinalHost(String vmId) {
+        return Lists.reverse(movesByVm.get(vmId)).stream()
+                .filter(move -> getState(move).isOpen())
+                .map(move -> move.action().toHost())
+                .findFirst();
+    }
+
+    boolean hasOpenMoves(String host) {
+        return movesByHost.get(host).stream().anyMatch(move -> getState(move).isOpen());
+    }
+
+    boolean hasOpenMoves() {
+        return endedCount < moveCount;
+    }
+
+    /** Returns the moves that are neither complete nor obsolete. */
+    List<PlannedMove> listUndoneMoves() {
+        return moves.stream().filter(move -> !getState(move).isSuccess()).toList();
+    }
+}

@@ -1,0 +1,26 @@
+package io.roundpack.apply;
+
+import io.roundpack.drivers.Action;
+import io.roundpack.model.Workload;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+
+/** A driver whose inventory is read with the options of a run. */
+interface Platform {
+    /** The state of all clusters. {@code runningActions} may end before the state is read. */
+    record Inventory(List<Workload> workloads, Set<Action> runningActions, boolean listsAllMigrations) {
+        boolean isRunning(Action action) {
+            return runningActions.contains(action)
+                    || (action instanceof Action.Migration move
+                            && runningActions.contains(new Action.Migration(move.vmId(), move.fromHost(), "")));
+        }
+    }
+
+    /** Throws a BadInputException if the reader refuses the tables. */
+    Inventory readInventory() throws IOException, InterruptedException;
+
+    /** As {@link io.roundpack.drivers.PlatformDriver#performAction}. */
+    void performAction(Action action, Duration timeout) throws IOException, InterruptedException;
+}

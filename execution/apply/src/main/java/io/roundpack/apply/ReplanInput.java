@@ -1,0 +1,163 @@
+package io.roundpack.apply;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
+
+import io.roundpack.drivers.Action.HostChange;
+import io.roundpack.drivers.Action.Migration;
+import io.roundpack.model.Host;
+import io.roundpack.model.InputSource;
+import io.roundpack.model.UnplannedVm;
+import io.roundpack.model.Vm;
+import io.roundpack.model.Workload;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** Derives the workload of a further plan: the present state, without the actions that have proved impossible. */
+final class ReplanInput {
+    private final ClusterState state;
+    private final History history;
+    private final boolean controlsPower;
+
+    private final List<Vm> vms = new ArrayList<>();
+    private final List<UnplannedVm> unplannedVms = new ArrayList<>();
+    private final Set<String> keptHosts = new HashSet<>();
+
+    private ReplanInput(ClusterState state, History history, boolean controlsPower) {
+        this.state = state;
+        this.history = history;
+        this.controlsPower = controlsPower;
+    }
+
+    /** Throws a BadInputException if the VMs that cannot move contradict a rule. */
+    static Workload createWorkload(
+            ClusterState state, History history, Workload stored, boolean usesIds, boolean controlsPower) {
+        ReplanInput input = new ReplanInput(state, history, controlsPower);
+        state.rows.forEach(input::addRow);
+        input.addNewVms(stored, usesIds);
+        Workload workload = state.workload;
+        InputSource source = workload.getSource();
+        return new Workload(
+                new InputSource(
+                        source.sha256(),
+                        source.options(),
+                        source.unusedColumns(),
+                        source.unusedHostColumns(),
+                        source.excludedRowCount(),
+                        source.pinnedExcludedRowCount(),
+                        source.roundedResources(),
+                        stored.getSource().cluster(),
+                        /* clusterCount= */ 1,
+                        List.of(),
+                        source.reservedHostNames(),
+                        List.of(),
+                        source.relocatesToSpares(),
+                        source.searchesRelocations(),
+                        List.of()),
+                workload.getResources(),
+                input.vms,
+                workload.getHosts().stream().map(input::adaptHost).toList(),
+                input.unplannedVms);
+    }
+
+    private void addRow(VmRow row) {
+        Optional<Migration> move = state.findMove(row.id);
+        boolean isFixed = row.host != null
+                && (move.isPresent()
+                        || (history.isAbandoned(row.id) && !state.isStranded(row))
+                        || state.listRows(row.id).size() > 1);
+        if (row.isStopped() && (isFixed || row.isPinned)) {
+            keptHosts.addAll(state.listHosts(row));
+        }
+        if (isFixed && row.isPlaced() && selectState(requireNonNull(row.host)) != Host.State.ON) {
+            // A pin on a host that must be evacuated would refuse the whole cluster.
+            unplannedVms.add(new UnplannedVm(
+                    row.name,
+                    row.getVm().row(),
+                    UnplannedVm.Kind.IMMOVABLE,
+                    row.host,
+                    Collections.nCopies(row.getVm().demands().size(), BigDecimal.ZERO)));
+        } else {
+            new VmBuilder(row).addPin(isFixed).appendTo(vms, unplannedVms);
+        }
+        if (row.isPlaced() && move.isPresent()) {
+            addReservation(row, move.get().toHost());
+        }
+    }
+
+    /** A pinned copy keeps the target's room for a VM that may still arrive there. */
+    private void addReservation(VmRow row, String target) {
+        if (target.equals(row.host) || selectState(target) != Host.State.ON) {
+            return;
+        }
+        Vm vm = row.getVm();
+        boolean changesDomain = !state.workload
+                .getFailureDomain(target)
+                .equals(state.workload.getFailureDomain(requireNonNull(row.host)));
+        vms.add(new Vm(vm.name() + " (arriving)", vm.row(), vm.demands(), null, vm.antiAffinityGroups(), target, true)
+                .withExactDemands(vm.exactDemands())
+                .withSpreadGroups(changesDomain ? vm.spreadGroups() : Set.of()));
+    }
+
+    /** The run has planned room for VMs that are yet to start, which the platform need not list. */
+    private void addNewVms(Workload stored, boolean usesIds) {
+        Set<String> presentIds = state.rows.stream().map(row -> row.id).collect(toSet());
+        Set<String> presentNames = state.rows.stream().map(row -> row.name).collect(toSet());
+        Set<String> hostNames = Set.copyOf(state.workload.getCurrentHostNames());
+        List<Integer> storedDimensions = InventoryMerger.matchDimensions(stored, state.workload);
+        boolean isRounded = !state.workload.getSource().roundedResources().isEmpty();
+        for (VmRow row : VmRow.listRows(stored, usesIds)) {
+            if (row.host != null || presentIds.contains(row.id) || presentNames.contains(row.name)) {
+                continue;
+            }
+            List<Long> demands = new ArrayList<>();
+            List<BigDecimal> quantities = new ArrayList<>();
+            for (int dimension : storedDimensions) {
+                BigDecimal scale = new BigDecimal(
+                        state.workload.getResources().get(demands.size()).scale());
+                BigDecimal demand = dimension < 0
+                        ? BigDecimal.ZERO
+                        : row.getScaledDemand(dimension)
+                                .multiply(scale)
+                                .divide(
+                                        new BigDecimal(stored.getResources()
+                                                .get(dimension)
+                                                .scale()),
+                                        0,
+                                        RoundingMode.CEILING);
+                demands.add(demand.longValueExact());
+                quantities.add(demand.divide(scale));
+            }
+            Set<String> allowedHosts =
+                    row.allowedHosts.stream().filter(hostNames::contains).collect(toSet());
+            vms.add(new Vm(row.name, row.getVm().row(), demands, row.affinityGroup, row.antiAffinityGroups, null)
+                    .withHostRules(row.requiredLabels, allowedHosts.isEmpty() ? row.allowedHosts : allowedHosts)
+                    .withSpreadGroups(row.spreadGroups)
+                    .withExactDemands(isRounded ? quantities : List.of()));
+        }
+    }
+
+    private Host adaptHost(Host host) {
+        boolean staysOn = keptHosts.contains(host.name())
+                || history.isAbandoned(new HostChange(HostChange.Kind.DISABLE, host.name()))
+                || history.isAbandoned(new HostChange(HostChange.Kind.POWER_OFF, host.name()));
+        return host.withState(selectState(host.name()))
+                .withKeepOn(host.keepOn() || (staysOn && host.state() == Host.State.ON));
+    }
+
+    private Host.State selectState(String host) {
+        Host.State hostState = state.getHostState(host);
+        boolean isUsable = switch (hostState) {
+            case ON -> history.allowsTarget(host);
+            case OFF -> controlsPower && !history.isAbandoned(new HostChange(HostChange.Kind.POWER_ON, host));
+            case MAINTENANCE, UNAVAILABLE -> true;
+        };
+        return isUsable ? hostState : Host.State.UNAVAILABLE;
+    }
+}

@@ -1,0 +1,99 @@
+package io.roundpack.apply;
+
+import io.roundpack.model.BadInputException;
+import io.roundpack.model.Host;
+import io.roundpack.model.InputSource;
+import io.roundpack.model.Objective;
+import io.roundpack.model.Plan;
+import io.roundpack.model.Vm;
+import io.roundpack.model.Workload;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** Keeps --tolerate-failures when hosts are powered off in a state that may differ from the plan's placement. */
+record RestartCheck(ClusterState state, Plan plan, Predicate<String> isOn) {
+    /** Returns the {@code candidates} that must stay on: none, one or all. */
+    static Set<String> selectNeededHosts(
+            ClusterState state, Plan plan, List<String> candidates, Predicate<String> isOn) {
+        Set<String> allHosts = Set.copyOf(candidates);
+        Predicate<String> staysOn = isOn.and(host -> !allHosts.contains(host));
+        RestartCheck check = new RestartCheck(state, plan, staysOn);
+        if (candidates.isEmpty() || check.hasPlannedRestarts() || check.findsRestarts()) {
+            return Set.of();
+        }
+        // One empty host takes the VMs of any other of its kind.
+        String keptHost = candidates.get(0);
+        return new RestartCheck(state, plan, staysOn.or(keptHost::equals)).findsRestarts()
+                ? Set.of(keptHost)
+                : allHosts;
+    }
+
+    private boolean hasPlannedRestarts() {
+        Map<String, Integer> indexes = new HashMap<>();
+        List<Vm> plannedVms = plan.getWorkload().getVms();
+        for (int index = 0; index < plannedVms.size(); index++) {
+            indexes.put(plannedVms.get(index).name(), index);
+        }
+        List<Vm> vms = listRunningVms();
+        List<Optional<String>> restartHosts = vms.stream()
+                .map(vm -> Optional.ofNullable(indexes.get(vm.name()))
+                        .flatMap(plan::findRestartHost)
+                        .filter(isOn))
+                .toList();
+        try {
+            var unused = new Plan(createWorkload(vms, 1), listHosts(vms), restartHosts);
+            return true;
+        } catch (BadInputException e) {
+            return false;
+        }
+    }
+
+    private boolean findsRestarts() {
+        List<Vm> vms = listRunningVms();
+        try {
+            return new Plan(createWorkload(vms, 0), listHosts(vms))
+                            .getHostFailures()
+                            .countMissingSpares()
+                    == 0;
+        } catch (BadInputException e) {
+            return false;
+        }
+    }
+
+    private List<Vm> listRunningVms() {
+        return state.workload.getVms().stream()
+                .filter(vm -> vm.currentHost() != null)
+                .toList();
+    }
+
+    private static List<String> listHosts(List<Vm> vms) {
+        return vms.stream().map(vm -> String.valueOf(vm.currentHost())).toList();
+    }
+
+    /** Returns a workload in which exactly the hosts of {@link #isOn} are on after any plan. */
+    private Workload createWorkload(List<Vm> vms, int toleratedFailureCount) {
+        Workload workload = state.workload;
+        InputSource source = workload.getSource();
+        return new Workload(
+                new InputSource(
+                        source.sha256(),
+                        source.options()
+                                .withToleratedFailures(toleratedFailureCount)
+                                .withSpareHosts(0)
+                                .withMinHosts(0)
+                                .withObjective(Objective.HOSTS),
+                        List.of()),
+                workload.getResources(),
+                vms,
+                workload.getHosts().stream()
+                        .map(host -> isOn.test(host.name())
+                                ? host.withState(Host.State.ON).withKeepOn(true)
+                                : host.withState(Host.State.UNAVAILABLE))
+                        .toList(),
+                workload.getUnplannedVms());
+    }
+}

@@ -1,0 +1,103 @@
+package io.roundpack.apply;
+
+import static io.roundpack.model.BadInputException.joinEntries;
+import static io.roundpack.model.BadInputException.quoteText;
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.ListMultimap;
+import io.roundpack.model.BadInputException;
+import io.roundpack.model.HostAction;
+import io.roundpack.model.Plan;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** Compares a cluster's state with its plan, before the first action and after the last. */
+record StateReview(ClusterState state, History history, MoveQueue queue) {
+    /** Returns why {@code plan} is not one for this platform. */
+    Optional<String> findMismatch(Plan plan, ListMultimap<String, VmRow> storedRows) {
+        List<String> missingHosts = plan.listHostActions().stream()
+                .filter(action -> action.kind() != HostAction.Kind.OFF && action.kind() != HostAction.Kind.UNCHANGED)
+                .map(HostAction::hostName)
+                .filter(host -> state.findHost(host).isEmpty())
+                .map(BadInputException::quoteText)
+                .toList();
+        if (!missingHosts.isEmpty()) {
+            return Optional.of(
+                    "The plan has hosts that the cluster's inventory lacks: " + joinEntries(missingHosts) + ".");
+        }
+        return storedRows.values().stream().anyMatch(row -> row.host != null)
+                        && storedRows.keySet().stream()
+                                .allMatch(id -> state.listRows(id).isEmpty())
+                ? Optional.of("The inventory has none of the plan's VMs.")
+                : Optional.empty();
+    }
+
+    String describeChanges(ListMultimap<String, VmRow> storedRows) {
+        List<VmRow> plannedRows =
+                storedRows.values().stream().filter(row -> row.host != null).toList();
+        long goneCount = plannedRows.stream()
+                .filter(row -> state.listRows(row.id).isEmpty())
+                .count();
+        long unmovedCount = plannedRows.stream()
+                .filter(row -> state.isOnHost(row.id, String.valueOf(row.host)))
+                .count();
+        return "VMs since the run's input: "
+                + state.rows.stream()
+                        .filter(row -> !storedRows.containsKey(row.id))
+                        .count() + " new, " + goneCount
+                + " gone, " + (plannedRows.size() - goneCount - unmovedCount) + " on another host.";
+    }
+
+    /** Returns the moves that are undone, and the groups that the moves have left violated. */
+    List<Problem> listProblems() {
+        List<Problem> problems = new ArrayList<>();
+        Set<String> abandonedVms = history.listAbandonedVms();
+        for (String vmId : abandonedVms) {
+            if (!state.listRows(vmId).isEmpty()) {
+                String text = history.unknownMoves.containsKey(vmId)
+                        ? "The outcome is unknown of: "
+                                + history.unknownMoves.get(vmId).formatText() + ". "
+                        : "VM " + quoteText(vmId) + " cannot be moved. ";
+                problems.add(new Problem(text + history.getLastError(vmId), false));
+            }
+        }
+        for (PlannedMove move : queue.listUndoneMoves()) {
+            String detail = queue.getDetail(move);
+            problems.add(new Problem(
+                    ("Not done: " + move.action().formatText() + ". " + detail).strip(),
+                    !detail.equals(MoveDispatcher.WINDOW_OBSTACLE)));
+        }
+        listViolatedGroups().forEach(text -> problems.add(new Problem(text, true)));
+        return problems;
+    }
+
+    private Set<String> listViolatedGroups() {
+        Set<String> texts = new LinkedHashSet<>();
+        for (VmRow row : state.rows) {
+            if (!row.isPlaced() || row.host == null || !history.movedVms.contains(row.id)) {
+                continue;
+            }
+            if (row.affinityGroup != null
+                    && state.getAffinityGroup(row.affinityGroup).stream()
+                            .anyMatch(other -> !row.host.equals(other.host))) {
+                texts.add("The affinity_group " + quoteText(row.affinityGroup) + " is on several hosts.");
+            }
+            for (String group : row.spreadGroups) {
+                List<VmRow> members = state.getSpreadGroup(group).stream()
+                        .filter(VmRow::isPlaced)
+                        .toList();
+                if (members.stream()
+                                .map(other -> state.workload.getFailureDomain(String.valueOf(other.host)))
+                                .collect(toSet())
+                                .size()
+                        < members.size()) {
+                    texts.add("The spread_group " + quoteText(group) + " has several VMs in one failure_domain.");
+                }
+            }
+        }
+        return texts;
+    }
+}

@@ -1,0 +1,76 @@
+package io.roundpack.drivers.command;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.roundpack.drivers.Action.HostChange;
+import io.roundpack.drivers.Action.Migration;
+import io.roundpack.drivers.ActionFailedException;
+import io.roundpack.model.BadInputException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CommandDriverTest {
+    private static final Duration TIMEOUT = Duration.ofMinutes(5);
+    private static final HostChange DISABLE = new HostChange(HostChange.Kind.DISABLE, "a");
+
+    private Path directory;
+
+    @BeforeEach
+    void setDirectory(@TempDir Path temporaryDirectory) {
+        directory = temporaryDirectory;
+    }
+
+    private CommandDriver createDriver(String script) throws IOException {
+        Path program = Files.createTempFile(
+                directory,
+                "driver ",
+                "",
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        return new CommandDriver(Files.writeString(program, "#!/bin/sh\ncd \"$(dirname \"$0\")\"\n" + script + "\n"));
+    }
+
+    @Test
+    void namesArriveAsTheyAre() throws IOException, InterruptedException {
+        Migration move = new Migration("web; echo $(id) 'x' *", "--help", "a \"b\"");
+
+        createDriver("printf '%s\\n' \"$@\" >arguments").performAction(move, TIMEOUT);
+
+        assertThat(Files.readAllLines(directory.resolve("arguments"))).isEqualTo(move.listArguments());
+    }
+
+    @Test
+    void anExitStatusIsAFailureButATimeoutOrASignalLeavesTheOutcomeUnknown() {
+        assertThatThrownBy(() ->
+                        createDriver("printf 'no\\033 room\\n' >&2; exit 3").performAction(DISABLE, TIMEOUT))
+                .isInstanceOf(ActionFailedException.class)
+                .hasMessage("The program exited with status 3. Its output: no room");
+        assertThatThrownBy(() -> createDriver("sleep 600").performAction(DISABLE, Duration.ofMillis(50)))
+                .isExactlyInstanceOf(IOException.class)
+                .hasMessageContaining("timeout");
+        assertThatThrownBy(() -> createDriver("kill -9 $$").performAction(DISABLE, TIMEOUT))
+                .isExactlyInstanceOf(IOException.class);
+    }
+
+    @Test
+    void theInventoryMayListRunningMigrations() throws IOException, InterruptedException {
+        String script = "printf '%s\\n\"web,1\",a,b\\n' >\"$2/running-migrations.csv\"";
+
+        assertThat(createDriver(script.replace("%s", "vm,from_host,to_host")).writeInventory(directory, TIMEOUT))
+                .containsExactly(new Migration("web,1", "a", "b"));
+        assertThatThrownBy(() -> createDriver(script.replace("%s", "vm,to_host,from_host"))
+                        .writeInventory(directory, TIMEOUT))
+                .hasMessageContaining("expected the columns");
+    }
+
+    @Test
+    void aProgramThatCannotRunIsBadInput() {
+        assertThatThrownBy(() -> new CommandDriver(directory.resolve("absent"))).isInstanceOf(BadInputException.class);
+    }
+}
