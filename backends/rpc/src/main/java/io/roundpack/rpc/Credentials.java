@@ -61,6 +61,11 @@ public final class Credentials {
         return sharingKey;
     }
 
+    /** Returns the directory of stored credentials. */
+    public Optional<Path> findDirectory() {
+        return getTlsSource().map(TlsSource::getDirectory);
+    }
+
     /** Returns the identity that this process presents at present. */
     public Caller getHolder() {
         return tlsSource == null ? Caller.EPHEMERAL : tlsSource.getSnapshot().holder();

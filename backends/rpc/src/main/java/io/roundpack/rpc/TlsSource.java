@@ -1,5 +1,6 @@
 package io.roundpack.rpc;
 
+import java.nio.file.Path;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.EnumSet;
@@ -28,6 +29,10 @@ final class TlsSource {
         version = files.readVersion();
         snapshot = TlsSnapshot.readFiles(files);
         nextPollNanos = System.nanoTime() + POLL_INTERVAL.toNanos();
+    }
+
+    Path getDirectory() {
+        return files.directory();
     }
 
     /** Returns the same object until the files change. Files that cannot be read, as during a copy, change nothing. */

@@ -1,5 +1,9 @@
 package io.roundpack.service.client;
 
+import io.grpc.Channel;
+import io.grpc.ClientInterceptors;
+import io.grpc.Metadata;
+import io.grpc.stub.MetadataUtils;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -57,12 +61,13 @@ final class LeaderMonitor {
     private record Key(List<HostAndPort> masters, String credentialsKey) {}
 
     /** @param calls is cancelled when another master takes over */
-    record Leader(HostAndPort address, long term, ManagedChannel channel, Context.CancellableContext calls) {}
+    record Leader(HostAndPort address, long term, Channel channel, Context.CancellableContext calls) {}
 
     final UploadLimiter uploadLimiter = new UploadLimiter(this::isLeaderReachable);
 
     private final Key key;
     private final Credentials credentials;
+    private final KnownMasterLists knownLists;
     private final ScheduledExecutorService timer = DaemonThreads.createPool("leader-monitor", 1);
     private final Map<HostAndPort, ManagedChannel> channels = new HashMap<>();
     private final Set<HostAndPort> probedMasters = new HashSet<>();
@@ -88,6 +93,7 @@ final class LeaderMonitor {
     private LeaderMonitor(Key key, Credentials credentials) {
         this.key = key;
         this.credentials = credentials;
+        knownLists = new KnownMasterLists(credentials.findDirectory());
         List<HostAndPort> lastMasters = LAST_MASTERS.getIfPresent(key);
         hasChangedMasters = lastMasters != null;
         masters = lastMasters == null ? key.masters() : lastMasters;
@@ -188,7 +194,7 @@ final class LeaderMonitor {
                 RunServiceGrpc.newFutureStub(channel)
                         .withDeadlineAfter(timeoutMillis, MILLISECONDS)
                         .getMasterStatus(Empty.getDefaultInstance()),
-                status -> recordMasters(master, status),
+                status -> recordMasters(master, knownLists.checkStatus(status)),
                 timer);
     }
 
@@ -249,7 +255,7 @@ final class LeaderMonitor {
                     @Override
                     public void onSuccess(@Nullable MasterStatus status) {
                         if (requireNonNull(status).getRole().equals(ClusterSnapshot.LEADER_ROLE)) {
-                            recordLeader(master, status.getTerm());
+                            recordLeader(master, status.getTerm(), knownLists.createHeaders(status.getClusterId()));
                         } else {
                             onFailure(new IOException(
                                     (master + " has the role " + status.getRole() + ". " + status.getProblem())
@@ -265,7 +271,7 @@ final class LeaderMonitor {
                 timer);
     }
 
-    private synchronized void recordLeader(HostAndPort master, long term) {
+    private synchronized void recordLeader(HostAndPort master, long term, Metadata headers) {
         probedMasters.remove(master);
         failures.remove(master);
         if (leader != null && !leader.address().equals(master)) {
@@ -277,7 +283,7 @@ final class LeaderMonitor {
         leader = new Leader(
                 master,
                 term,
-                requireNonNull(channels.get(master)),
+                ClientInterceptors.intercept(requireNonNull(channels.get(master)), MetadataUtils.newAttachHeadersInterceptor(headers)),
                 leader == null ? Context.ROOT.withCancellation() : leader.calls());
         hasFoundLeader = true;
         nextProbeTime = Deadline.after(LEADER_PROBE_INTERVAL_MILLIS, MILLISECONDS);

@@ -132,6 +132,7 @@ public final class MasterNode implements Closeable {
                     options.runs().getMaxInboundBytes());
             Server server = Rpc.startServer(options.bindAddress(), credentials, services, ACCESS_RULES, builder -> {
                 inboundBudget.configureServer(builder);
+                builder.intercept(new OutdatedMasterInterceptor(replica::getMasterList));
                 builder.intercept(new AuditInterceptor(AUDITED_SERVICE_NAMES));
             });
             resources.register(replica::fetchPacksOfLog);

@@ -64,7 +64,7 @@ record StatusReporter(
                 .setDiskFreeBytes(replicaStatus.freeBytes())
                 .setDiskFull(replicaStatus.diskFull())
                 .addAllMasterAddresses(Lists.transform(masters.addresses(), HostAndPort::toString))
-                .setMasterListVersion(masters.version())
+                .setMasterListVersion(masters.version()).setClusterId(masters.clusterId()).setOnlyVoter(masters.isOnlyVoter())
                 .setActiveRunCount(supervisor.countActiveRuns())
                 .setQueuedRunCount(supervisor.countQueuedRuns())
                 .addAllWorkerGroups(workerGroups.get())

@@ -84,10 +84,30 @@ final class LogStorage {
         membersFile = new MembersFile(logDirectory.resolve("raft-meta.conf"), members);
         voteFile = new VoteFile(getVotePath(directory.getRoot()), groupDirectory.resolve("term"));
         checkpoint = new LogCheckpoint(groupDirectory);
+        if (!members.get().isAlone()) {
+            copyAppliedEntry();
+        }
         if (!members.get().mayBeAlone()) {
             directory.deleteAppliedEntry();
         }
         appliedEntry = directory.readAppliedEntry().orElse(RecoveryGuard.EMPTY_LOG);
+    }
+
+    /**
+     * A former single master may have led alone from an old disk. Only the record that those entries are committed lets its
+     * {@link TermHistory} contradict that of the later members, whose leader would otherwise replace them.
+     */
+    private void copyAppliedEntry() throws IOException {
+        TermIndex entry;
+        try {
+            entry = directory.readAppliedEntry().orElse(RecoveryGuard.EMPTY_LOG);
+        } catch (IOException e) {
+            LOGGER.warn("Ignoring the last entry that this master has applied alone: {}", e.toString());
+            return;
+        }
+        if (entry.getIndex() > readCommittedEntry().getIndex() && Files.exists(groupDirectory)) {
+            committedEntryFile.writeEntry(entry, syncer);
+        }
     }
 
     static Path getGroupDirectory(Path dataDirectory) {

@@ -140,9 +140,13 @@ public final class Replica implements Closeable {
 
     /** Returns the members, learners included. A master that knows none returns its {@code --cluster}. */
     public MasterList getMasterList() {
-        MemberList list = members.get().list();
+        MemberView view = members.get();
+        MemberList list = view.list();
         return new MasterList(
-                list.getVersion(), list.getMembers().isEmpty() ? options.masterAddresses() : list.listAddresses());
+                list.getVersion() > 0 ? list.record().getClusterId() : identity.getClusterId(),
+                list.getVersion(),
+                list.getMembers().isEmpty() ? options.masterAddresses() : list.listAddresses(),
+                view.isAlone());
     }
 
     /** Loads the log and joins the cluster in the background. {@link #close} does not notify {@code listener}. */

@@ -1,5 +1,11 @@
 package io.roundpack.store.replicated;
 
+import com.google.protobuf.ByteString;
+import io.roundpack.store.Commit;
+import io.roundpack.store.RunStore;
+import org.junit.jupiter.params.provider.ValueSource;
+import static io.roundpack.store.RunStoreContract.createBlob;
+import static io.roundpack.store.RunStoreContract.writeRound;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,9 +16,11 @@ import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** The first master of a cluster that has grown from one returns with the {@code --cluster} that it had during the growth. */
+/** The first master of a cluster that has grown from one returns with an old or empty disk. */
 class GrownClusterTest extends ReplicaFixture {
-    /** {@code JOIN} has the disk from before the growth, and {@code CREATE} an empty one. */
+    private static final String LATE_RUN_ID = "late";
+
+    /** It has the {@code --cluster} of the growth. {@code JOIN} has the disk from before it, and {@code CREATE} an empty one. */
     @ParameterizedTest
     @EnumSource(names = {"JOIN", "CREATE"})
     void isolatedFirstMasterDoesNotLeadFromAnOldDisk(StartMode mode) throws IOException {
@@ -44,6 +52,45 @@ class GrownClusterTest extends ReplicaFixture {
         cluster.waitForRecovery();
         assertHoldsAllPacks(0);
         assertNoCommitIsLost();
+    }
+
+    /**
+     * An image of the running machine also has the first {@code --cluster}, so the master cannot know of the others. They write
+     * nothing in its next term, so only the indexes of the commits tell the two histories apart.
+     */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void runThatARestoredMachineAcceptsAloneIsKept(boolean correctsClusterOption) throws IOException {
+        cluster = new ReplicaCluster(root, /* initialMasterCount= */ 1, /* masterCount= */ 3, /* snapshotInterval= */ 1000);
+        startMasters();
+        cluster.startMaster(1, StartMode.JOIN);
+        cluster.startMaster(2, StartMode.JOIN);
+        cluster.restartWithListedMasters(0, 0, 1, 2);
+        commitRounds(1);
+        copyDirectory(cluster.getDirectory(0), root.resolve("backup"));
+        cluster.addMasters(1, 2);
+        restoreDisk(0);
+        cluster.setListedMasters(0, 0);
+        cluster.isolateMaster(0);
+        cluster.startMaster(0, StartMode.JOIN);
+        ReplicaCluster.waitUntil(() -> cluster.getStatus(0).role() == Role.LEADER);
+        cluster.getCatalog(0).createRun(LATE_RUN_ID, ByteString.EMPTY, List.of(), TIME_LIMIT);
+        RunStore store = cluster.getCatalog(0).openStore(LATE_RUN_ID);
+        Commit commit = writeRound(store, store.acquireEpoch(), 0, createBlob("late"));
+        if (correctsClusterOption) {
+            cluster.restartWithListedMasters(0, 0, 1, 2);
+        }
+
+        cluster.healNetwork();
+
+        ReplicaCluster.waitUntil(() -> cluster.getStatus(0).role() == Role.FOLLOWER
+                || cluster.getStatus(0).problem().contains("Delete no data directory"));
+        assertThat(cluster.getStatus(0).role()).isEqualTo(Role.RECOVERING);
+        commitRounds(1);
+        assertNoCommitIsLost();
+        cluster.stopAll();
+        restoreCluster(cluster.getDirectory(0), 1, /* allowsGaps= */ false);
+        assertThat(cluster.getCatalog(cluster.waitForLeader()).openStore(LATE_RUN_ID).listCommits(0)).containsExactly(commit);
     }
 
     private void assertGrowthIsRefused() {
