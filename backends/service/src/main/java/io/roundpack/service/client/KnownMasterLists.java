@@ -63,10 +63,11 @@ public final class KnownMasterLists {
         }
         return status.toBuilder()
                 .setRole("failed")
-                .setProblem(("It leads alone from an old disk: its list of masters has version %d, and this client has seen"
-                                + " version %d. Name the present masters in its --cluster and in this one. If they are"
-                                + " lost, run `roundpack cluster restore` on its data directory")
-                        .formatted(version, knownVersion))
+                .setProblem(
+                        ("It leads alone from an old disk: its list of masters has version %d, and this client has seen"
+                                        + " version %d. Name the present masters in its --cluster and in this one. If they are"
+                                        + " lost, run `roundpack cluster restore` on its data directory")
+                                .formatted(version, knownVersion))
                 .build();
     }
 

@@ -1,9 +1,5 @@
 package io.roundpack.service.client;
 
-import io.grpc.Channel;
-import io.grpc.ClientInterceptors;
-import io.grpc.Metadata;
-import io.grpc.stub.MetadataUtils;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -16,10 +12,14 @@ import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
 import com.google.common.util.concurrent.SettableFuture;
 import com.google.protobuf.Empty;
+import io.grpc.Channel;
+import io.grpc.ClientInterceptors;
 import io.grpc.Context;
 import io.grpc.Deadline;
 import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
 import io.grpc.Status;
+import io.grpc.stub.MetadataUtils;
 import io.roundpack.rpc.Credentials;
 import io.roundpack.rpc.DaemonThreads;
 import io.roundpack.rpc.Rpc;
@@ -283,7 +283,8 @@ final class LeaderMonitor {
         leader = new Leader(
                 master,
                 term,
-                ClientInterceptors.intercept(requireNonNull(channels.get(master)), MetadataUtils.newAttachHeadersInterceptor(headers)),
+                ClientInterceptors.intercept(
+                        requireNonNull(channels.get(master)), MetadataUtils.newAttachHeadersInterceptor(headers)),
                 leader == null ? Context.ROOT.withCancellation() : leader.calls());
         hasFoundLeader = true;
         nextProbeTime = Deadline.after(LEADER_PROBE_INTERVAL_MILLIS, MILLISECONDS);

@@ -203,7 +203,7 @@ final class RunSupervisor implements LeadershipListener, Closeable {
         try (RunLock unused = lockRun(request.getRunId())) {
             RunInfo run = getRun(request.getRunId());
             if (run.isOpen()
-                    && (!request.hasExpectedReopenCount() || request.getExpectedReopenCount() == getReopenCount(run))
+                    && request.getExpectedReopenCount() == getReopenCount(run)
                     && stopDriver(run).isOpen()) {
                 context.host().closeRun(run.runId(), new CloseReason(StopReason.CANCELLED, ""));
             }

@@ -207,6 +207,11 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
     private void sendRaftReply(RaftMessage message, StreamObserver<RaftMessage> observer, RaftHandler handler) {
         sendReply(observer, () -> {
             identity.checkSender(message.getClusterId());
+            if (members.get().isAlone()) {
+                // It has an old disk, and may hold commits of its own. A probe brings the later list.
+                throw new IOException(
+                        "This master has no other member, and has not compared its log with the sender's");
+            }
             clock.observeRequest(message);
             RaftNode node = getNode();
             byte[] reply = handler.handleRequest(node, message.getRequest().toByteArray());

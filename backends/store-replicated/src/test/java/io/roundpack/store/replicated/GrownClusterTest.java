@@ -1,20 +1,20 @@
 package io.roundpack.store.replicated;
 
-import com.google.protobuf.ByteString;
-import io.roundpack.store.Commit;
-import io.roundpack.store.RunStore;
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.roundpack.store.RunStoreContract.createBlob;
 import static io.roundpack.store.RunStoreContract.writeRound;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
+import io.roundpack.store.Commit;
+import io.roundpack.store.RunStore;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import io.roundpack.store.replicated.ReplicaStatus.Role;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The first master of a cluster that has grown from one returns with an old or empty disk. */
 class GrownClusterTest extends ReplicaFixture {
@@ -61,7 +61,8 @@ class GrownClusterTest extends ReplicaFixture {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void runThatARestoredMachineAcceptsAloneIsKept(boolean correctsClusterOption) throws IOException {
-        cluster = new ReplicaCluster(root, /* initialMasterCount= */ 1, /* masterCount= */ 3, /* snapshotInterval= */ 1000);
+        cluster = new ReplicaCluster(
+                root, /* initialMasterCount= */ 1, /* masterCount= */ 3, /* snapshotInterval= */ 1000);
         startMasters();
         cluster.startMaster(1, StartMode.JOIN);
         cluster.startMaster(2, StartMode.JOIN);
@@ -90,7 +91,10 @@ class GrownClusterTest extends ReplicaFixture {
         assertNoCommitIsLost();
         cluster.stopAll();
         restoreCluster(cluster.getDirectory(0), 1, /* allowsGaps= */ false);
-        assertThat(cluster.getCatalog(cluster.waitForLeader()).openStore(LATE_RUN_ID).listCommits(0)).containsExactly(commit);
+        assertThat(cluster.getCatalog(cluster.waitForLeader())
+                        .openStore(LATE_RUN_ID)
+                        .listCommits(0))
+                .containsExactly(commit);
     }
 
     private void assertGrowthIsRefused() {
