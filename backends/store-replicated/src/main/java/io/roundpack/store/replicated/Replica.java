@@ -239,7 +239,11 @@ public final class Replica implements Closeable {
         // Read before the log, which shows the exclusion once it is prepared.
         boolean preparingExclusion = memberChanger.isPreparingExclusion();
         MemberView view = members.get();
-        RaftNode node = supervisor.findNode().orElse(null);
+        // The supervisor is about to replace the node of an earlier generation.
+        RaftNode node = supervisor
+                .findNode()
+                .filter(current -> current.getGeneration() == view.generation())
+                .orElse(null);
         LogState log = LogState.getDefaultInstance();
         try {
             log = node == null ? log : node.describeLog();

@@ -10,6 +10,7 @@ import io.roundpack.store.Commit;
 import io.roundpack.store.RunStore;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import io.roundpack.store.replicated.ReplicaStatus.Role;
+import io.roundpack.store.replicated.proto.ReplicationGrpc;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,15 +62,17 @@ class GrownClusterTest extends ReplicaFixture {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void runThatARestoredMachineAcceptsAloneIsKept(boolean correctsClusterOption) throws IOException {
+        // None of four masters is excluded, so the leader keeps sending entries to the first one.
         cluster = new ReplicaCluster(
-                root, /* initialMasterCount= */ 1, /* masterCount= */ 3, /* snapshotInterval= */ 1000);
+                root, /* initialMasterCount= */ 1, /* masterCount= */ 4, /* snapshotInterval= */ 1000);
         startMasters();
-        cluster.startMaster(1, StartMode.JOIN);
-        cluster.startMaster(2, StartMode.JOIN);
-        cluster.restartWithListedMasters(0, 0, 1, 2);
+        for (int index = 1; index < 4; index++) {
+            cluster.startMaster(index, StartMode.JOIN);
+        }
+        cluster.restartWithListedMasters(0, 0, 1, 2, 3);
         commitRounds(1);
         copyDirectory(cluster.getDirectory(0), root.resolve("backup"));
-        cluster.addMasters(1, 2);
+        cluster.addMasters(1, 2, 3);
         restoreDisk(0);
         cluster.setListedMasters(0, 0);
         cluster.isolateMaster(0);
@@ -79,7 +82,9 @@ class GrownClusterTest extends ReplicaFixture {
         RunStore store = cluster.getCatalog(0).openStore(LATE_RUN_ID);
         Commit commit = writeRound(store, store.acquireEpoch(), 0, createBlob("late"));
         if (correctsClusterOption) {
-            cluster.restartWithListedMasters(0, 0, 1, 2);
+            cluster.restartWithListedMasters(0, 0, 1, 2, 3);
+        } else {
+            deliverEntriesBeforeAnyProbe();
         }
 
         cluster.healNetwork();
@@ -95,6 +100,15 @@ class GrownClusterTest extends ReplicaFixture {
                         .openStore(LATE_RUN_ID)
                         .listCommits(0))
                 .containsExactly(commit);
+    }
+
+    private void deliverEntriesBeforeAnyProbe() {
+        cluster.failCalls(0, ReplicationGrpc.getProbeMethod());
+        for (int index = 1; index < 4; index++) {
+            cluster.connectMasters(0, index);
+        }
+        int callCount = cluster.countCalls(ReplicationGrpc.getAppendEntriesMethod());
+        ReplicaCluster.waitUntil(() -> cluster.countCalls(ReplicationGrpc.getAppendEntriesMethod()) > callCount + 40);
     }
 
     private void assertGrowthIsRefused() {

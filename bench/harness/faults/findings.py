@@ -1,0 +1,62 @@
+"""The state that all checks share: an index of the history, and the findings."""
+
+import collections
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from .history import Event, read_history, select_events
+
+Output = dict[str, Any]
+"""The files of one output directory at the end of a request."""
+
+Problem = tuple[str, str | None]
+"""The name of an input file, and one of its clusters or None for all of it."""
+
+
+class Findings:
+    def __init__(self) -> None:
+        self.count_by_rule: collections.Counter[str] = collections.Counter()
+        self.violations_by_rule: dict[str, list[str]] = collections.defaultdict(list)
+
+    def check_rule(self, rule: str, holds: bool, event: Event, detail: object = "") -> None:
+        self.count_by_rule[rule] += 1
+        if not holds:
+            request = f"{event['operation']} {event.get('interface', '')}".strip()
+            self.violations_by_rule[rule].append(f"line {event['line']} ({request}): {detail}")
+
+
+@dataclass(frozen=True)
+class Submission:
+    event: Event
+    problem: Problem
+    is_stored: bool
+
+
+class HistoryIndex:
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.events = read_history(directory)
+        self.requests = [event for event in self.events if "interface" in event]
+        self.faults = select_events(self.events, "fault")
+        self.submission_by_run: dict[str, Submission] = {}
+        self._requests_by_key: dict[tuple[str, str], list[Event]] = collections.defaultdict(list)
+        for event in self.requests:
+            for run_id in event.get("run_ids", []):
+                self._requests_by_key[run_id, event["operation"]].append(event)
+            for output in event["outputs"] if "input" in event else []:
+                if "run_id" in output:
+                    problem = (Path(event["input"]).name, output["cluster"])
+                    self.submission_by_run[output["run_id"]] = Submission(event, problem, output["submitted"])
+
+    def list_requests(self, run_id: str, *operations: str) -> list[Event]:
+        return [event for operation in operations for event in self._requests_by_key[run_id, operation]]
+
+
+def has_new_result(event: Event, output: Output) -> bool:
+    return output.get("result_time", 0) >= event["start"] - 0.01
+
+
+def list_new_results(event: Event) -> list[Output]:
+    """Returns the outputs of single runs whose result the request has written."""
+    return [output for output in event.get("outputs", []) if "run_id" in output and has_new_result(event, output)]

@@ -1,0 +1,5 @@
+/** The Java side of bench/faults. */
+@NullMarked
+package io.roundpack.bench.faults;
+
+import org.jspecify.annotations.NullMarked;
