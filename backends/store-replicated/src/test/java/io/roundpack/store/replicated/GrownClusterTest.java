@@ -73,6 +73,13 @@ class GrownClusterTest extends ReplicaFixture {
         commitRounds(1);
         copyDirectory(cluster.getDirectory(0), root.resolve("backup"));
         cluster.addMasters(1, 2, 3);
+        // Ratis follows only a leader whose term is above the one in which the first master is about to lead.
+        for (int count = 0; count < 2; count++) {
+            int leader = cluster.waitForRecovery();
+            cluster.stopMasterGracefully(leader);
+            cluster.startMaster(leader, StartMode.JOIN);
+        }
+        cluster.waitForRecovery();
         restoreDisk(0);
         cluster.setListedMasters(0, 0);
         cluster.isolateMaster(0);
