@@ -67,15 +67,22 @@ class Cluster:
         self._children.append(process)
         return process
 
+    def write_cluster_file(self, node: str) -> Path:
+        file = self.directory / f"{node}.cluster"
+        file.write_text(self.format_masters())
+        return file
+
     def start_node(self, node: str, *options: str) -> None:
         launcher, address = self.build / "bin" / "roundpack", self.get_address(node)
         if node in MASTER_NODES:
             arguments = [launcher, "master", "--address", address, "--data", self.directory / node]
+            arguments += ["--cluster-file", self.write_cluster_file(node)]
         else:
             # Workers share the machine with the masters and the clients, and must not starve them.
             arguments = ["nice", "-n", 15, launcher, "worker", "--slots", 1, "--listen", address]
+            arguments += ["--cluster", self.format_masters()]
         with open(self.directory / f"{node}.log", "a") as log:
-            arguments += [*self.list_options(node), *options]
+            arguments += ["--credentials", self.get_credentials(node), *options]
             self.process_by_node[node] = self.start_process(node, arguments, "1g", stdout=log, stderr=log)
 
     def stop_node(self, node: str) -> None:

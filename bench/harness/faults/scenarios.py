@@ -72,8 +72,7 @@ class MemberChanges:
                 shutil.rmtree(cluster.directory / name, ignore_errors=True)
             cluster.start_node(node)
         if len(old_masters) == 1:
-            self._restart_master(old_masters[0], "restart_only_master")
-            time.sleep(10)
+            cluster.write_cluster_file(old_masters[0])
         self._run_change("add-master", new_masters, len(old_masters))
 
     def _remove_masters(self) -> None:

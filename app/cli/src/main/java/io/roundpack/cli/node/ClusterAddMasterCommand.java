@@ -25,7 +25,7 @@ import picocli.CommandLine.Parameters;
         name = "add-master",
         description = "Add masters to a running cluster. Each copies all runs before it votes.",
         footer = {
-            "Start each new master. Restart a single m1 with the same --cluster:",
+            "Start each new master. Give a single m1 the same list, in its --cluster-file or by a restart:",
             "  roundpack master --address m2:7400 --cluster m1:7400,m2:7400,m3:7400 \\",
             "      --data /var/lib/roundpack",
             "  roundpack cluster add-master m2:7400 m3:7400 --cluster m1:7400",

@@ -18,6 +18,7 @@ import io.roundpack.store.replicated.ReplicaOptions;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -56,6 +57,13 @@ public final class MasterCommand implements Callable<Integer> {
                     "All masters, in the same order on each. A master that it does not name waits for `cluster add-master`."
                             + " Default: only this one.")
     private @Nullable List<HostAndPort> masters;
+
+    @Option(
+            names = "--cluster-file",
+            paramLabel = "FILE",
+            description =
+                    "Reads --cluster from a file outside --data. A single master can then grow without a restart.")
+    private @Nullable Path clusterFile;
 
     @Option(
             names = "--listen",
@@ -114,6 +122,9 @@ public final class MasterCommand implements Callable<Integer> {
             throw new BadInputException(
                     "--retention must be at least 1m, so that clients can fetch their results. Omit it to keep all runs.");
         }
+        if (clusterFile != null) {
+            masters = readClusterFile(clusterFile);
+        }
         MasterNode.Options options = new MasterNode.Options(
                 Objects.requireNonNullElseGet(bindAddress, () -> selectBindAddress(address)),
                 createReplicaOptions(),
@@ -126,6 +137,29 @@ public final class MasterCommand implements Callable<Integer> {
             lifecycle.awaitStopRequest();
         }
         return ExitCode.OK;
+    }
+
+    private List<HostAndPort> readClusterFile(Path file) throws IOException {
+        if (masters != null) {
+            throw new BadInputException("Give either --cluster or --cluster-file.");
+        }
+        List<HostAndPort> addresses;
+        try {
+            addresses = ReplicaOptions.readClusterFile(file);
+        } catch (IOException | IllegalArgumentException e) {
+            throw new BadInputException("Cannot read --cluster-file " + file + ": " + e, e);
+        }
+        if (Files.exists(getDataDirectory())
+                && file.toRealPath().startsWith(getDataDirectory().toRealPath())) {
+            throw new BadInputException(
+                    "--cluster-file (" + file + ") must be outside --data, so that an old disk does not revert it.");
+        }
+        return addresses;
+    }
+
+    private Path getDataDirectory() {
+        return Objects.requireNonNullElse(
+                dataDirectory, StateHome.getDirectory().resolve("master"));
     }
 
     /** Debian maps a machine's own name to 127.0.1.1, while other machines resolve it to an external address. */
@@ -157,11 +191,15 @@ public final class MasterCommand implements Callable<Integer> {
         } else if (createCluster || (masters == null && dataDirectory == null)) {
             mode = StartMode.CREATE;
         }
-        Path directory = Objects.requireNonNullElse(
-                dataDirectory, StateHome.getDirectory().resolve("master"));
         ReplicaOptions options;
         try {
-            options = new ReplicaOptions(directory, addresses, address, mode, ReplicaOptions.DEFAULT_RESERVED_BYTES);
+            options = new ReplicaOptions(
+                    getDataDirectory(),
+                    addresses,
+                    address,
+                    mode,
+                    ReplicaOptions.DEFAULT_RESERVED_BYTES,
+                    Optional.ofNullable(clusterFile));
         } catch (IllegalArgumentException e) {
             throw new BadInputException("--cluster: " + e.getMessage(), e);
         }

@@ -2,7 +2,9 @@ package io.roundpack.store.replicated;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Joiner;
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.net.HostAndPort;
@@ -11,6 +13,7 @@ import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
+import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.replicated.proto.MasterAddresses;
 import io.roundpack.store.replicated.proto.MemberAdminGrpc;
 import io.roundpack.store.replicated.proto.MemberListRecord.Member;
@@ -20,6 +23,7 @@ import io.roundpack.store.replicated.proto.ProbeRequest;
 import io.roundpack.store.replicated.proto.ReplicationGrpc;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -106,7 +110,7 @@ final class MemberAdminService extends MemberAdminGrpc.MemberAdminImplBase {
                 () -> addresses.stream()
                         .allMatch(address -> findRole(address).orElse(Role.ROLE_VOTER) == Role.ROLE_VOTER));
         if (addresses.stream().anyMatch(address -> findRole(address).isEmpty())) {
-            throw createFailure();
+            throw createFailure(list, "addition");
         }
         var unused = leader.waitUntil(
                 () -> findProblems(leader).keySet().stream().noneMatch(peer -> addresses.contains(peer.getAddress())),
@@ -173,7 +177,7 @@ final class MemberAdminService extends MemberAdminGrpc.MemberAdminImplBase {
             awaitCondition(leader, () -> getList().findChangingMember().isEmpty());
         }
         if (getList().findMember(index).isPresent()) {
-            throw createFailure();
+            throw createFailure(list, "removal");
         }
     }
 
@@ -182,7 +186,9 @@ final class MemberAdminService extends MemberAdminGrpc.MemberAdminImplBase {
      * Members#findStartProblem}).
      */
     private void checkClusterOption(List<HostAndPort> newAddresses) throws ChangeRefusedException {
-        if (!options.masterAddresses().containsAll(newAddresses)) {
+        if (options.clusterFile().isPresent()) {
+            checkClusterFile(options.clusterFile().get(), newAddresses);
+        } else if (!options.masterAddresses().containsAll(newAddresses)) {
             throw new ChangeRefusedException(
                     ("The --cluster of the only master must name the new ones, or it could later lead alone from an old or"
                                     + " empty disk and lose runs. Start the new masters, put `--cluster %1$s,%2$s` into the"
@@ -190,6 +196,29 @@ final class MemberAdminService extends MemberAdminGrpc.MemberAdminImplBase {
                                     + " `cluster start`, use --count instead of addresses.")
                             .formatted(options.address(), Joiner.on(',').join(newAddresses)));
         }
+    }
+
+    /** The file has the {@code --cluster} of the next start, so no power loss may undo its change. */
+    private void checkClusterFile(Path file, List<HostAndPort> newAddresses) throws ChangeRefusedException {
+        List<HostAndPort> requiredAddresses = ImmutableList.<HostAndPort>builder()
+                .add(options.address())
+                .addAll(newAddresses)
+                .build();
+        try {
+            Path realFile = file.toRealPath();
+            AtomicFiles.syncPath(realFile);
+            AtomicFiles.syncPath(realFile.resolveSibling(""));
+            if (ReplicaOptions.readClusterFile(realFile).containsAll(requiredAddresses)) {
+                return;
+            }
+        } catch (IOException | IllegalArgumentException e) {
+            throw new ChangeRefusedException(
+                    "The master %s cannot read its --cluster-file %s: %s".formatted(options.address(), file, e));
+        }
+        throw new ChangeRefusedException(
+                ("The --cluster-file of the only master must name the new ones, or it could later lead alone from an old or"
+                                + " empty disk. Write %s to %s on its machine, and repeat this command. It needs no restart.")
+                        .formatted(Joiner.on(',').join(requiredAddresses), file));
     }
 
     private void checkOtherVoters(Leadership leader, Set<Integer> ignoredIndexes, String remedy) throws IOException {
@@ -278,11 +307,17 @@ final class MemberAdminService extends MemberAdminGrpc.MemberAdminImplBase {
         }
     }
 
-    private IOException createFailure() {
+    /** @param previousList the list before the change */
+    private IOException createFailure(MemberList previousList, String changeName) {
+        String cause =
+                changer.findFailure(previousList.getVersion()).orElse("Another command has changed the same master");
         return new IOException(
-                changer.getLastFailure().isEmpty()
-                        ? "Another request has reverted the change"
-                        : changer.getLastFailure());
+                ("%s. The %s has been reverted, and no run is lost by it. The masters are %s. Repeat the command once they all"
+                                + " answer and `cluster status` reports no problem.")
+                        .formatted(
+                                CharMatcher.is('.').trimTrailingFrom(cause),
+                                changeName,
+                                Joiner.on(',').join(getList().listAddresses())));
     }
 
     private Map<Peer, String> findProblems(Leadership leader) {

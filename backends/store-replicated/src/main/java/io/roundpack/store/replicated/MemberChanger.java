@@ -7,6 +7,7 @@ import io.roundpack.store.replicated.proto.MemberListRecord.Member;
 import io.roundpack.store.replicated.proto.MemberListRecord.Member.Role;
 import io.roundpack.store.replicated.proto.ProbeReply;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -50,7 +51,10 @@ final class MemberChanger {
     private final Map<Peer, Future<PackCopier>> copyByLearner = new HashMap<>();
     private long term;
     private long lastProgressNanos;
-    private volatile String lastFailure = "";
+    private volatile Reversal lastReversal = new Reversal(/* listVersion= */ -1, "");
+
+    /** @param listVersion that of the list whose change has failed */
+    private record Reversal(long listVersion, String cause) {}
 
     /** @param clockRecorder commits the skews of the voters' clocks */
     MemberChanger(
@@ -76,9 +80,11 @@ final class MemberChanger {
         return exclusion.isPreparingExclusion();
     }
 
-    /** Returns why this master last reverted a change. */
-    String getLastFailure() {
-        return lastFailure;
+    /** Returns why this master has reverted a change of the list with {@code minListVersion}, or of a later one. */
+    Optional<String> findFailure(long minListVersion) {
+        return Optional.of(lastReversal)
+                .filter(reversal -> reversal.listVersion() >= minListVersion)
+                .map(Reversal::cause);
     }
 
     void updateMembers(Leadership leader) throws IOException {
@@ -139,7 +145,7 @@ final class MemberChanger {
             try {
                 Waiting.awaitResult(copy);
             } catch (IOException e) {
-                revertChange(leader, view, "Cannot add the " + learner + ": " + e.getMessage());
+                revertChange(leader, view, "Cannot copy the runs to the new " + learner + ": " + e.getMessage());
                 return;
             }
         }
@@ -148,7 +154,8 @@ final class MemberChanger {
         if (problems.isEmpty()) {
             commitList(leader, view.list().withRole(view.learners().get(0).getMasterIndex(), Role.ROLE_JOINING));
         } else if (System.nanoTime() - lastProgressNanos > STEP_TIMEOUT.toNanos()) {
-            revertChange(leader, view, String.join(" ", problems));
+            revertChange(
+                    leader, view, "Cannot add a master while another one has a problem. " + String.join(" ", problems));
         }
     }
 
@@ -211,10 +218,10 @@ final class MemberChanger {
         MemberList list = view.list();
         Set<Integer> voters = leader.node().getVoters().current();
         if (member.getIndex() == view.ownIndex()) {
-            throw new IOException("it has become the leader");
+            throw new IOException("it was elected as the leader during its removal");
         }
         if (Sets.symmetricDifference(voters, list.getNewVoters()).size() > 1) {
-            throw new IOException("another master is excluded from the quorum");
+            throw new IOException("another master has failed, and is excluded from the quorum");
         }
         Optional<Peer> joiningPeer =
                 view.findPeer(member.getIndex()).filter(peer -> member.getRole() == Role.ROLE_JOINING);
@@ -246,14 +253,22 @@ final class MemberChanger {
         Set<Integer> newVoters = view.list().getNewVoters();
         Set<Integer> holders = Sets.newHashSet(view.ownIndex());
         Map<Peer, String> problemByPeer = VoterHealth.findProblems(leader.node(), view);
+        problemByPeer.keySet().removeIf(peer -> !newVoters.contains(peer.getMasterIndex()));
         for (Peer peer : view.peers()) {
             if (newVoters.contains(peer.getMasterIndex()) && !problemByPeer.containsKey(peer)) {
-                new PackCopier(store, peer::copyPacks).copyPacks(leader, pack -> true);
-                holders.add(peer.getMasterIndex());
+                try {
+                    new PackCopier(store, peer::copyPacks).copyPacks(leader, pack -> true);
+                    holders.add(peer.getMasterIndex());
+                } catch (NotLeaderException | InterruptedIOException e) {
+                    throw e;
+                } catch (IOException e) {
+                    problemByPeer.put(peer, "The " + peer + " has not copied them (" + e.getMessage() + ").");
+                }
             }
         }
         if (!Quorum.includesMajority(holders, newVoters)) {
-            throw new IOException(String.join(" ", problemByPeer.values()));
+            throw new IOException(
+                    "no majority of the remaining masters holds all runs. " + String.join(" ", problemByPeer.values()));
         }
     }
 
@@ -273,7 +288,7 @@ final class MemberChanger {
     private void revertChange(Leadership leader, MemberView view, String failure) throws IOException {
         leader.checkCurrent();
         LOGGER.warn("{}", failure);
-        lastFailure = failure;
+        lastReversal = new Reversal(view.list().getVersion(), failure);
         MemberList list = view.list();
         commitList(
                 leader,

@@ -2,10 +2,13 @@ package io.roundpack.store.replicated;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Splitter;
 import com.google.common.net.HostAndPort;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -15,13 +18,15 @@ import java.util.Set;
  *     the list in the data directory takes precedence ({@link InitialMembers})
  * @param address this master's address. If {@code masterAddresses} lacks it, a new master waits to be added
  * @param reservedBytes the free space that packs never take, so that the log can still record the deletion of a run
+ * @param clusterFile the source of {@code masterAddresses}, if they are from a file that the next start reads too
  */
 public record ReplicaOptions(
         Path dataDirectory,
         List<HostAndPort> masterAddresses,
         HostAndPort address,
         StartMode startMode,
-        long reservedBytes) {
+        long reservedBytes,
+        Optional<Path> clusterFile) {
     public static final long DEFAULT_RESERVED_BYTES = 128L << 20;
 
     /** What a starting master may assume about the cluster. */
@@ -52,6 +57,15 @@ public record ReplicaOptions(
     public ReplicaOptions(
             Path dataDirectory,
             List<HostAndPort> masterAddresses,
+            HostAndPort address,
+            StartMode startMode,
+            long reservedBytes) {
+        this(dataDirectory, masterAddresses, address, startMode, reservedBytes, Optional.empty());
+    }
+
+    public ReplicaOptions(
+            Path dataDirectory,
+            List<HostAndPort> masterAddresses,
             int masterIndex,
             StartMode startMode,
             long reservedBytes) {
@@ -60,6 +74,21 @@ public record ReplicaOptions(
 
     public ReplicaOptions(Path dataDirectory, List<HostAndPort> masterAddresses, int masterIndex, StartMode startMode) {
         this(dataDirectory, masterAddresses, masterIndex, startMode, DEFAULT_RESERVED_BYTES);
+    }
+
+    /**
+     * Reads addresses that are separated by commas or white space.
+     *
+     * @throws IllegalArgumentException if one of them is no HOST:PORT
+     */
+    public static List<HostAndPort> readClusterFile(Path file) throws IOException {
+        List<HostAndPort> addresses = Splitter.onPattern("[,\\s]")
+                .omitEmptyStrings()
+                .splitToStream(Files.readString(file))
+                .map(HostAndPort::fromString)
+                .toList();
+        addresses.forEach(address -> checkArgument(address.hasPort(), "%s is no HOST:PORT", address));
+        return addresses;
     }
 
     /** Returns whether {@code masterAddresses} can be the first list of a cluster that has this master. */

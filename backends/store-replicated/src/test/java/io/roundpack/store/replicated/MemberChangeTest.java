@@ -247,6 +247,24 @@ class MemberChangeTest extends ReplicaFixture {
     }
 
     @Test
+    void removalNeedsThePacksOnAMajorityOfTheRemainingMasters() throws IOException {
+        int leader = startMembers(5, 5);
+        int leaving = (leader + 1) % 5;
+        cluster.failCalls((leader + 2) % 5, ReplicationGrpc.getCopyPacksMethod());
+        cluster.failCalls((leader + 3) % 5, ReplicationGrpc.getCopyPacksMethod());
+
+        assertThatThrownBy(() -> cluster.removeMasters(leaving))
+                .hasMessageContainingAll(
+                        "no majority of the remaining masters holds all runs", "removal has been reverted");
+        assertMembers(leader, 0, 1, 2, 3, 4);
+
+        cluster.restoreCalls((leader + 2) % 5, ReplicationGrpc.getCopyPacksMethod());
+        cluster.removeMasters(leaving);
+        assertThat(cluster.getMasterList(cluster.waitForLeader()).addresses()).hasSize(4);
+        assertNoCommitIsLost();
+    }
+
+    @Test
     void nextLeaderCompletesAnAddition() throws IOException, ExecutionException, InterruptedException {
         int leader = startMembers(3, 4);
         cluster.startMaster(3, StartMode.JOIN);

@@ -174,6 +174,33 @@ class LocalClusterCommandTest extends CommandTestBase {
     }
 
     @Test
+    void singleMasterGrowsWithoutARestartOnceItsClusterFileNamesTheNewMaster() throws IOException {
+        HostAndPort first = TestCluster.reserveAddress();
+        HostAndPort second = TestCluster.reserveAddress();
+        harness.runCommand("credentials", harness.resolvePath("home/credentials"));
+        Path data = Files.createDirectory(harness.resolvePath("first"));
+        Path innerFile = Files.writeString(data.resolve("masters"), first.toString());
+        assertThat(harness.startCommand("master", "--address", first, "--cluster-file", innerFile, "--data", data)
+                        .expectExit(2)
+                        .readStderr())
+                .contains("must be outside --data");
+        Path file = Files.move(innerFile, harness.resolvePath("masters"));
+        harness.startCommand("master", "--address", first, "--cluster-file", file, "--data", data, "--create-cluster");
+        harness.startCommand(
+                "master", "--address", second, "--cluster", first, "--data", harness.resolvePath("second"));
+        assertThat(harness.startCommand("cluster", "add-master", second, "--cluster", first)
+                        .expectExit(2)
+                        .readStderr())
+                .contains("Write " + first + "," + second + " to " + file);
+
+        Files.write(file, List.of(first.toString(), second.toString()));
+
+        assertThat(harness.runCommand("cluster", "add-master", second, "--cluster", first)
+                        .readStdout())
+                .contains("2 masters");
+    }
+
+    @Test
     void anEvenNumberOfMastersIsBadInput() throws IOException {
         assertThat(harness.startCommand("cluster", "start", "--masters=4")
                         .expectExit(2)
