@@ -43,7 +43,7 @@ public final class ApiClient {
         this.request = request;
     }
 
-    /** @param arguments the values of {@code --cluster}, {@code --credentials} and {@code --host} */
+    /** Takes the values of {@code --cluster}, {@code --credentials} and {@code --host} */
     public static void main(String[] arguments) throws IOException {
         Backend.Cluster cluster = new Backend.Cluster(
                 Lists.transform(Splitter.on(',').splitToList(arguments[0]), HostAndPort::fromString),
