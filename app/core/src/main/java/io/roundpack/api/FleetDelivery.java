@@ -104,7 +104,7 @@ final class FleetDelivery {
                     directory.invalidateTotals();
                 }
                 if (!hadTotals || delivery.refutesBound() || !ResultFiles.hasHadResult(runPaths.get(cluster))) {
-                    try (CpuPermit unused = CpuPermit.acquire(getRunDirectory(cluster))) {
+                    try (CpuPermit unused = CpuPermit.acquire(getRunDirectory(cluster), delivery.reported())) {
                         getResultFiles(cluster).publishResult(delivery);
                     }
                 }

@@ -151,8 +151,9 @@ final class FleetDirectory implements Closeable {
         lock.runWrite(() -> {
             try (FileTransaction transaction = new FileTransaction(path)) {
                 stageTotals(transaction, fleet, ClusterTasks.runForEachCluster(this, cluster -> {
-                    try (CpuPermit unused =
-                            CpuPermit.acquire(clusters.get(cluster).getDirectory())) {
+                    try (CpuPermit unused = CpuPermit.acquire(
+                            clusters.get(cluster).getDirectory(),
+                            results.get(cluster).result())) {
                         return clusters.get(cluster).stageResult(transaction, results.get(cluster));
                     }
                 }));

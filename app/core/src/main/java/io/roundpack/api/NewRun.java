@@ -50,7 +50,9 @@ record NewRun(String runId, Workload workload, SolveOptions options, long deadli
     }
 
     CpuPermit acquirePermit() {
-        return CpuPermit.acquire(Duration.ofMillis(deadlineUnixMillis - System.currentTimeMillis()));
+        return CpuPermit.acquire(
+                Duration.ofMillis(deadlineUnixMillis - System.currentTimeMillis()),
+                workload.getVms().size());
     }
 
     private RunFile createRunFile(Backend backend, int knownWorkerCount, Duration launchCost) {

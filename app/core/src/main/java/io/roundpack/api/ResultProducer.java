@@ -130,7 +130,9 @@ final class ResultProducer {
     }
 
     private CpuPermit acquirePermit() {
-        return CpuPermit.acquire(RunDeadlines.getRemainingTime(deadlines.cutoff()));
+        return CpuPermit.acquire(
+                RunDeadlines.getRemainingTime(deadlines.cutoff()),
+                workload.getVms().size());
     }
 
     private ProofBudget selectBudget(RunSpec spec, RoundReport round, Stop stop) throws IOException {

@@ -160,7 +160,7 @@ public final class Run implements Closeable {
     public RunResult solve(ProgressListener listener) throws IOException, InterruptedException {
         Delivery delivery = produceResult(listener, estimateOutputDelay());
         RunResult result;
-        try (CpuPermit unused = CpuPermit.acquire(directory)) {
+        try (CpuPermit unused = CpuPermit.acquire(directory, delivery.reported())) {
             result = new ResultFiles(directory).publishResult(delivery);
         }
         awaitListener();

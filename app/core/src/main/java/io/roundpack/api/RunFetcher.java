@@ -38,7 +38,9 @@ final class RunFetcher {
             List<OutputDirectory> opened = new ArrayList<>();
             Delivery delivery = fetchRun(
                     cluster, runId, outputDirectory, newMaxGap, directory -> opened.add(closer.register(directory)));
-            try (CpuPermit unused = CpuPermit.acquire(RunDeadlines.LATE_SPARE_TIME)) {
+            try (CpuPermit unused = CpuPermit.acquire(
+                    RunDeadlines.LATE_SPARE_TIME,
+                    delivery.reported().plan().getWorkload().getVms().size())) {
                 return new ResultFiles(opened.get(0)).publishResult(delivery);
             }
         }

@@ -18,7 +18,7 @@ import java.util.stream.LongStream;
  */
 record WriteTime(long startNanos, List<Long> stepEndNanos) {
     /** The fsyncs that create a run's directory. */
-    static final int SETUP_SYNC_COUNT = 12;
+    static final int SETUP_SYNC_COUNT = 9;
     /** The fsyncs between a run's cutoff and its result.json, with those of a commit that is in progress. */
     static final int RESULT_SYNC_COUNT = 22;
 

@@ -67,10 +67,11 @@ public final class OutputDirectory implements Closeable {
                     ObjectiveUnit.parseCostUnit(runFile.getDefinition().getCostUnit()));
             stepListener.run();
             writeRunFile(runFile);
+            // In a new run, the next write syncs the entries of this directory and of rounds.jsonl.
+            AtomicFiles.createUnsyncedDirectory(getLogDirectory(path));
             AtomicFiles.updateFile(
                     path.resolve(InstanceJson.FILE_NAME),
                     runFile.getDefinition().getAttachment().toByteArray());
-            AtomicFiles.createDirectories(getLogDirectory(path));
         } catch (IOException | RuntimeException e) {
             lock.close();
             throw e;

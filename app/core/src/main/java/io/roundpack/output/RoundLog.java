@@ -16,6 +16,7 @@ import io.roundpack.store.RunReader;
 import io.roundpack.verifier.ledger.AuditedRun;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -68,7 +69,13 @@ public final class RoundLog {
                     + audit.getRejection().orElse("") + " No data has changed.");
         }
         byte[] lines = formatLines(reports, unit).getBytes(UTF_8);
-        AtomicFiles.updateFile(file, lines);
+        if (lines.length == 0 && Files.notExists(file)) {
+            // An empty file has no content to lose, and no earlier snapshot shares it.
+            AtomicFiles.openLog(file).close();
+            replaced = true;
+        } else {
+            AtomicFiles.updateFile(file, lines);
+        }
         byteCount = lines.length;
     }
 

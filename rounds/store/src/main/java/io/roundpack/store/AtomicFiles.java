@@ -106,9 +106,16 @@ public final class AtomicFiles {
         }
         Path parent = getDirectory(directory);
         createDirectories(parent);
-        Files.createDirectories(
-                directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        createUnsyncedDirectory(directory);
         syncPath(parent);
+    }
+
+    /** Creates {@code directory} owner-only unless it exists. A power loss may undo that until its parent is synced. */
+    public static void createUnsyncedDirectory(Path directory) throws IOException {
+        if (!Files.isDirectory(directory)) {
+            Files.createDirectories(
+                    directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        }
     }
 
     /** Flushes the content of a file, or the entries of a directory, to the disk. An interrupt does not abort it. */

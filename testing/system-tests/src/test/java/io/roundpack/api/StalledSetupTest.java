@@ -84,7 +84,7 @@ class StalledSetupTest {
     }
 
     private static List<CpuPermit> acquireAllPermits() {
-        return Stream.generate(() -> CpuPermit.acquire(Duration.ofHours(1)))
+        return Stream.generate(() -> CpuPermit.acquire(Duration.ofHours(1), 0))
                 .limit(2L * Runtime.getRuntime().availableProcessors())
                 .toList();
     }

@@ -8,12 +8,6 @@ import io.grpc.Status;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
-import java.util.Comparator;
-import java.util.PriorityQueue;
-import java.util.Queue;
-import java.util.concurrent.locks.Condition;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -25,19 +19,13 @@ final class UploadLimiter {
     static final int MAX_BYTES = 4 << 20;
 
     private final BooleanSupplier isLeaderReachable;
-    private final Lock lock = new ReentrantLock();
-
-    // Guarded by lock.
-    private final Queue<Waiter> waiters = new PriorityQueue<>(Comparator.comparing(Waiter::runDeadline));
-    private int freeByteCount = MAX_BYTES;
+    private final DeadlineSemaphore freeBytes = new DeadlineSemaphore(MAX_BYTES);
 
     private volatile Deadline lastSuccessTime = Deadline.after(0, NANOSECONDS);
 
     interface Upload {
         void sendRequest(Deadline deadline) throws IOException;
     }
-
-    private record Waiter(Deadline runDeadline, Condition mayStart) {}
 
     UploadLimiter(BooleanSupplier isLeaderReachable) {
         this.isLeaderReachable = isLeaderReachable;
@@ -59,50 +47,22 @@ final class UploadLimiter {
             upload.sendRequest(computeDeadline(timeoutStart, timeout));
             lastSuccessTime = Deadline.after(0, NANOSECONDS);
         } finally {
-            releaseBytes(chargedByteCount);
+            freeBytes.release(chargedByteCount);
         }
     }
 
     private void acquireBytes(int byteCount, Deadline runDeadline, Deadline startTime, Duration timeout)
             throws IOException {
-        Waiter waiter = new Waiter(runDeadline, lock.newCondition());
-        lock.lock();
         try {
-            waiters.add(waiter);
-            while (!waiter.equals(waiters.peek()) || freeByteCount < byteCount) {
-                long remainingNanos = computeDeadline(startTime, timeout).timeRemaining(NANOSECONDS);
-                if (remainingNanos <= 0) {
-                    throw new ClusterUnreachableException(
-                            "The cluster is unreachable or has no leader: it has acknowledged no submission for "
-                                    + timeout.toSeconds() + " s.",
-                            Status.DEADLINE_EXCEEDED.asException());
-                }
-                var unused = waiter.mayStart().awaitNanos(remainingNanos);
+            if (!freeBytes.tryAcquire(byteCount, runDeadline, () -> computeDeadline(startTime, timeout))) {
+                throw new ClusterUnreachableException(
+                        "The cluster is unreachable or has no leader: it has acknowledged no submission for "
+                                + timeout.toSeconds() + " s.",
+                        Status.DEADLINE_EXCEEDED.asException());
             }
-            freeByteCount -= byteCount;
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("A call to the cluster was interrupted.");
-        } finally {
-            waiters.remove(waiter);
-            signalFirstWaiter();
-            lock.unlock();
-        }
-    }
-
-    private void releaseBytes(int byteCount) {
-        lock.lock();
-        try {
-            freeByteCount += byteCount;
-            signalFirstWaiter();
-        } finally {
-            lock.unlock();
-        }
-    }
-
-    private void signalFirstWaiter() {
-        if (!waiters.isEmpty()) {
-            waiters.element().mayStart().signal();
         }
     }
 
