@@ -293,8 +293,17 @@ public final class ResultBuilder {
         if (earlier.isPresent()) {
             findSearchedHostCount(delivered, ownRounds, earlier.get()).ifPresent(record::setSearchedHostCount);
         }
-        Stop resultStop =
-                selectStop(decoder.createResult(delivered, record.build()).withStop(stop));
+        RunResult result = decoder.createResult(delivered, record.build()).withStop(stop);
+        if (result.moveSearchMissing()
+                && MigrationPhase.acceptsPlan(
+                        stop.reason(),
+                        result.lastRound(),
+                        delivered.plan().listMigrations().size()
+                                - result.moves().orElseThrow().lowerBound(),
+                        workload.getVms().size())) {
+            record.setSearchedHostCount(delivered.plan().getObjective());
+        }
+        Stop resultStop = selectStop(result);
         record.setStop(RunStop.newBuilder().setReason(resultStop.reason())).setCause(resultStop.cause());
         return new DeliveredResult(record.build(), decoder.createResult(delivered, record.build()));
     }

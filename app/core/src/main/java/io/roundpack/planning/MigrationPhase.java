@@ -1,6 +1,7 @@
 package io.roundpack.planning;
 
 import io.roundpack.engine.RoundReport;
+import io.roundpack.engine.StopReason;
 import io.roundpack.migration.MoveSummary;
 import io.roundpack.migration.MoveSummary.TradeOff;
 import io.roundpack.records.ledger.RefinementRecord;
@@ -26,6 +27,21 @@ public enum MigrationPhase {
      */
     public boolean needsSearch(int moveGap, int vmCount) {
         return moveGap >= MIN_UNSEARCHED_GAP && (this == NOT_RUN || (this == INCOMPLETE && moveGap > vmCount / 2));
+    }
+
+    /**
+     * Returns whether a run that has stopped for {@code reason} delivers its plan as executable even if that {@link
+     * #needsSearch}. On a working backend, a repaired placement always is. At the deadline, so is the best of one whole
+     * round: no better plan will follow, and the load of a cluster must not decide the outcome.
+     */
+    public static boolean acceptsPlan(StopReason reason, RoundReport lastRound, int moveGap, int vmCount) {
+        boolean isRepaired = !INCOMPLETE.needsSearch(moveGap, vmCount);
+        return switch (reason) {
+            case DEADLINE, DEADLINE_WITHOUT_SEARCH ->
+                isRepaired || lastRound.refinement().getCompletedRoundCount() > 0;
+            case DETACHED -> isRepaired;
+            default -> false;
+        };
     }
 
     /**

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import io.roundpack.engine.RoundReport;
+import io.roundpack.engine.StopReason;
 import io.roundpack.migration.MoveLimits;
 import io.roundpack.migration.MoveSummary;
 import io.roundpack.migration.MoveSummary.TradeOff;
@@ -57,6 +58,25 @@ class MigrationPhaseStateTest {
     })
     void aPhaseNeedsASearchIfItsPlanMayBeFarFromTheBest(MigrationPhase phase, int moveGap, boolean expected) {
         assertThat(phase.needsSearch(moveGap, 100)).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "DEADLINE, 0, 50, true",
+        "DEADLINE, 0, 51, false",
+        "DEADLINE, 1, 100, true",
+        "DETACHED, 0, 50, true",
+        "DETACHED, 1, 51, false",
+        "CLUSTER_UNREACHABLE, 0, 10, false",
+        "TASKS_FAILED, 0, 10, false"
+    })
+    void aWorkingBackendDeliversARepairedPlanOrAtTheDeadlineThatOfAWholeRound(
+            StopReason reason, int completedRoundCount, int moveGap, boolean expected) {
+        Manifest.Builder manifest = Manifest.newBuilder().setStateDigest(ByteString.copyFrom(new byte[32]));
+        manifest.getRefinementBuilder().setCompletedRoundCount(completedRoundCount);
+
+        assertThat(MigrationPhase.acceptsPlan(reason, RoundReport.fromManifest(manifest.build()), moveGap, 100))
+                .isEqualTo(expected);
     }
 
     @ParameterizedTest

@@ -41,6 +41,9 @@ final class RoundClock {
     private RoundTimings last = RoundTimings.getDefaultInstance();
 
     private long launchNanos;
+    /** How long the first job waited for a slot. The first of the reserved rounds has the same priority, and may wait as long. */
+    private long firstLaunchNanos;
+
     private long finishNanos;
     private double nanosPerUnit = 2;
     private int timeoutCount;
@@ -75,6 +78,7 @@ final class RoundClock {
         refinementNanos = (long) Math.min(
                 reserve.maxShare() * timeLimitNanos,
                 (double) roundCount * (launchNanos + getCommitReserveNanos())
+                        + (roundCount == 0 ? 0 : firstLaunchNanos)
                         + budgetCount * predictNanos(budget, slotCount, workerCount));
         refinementWorkerNanos =
                 (long) Math.min(reserve.maxShare() * maxWorkerNanos, budgetCount * predictNanos(budget, slotCount, 1));
@@ -140,6 +144,9 @@ final class RoundClock {
 
     /** Updates the predictions from a round whose job had {@code timedOut} or not. */
     void recordRound(RoundTimings timings, int completeTaskCount, boolean timedOut) {
+        if (last.getWorkerCount() == 0) {
+            firstLaunchNanos = Math.max(0, timings.getLaunchNanos() - configuredLaunchNanos);
+        }
         // One slow launch, such as the one that waited for the workers to start, predicts nothing.
         launchNanos = Math.max(configuredLaunchNanos, Math.min(last.getLaunchNanos(), timings.getLaunchNanos()));
         long maxFinishNanos = Math.max(MAX_ORDINARY_DELAY_NANOS, 2 * (last.getMergeNanos() + last.getCommitNanos()));

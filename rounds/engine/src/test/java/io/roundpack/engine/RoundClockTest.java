@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
 import io.roundpack.records.ledger.RoundTimings;
+import io.roundpack.search.Refinement.Reserve;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +31,24 @@ class RoundClockTest {
 
         clock.recordRound(timings, 0, false);
         assertThat(clock.getSearchNanos()).isZero();
+    }
+
+    @Test
+    void theReserveForARefinementIncludesTheQueueingTimeOfTheFirstJob() {
+        clock.recordRound(
+                RoundTimings.newBuilder()
+                        .setWorkerCount(1)
+                        .setLaunchNanos(Duration.ofMinutes(1).toNanos())
+                        .build(),
+                0,
+                false);
+
+        clock.reserveRounds(new Reserve(1, 1, 1), 1);
+        assertThat(Duration.ofNanos(clock.getSearchNanos()))
+                .isBetween(Duration.ofSeconds(539), Duration.ofSeconds(540));
+
+        clock.releaseReserve();
+        assertThat(Duration.ofNanos(clock.getSearchNanos())).isGreaterThan(Duration.ofSeconds(599));
     }
 
     @Test

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.roundpack.system.harness.Conditions;
-import io.roundpack.system.harness.ExpectedFailure;
 import io.roundpack.system.harness.RoundpackProcess;
 import io.roundpack.system.harness.RunOutput;
 import io.roundpack.system.harness.TestCluster;
@@ -134,7 +133,6 @@ class ExitStatusTest extends CommandTestBase {
 
     /** The launch delay stands for the tasks of other runs. */
     @Test
-    @ExpectedFailure("the outcome on a busy cluster")
     void aNightOnABusyClusterIsExecutable() throws IOException {
         Path input = writeSwappedPairs();
         try (TestCluster cluster = new TestCluster(harness, 1)) {
@@ -146,9 +144,8 @@ class ExitStatusTest extends CommandTestBase {
             Conditions.waitUntil("the end of solve", () -> !solve.getHandle().isAlive());
         }
 
-        assertThat(output.readResult().get("outcome").asText())
-                .as("the outcome on a busy cluster")
-                .isEqualTo("executable");
+        assertThat(output.readResult().get("outcome").asText()).isEqualTo("executable");
+        harness.runCommand("verify", output);
     }
 
     @Test
