@@ -106,7 +106,7 @@ final class CatalogLog {
                         .addAllCommands(batch)
                         .setRunNumberFloor(computeRunNumberFloor(leader)))
                 .build();
-        return leader.node().appendEntry(entry, leader::checkCurrent);
+        return leader.node().getClient().appendEntry(entry, leader::checkCurrent);
     }
 
     /** The probes leave after each of the reads began. Further peers are asked only if one is slow or refuses. */

@@ -38,7 +38,7 @@ final class LeaderHandover {
                 continue;
             }
             try {
-                node.transferLeadership(successor.get(), ATTEMPT_TIMEOUT);
+                node.getClient().transferLeadership(successor.get(), ATTEMPT_TIMEOUT);
                 LOGGER.info("Handed the leadership to {}", successor.get());
             } catch (IOException e) {
                 // Ratis also refuses while the configuration changes.

@@ -94,7 +94,7 @@ final class MasterExclusion {
             return;
         }
         // The exclusion makes every commit depend on the disk of otherPeer, which a probe does not test.
-        var unused = leader.appendEntry(NO_OP_COMMAND, leader::checkLeadership);
+        var unused = leader.getClient().appendEntry(NO_OP_COMMAND, leader::checkLeadership);
         preparingExclusion = true;
         try {
             if (!requestReply(absentPeer).hasLog()

@@ -1,40 +1,27 @@
 package io.roundpack.store.replicated;
 
-import com.google.common.base.Throwables;
 import com.google.common.collect.Comparators;
-import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import io.roundpack.store.replicated.proto.Command;
-import io.roundpack.store.replicated.proto.DirectoryOrigin;
 import io.roundpack.store.replicated.proto.EntryId;
 import io.roundpack.store.replicated.proto.LogHistory;
 import io.roundpack.store.replicated.proto.LogState;
-import io.roundpack.store.replicated.proto.ProbeReply;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.FileSystemException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -51,19 +38,12 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
-import org.apache.ratis.protocol.ClientId;
-import org.apache.ratis.protocol.Message;
-import org.apache.ratis.protocol.RaftClientReply;
-import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftPeerId;
-import org.apache.ratis.protocol.SetConfigurationRequest;
-import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
-import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
@@ -76,8 +56,7 @@ final class RaftNode implements Closeable {
     private final long generation;
     private final Supplier<MemberView> members;
     private final RecoveryGuard guard;
-    private final PartialRecovery partialRecovery;
-    private final ProbeRounds probeRounds = new ProbeRounds();
+    private final BoundsFinder boundsFinder;
     private final boolean hasReplacedDisk;
     private final boolean mayCreateCluster;
     private final LogStorage storage;
@@ -89,8 +68,8 @@ final class RaftNode implements Closeable {
     private final RaftServer.Division division;
     private final RatisInternals internals;
     private final EntryReceiver entryReceiver;
-    private final ClientId clientId = ClientId.randomId();
-    private final AtomicLong callCount = new AtomicLong();
+    private final SnapshotReceiver snapshotReceiver;
+    private final LocalRaftClient client;
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
     private final Object snapshotTransferLock = new Object();
     private final Object electionPauseLock = new Object();
@@ -163,7 +142,7 @@ final class RaftNode implements Closeable {
             storedTerm = storage.getVoteFile().readTerm();
             storedMembersIndex = storage.readMembersIndex();
         } catch (IOException e) {
-            throw createLoadFailure(directory, e);
+            throw LogLoadChecks.createLoadFailure(directory, e);
         }
         termRecorder = new TermRecorder(storage);
         stateMachine = new CatalogStateMachine(storage, termRecorder, snapshotInterval, this::recordFailure);
@@ -190,8 +169,8 @@ final class RaftNode implements Closeable {
             server.start();
             internals = new RatisInternals(division);
             RaftLog log = division.getRaftLog();
-            checkFilesAreLoaded(division, lastStoredEntry, storedTerm, storedMembersIndex);
-            checkLogIsComplete(log, appliedEntry);
+            LogLoadChecks.checkFilesAreLoaded(division, lastStoredEntry, storedTerm, storedMembersIndex);
+            LogLoadChecks.checkLogIsComplete(log, appliedEntry);
             storage.recordTerm(division.getInfo().getCurrentTerm());
             if (!view.peers().isEmpty()) {
                 termRecorder.recordLoadedLog(readEntries(log, log.getNextIndex() - 1), log.getSnapshotIndex());
@@ -200,12 +179,15 @@ final class RaftNode implements Closeable {
         } catch (IOException | RuntimeException e) {
             server.close();
             storage.rollBackLoad();
-            throw createLoadFailure(directory, e);
+            throw LogLoadChecks.createLoadFailure(directory, e);
         }
         entryReceiver = new EntryReceiver(division, this::checkNoFailure, this::recordFailure);
+        snapshotReceiver =
+                new SnapshotReceiver(division, stateMachine, storage, this::checkNoFailure, this::recordFailure);
+        client = new LocalRaftClient(server);
         scrubber = new LogScrubber(storage, stateMachine, division.getRaftLog(), snapshotTransferLock);
         hasReplacedDisk = isUnconfirmed || getLastEntry().getIndex() < 0;
-        partialRecovery = new PartialRecovery(System.nanoTime());
+        boundsFinder = new BoundsFinder(this, guard, members);
     }
 
     /** Must follow the publication of this node, after which every probe carries its {@link #getTermHistory}. */
@@ -229,6 +211,18 @@ final class RaftNode implements Closeable {
 
     RaftTransport getTransport() {
         return transport;
+    }
+
+    LocalRaftClient getClient() {
+        return client;
+    }
+
+    BoundsFinder getBoundsFinder() {
+        return boundsFinder;
+    }
+
+    int getMasterIndex() {
+        return masterIndex;
     }
 
     RecoveryGuard getGuard() {
@@ -349,75 +343,6 @@ final class RaftNode implements Closeable {
     }
 
     /**
-     * Passes the latest probes to the guard. The data directory must be known to belong to this cluster.
-     *
-     * @param knownBounds take effect once one peer has compared its history with that of this node
-     */
-    void observePeers(Optional<RecoveryGuard.Bounds> knownBounds) {
-        MemberView view = members.get();
-        List<Peer> peers = view.peers();
-        guard.observeResponsivePeers(peers.stream()
-                .flatMap(peer -> peer.findLiveReply().stream())
-                .map(ProbeReply::getLog)
-                .toList());
-        List<Peer.Probe> probes = listProbesSinceStart(peers);
-        List<ProbeReply> replies = listRepliesWithLog(probes);
-        if (members.get().list().getVersion() != view.list().getVersion()) {
-            // One of these probes may have brought the newer list.
-            return;
-        }
-        LogState ownLog = describeLog();
-        Quorum quorum = view.getQuorum();
-        for (ProbeReply reply : replies) {
-            if (reply.getOrigin() == DirectoryOrigin.ORIGIN_VERIFIED) {
-                knownBounds.ifPresent(guard::lowerBounds);
-            }
-            LogState newestLog = RecoveryGuard.isNewer(ownLog, reply.getLog()) ? ownLog : reply.getLog();
-            if (MasterExclusion.appliesTo(view)
-                    && MasterExclusion.holdsOnly(newestLog, masterIndex, reply.getMasterIndex())) {
-                guard.observeOnlyOtherMember(reply.getLog(), ownLog);
-            }
-        }
-        Map<Integer, LogState> logByIndex = new HashMap<>(Map.of(masterIndex, ownLog));
-        replies.forEach(reply -> logByIndex.put(reply.getMasterIndex(), reply.getLog()));
-        List<LogState> logs = List.copyOf(logByIndex.values());
-        Set<Integer> emptyIndexes = Maps.filterValues(logByIndex, log -> log.getLastEntryIndex() < 0)
-                .keySet();
-        if (view.voterSets().size() > 1
-                && view.voterSets().stream().anyMatch(voters -> Quorum.includesMajority(emptyIndexes, voters))) {
-            // The guard counts the empty logs among all voters only.
-            return;
-        }
-        if (logs.size() == quorum.masterCount() && quorum.toleratesSeveralLostDisks()) {
-            long firstSentNanos =
-                    probes.stream().mapToLong(Peer.Probe::sentNanos).min().orElseThrow();
-            probeRounds
-                    .recordRound(logs, firstSentNanos, System.nanoTime())
-                    .ifPresent(previousLogs -> guard.observeLogs(logs, previousLogs));
-        } else if (logs.size() == quorum.masterCount()) {
-            guard.observeLogs(logs);
-        } else if (quorum.allowsPartialRecovery()) {
-            boolean hasProbedAllPeers = peers.stream()
-                    .allMatch(peer -> findProbeSinceStart(peer).isPresent()
-                            || !peer.getProbeError().isEmpty());
-            partialRecovery
-                    .findBounds(view.voterSets(), logByIndex, hasProbedAllPeers, System.nanoTime())
-                    .ifPresent(guard::lowerBounds);
-        }
-    }
-
-    /** Adopts the highest fence term that this master or a peer needs. It is stored first, so that it outlasts a restart. */
-    void raiseFenceTerm() throws IOException {
-        long term = listRepliesSinceStart().stream()
-                .mapToLong(reply -> reply.getLog().getFenceTerm())
-                .reduce(partialRecovery.getRequestedFenceTerm(), Math::max);
-        if (term > guard.getFenceTerm()) {
-            recordTerm(term);
-            guard.raiseFenceTerm(term);
-        }
-    }
-
-    /**
      * Ratis starts no election timer on a master whose log ends within its readmission, until a leader has called it. If
      * that log is the newest, no other can win. It grants no vote either, which the others may need although its log precedes
      * its addition. So this master sends itself an empty heartbeat.
@@ -427,7 +352,7 @@ final class RaftNode implements Closeable {
         if (division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING
                 && (isCurrentMember(server.getId()) || hasPausedElections)
                 && guard.findTermBound().isPresent()
-                && listRepliesSinceStart().stream()
+                && boundsFinder.listRepliesSinceStart().stream()
                         .noneMatch(reply -> reply.getLog().getLeader())) {
             RaftPeerId leaderId = Objects.requireNonNullElse(division.getInfo().getLeaderId(), NO_LEADER_ID);
             server.appendEntries(AppendEntriesRequestProto.newBuilder()
@@ -563,22 +488,6 @@ final class RaftNode implements Closeable {
         return server.startLeaderElection(request);
     }
 
-    /** Returns once {@code successor} leads. Ratis refuses every write meanwhile. */
-    void transferLeadership(Peer successor, Duration timeout) throws IOException {
-        TransferLeadershipRequest request = new TransferLeadershipRequest(
-                clientId,
-                server.getId(),
-                RaftSettings.GROUP_ID,
-                callCount.incrementAndGet(),
-                RaftSettings.getPeerId(successor.getMasterIndex()),
-                timeout.toMillis());
-        awaitReply(server.transferLeadershipAsync(request), () -> {
-            if (successor.getLastProbe().isEmpty()) {
-                throw new IOException(successor.getProbeError());
-            }
-        });
-    }
-
     private void admitLeader(RaftRpcRequestProto request, long leaderTerm) throws IOException {
         checkReceiver(request);
         guard.checkLeader(leaderTerm);
@@ -621,70 +530,13 @@ final class RaftNode implements Closeable {
         leaderRequestLock.lock();
         try {
             synchronized (snapshotTransferLock) {
-                return installSnapshotChunk(request);
+                // Ratis would reject the snapshot, but replace the members by those in the request.
+                checkLeaderTerm(request.getLeaderTerm());
+                return snapshotReceiver.installSnapshotChunk(request);
             }
         } finally {
             internals.clearPendingRequestCount();
             leaderRequestLock.unlock();
-        }
-    }
-
-    private InstallSnapshotReplyProto installSnapshotChunk(InstallSnapshotRequestProto request) throws IOException {
-        // Ratis would reject the snapshot, but replace the members by those in the request.
-        checkLeaderTerm(request.getLeaderTerm());
-        if (stateMachine.isInInitialSnapshot(
-                request.getSnapshotChunk().getTermIndex().getIndex())) {
-            // Each readmission sends a snapshot. Ratis skips this one, and a slow fsync would let an election become
-            // due.
-            return server.installSnapshot(request.toBuilder()
-                    .clearLastRaftConfigurationLogEntryProto()
-                    .build());
-        }
-        if (request.getSnapshotChunk().getRequestIndex() == 0) {
-            storage.deleteReceivedFiles();
-        }
-        if (request.getSnapshotChunk().getDone()) {
-            truncateConflictingEntries(
-                    TermIndex.valueOf(request.getSnapshotChunk().getTermIndex()));
-        }
-        InstallSnapshotReplyProto reply = server.installSnapshot(request);
-        if (request.getSnapshotChunk().getDone()) {
-            storage.syncDirectories();
-        }
-        return reply;
-    }
-
-    /**
-     * Ratis keeps a segment that extends beyond a received snapshot even if it conflicts with it, and would replicate its
-     * entries as the leader.
-     */
-    private void truncateConflictingEntries(TermIndex committedEntry) throws IOException {
-        // After a failed truncation only the files hold the conflicting entries.
-        checkNoFailure();
-        CompletableFuture<Long> truncation;
-        synchronized (division) {
-            TermIndex storedEntry = division.getRaftLog().getTermIndex(committedEntry.getIndex());
-            if (storedEntry == null
-                    || storedEntry.equals(committedEntry)
-                    || storedEntry.getIndex() <= getCommitIndex()) {
-                return;
-            }
-            if (division.getInfo().isLeader()) {
-                throw new IOException("Cannot replace entry " + storedEntry + " while this master leads");
-            }
-            truncation = division.getRaftLog().truncate(committedEntry.getIndex());
-        }
-        try {
-            Waiting.awaitResult(truncation, Waiting.CHECK_INTERVAL, this::checkNoFailure);
-            checkNoFailure();
-            // Ratis also reports success after an I/O error, but lowers this index only once the files are truncated.
-            if (division.getRaftLog().getFlushIndex() >= committedEntry.getIndex()) {
-                throw new IOException("Cannot truncate the log in " + storage.getLogDirectory() + " at entry "
-                        + committedEntry.getIndex());
-            }
-        } catch (IOException e) {
-            recordFailure(e);
-            throw e;
         }
     }
 
@@ -697,7 +549,7 @@ final class RaftNode implements Closeable {
         }
     }
 
-    private void recordTerm(long term) throws IOException {
+    void recordTerm(long term) throws IOException {
         try {
             storage.recordTerm(term);
         } catch (IOException e) {
@@ -717,35 +569,11 @@ final class RaftNode implements Closeable {
      * stops leading, or if a new member has not replied for three election timeouts.
      */
     void setVoters(Set<Integer> voters, boolean provisional) throws IOException {
-        SetConfigurationRequest request = new SetConfigurationRequest(
-                clientId,
-                server.getId(),
-                RaftSettings.GROUP_ID,
-                callCount.incrementAndGet(),
-                RaftSettings.createMembers(voters, provisional));
         proposedVoters = voters;
         try {
-            awaitReply(server.setConfigurationAsync(request), this::checkLeadership);
+            client.setVoters(voters, provisional, this::checkLeadership);
         } finally {
             proposedVoters = Set.of();
-        }
-    }
-
-    /** Returns once {@code entry} is on a majority of the masters and applied here, or {@code check} ends the wait. */
-    List<CatalogState.Outcome> appendEntry(Command entry, Waiting.Check check) throws IOException {
-        RaftClientRequest request = RaftClientRequest.newBuilder()
-                .setClientId(clientId)
-                .setServerId(server.getId())
-                .setGroupId(RaftSettings.GROUP_ID)
-                .setCallId(callCount.incrementAndGet())
-                .setType(RaftClientRequest.writeRequestType())
-                .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(entry.toByteArray())))
-                .build();
-        try {
-            RaftClientReply reply = awaitReply(server.submitClientRequestAsync(request), check);
-            return ((CatalogStateMachine.Reply) reply.getMessage()).outcomes();
-        } catch (RejectedExecutionException e) {
-            throw new NotLeaderException("The log is closed");
         }
     }
 
@@ -804,47 +632,6 @@ final class RaftNode implements Closeable {
         return Comparators.max(lastEntry, getLastApplied());
     }
 
-    private List<ProbeReply> listRepliesSinceStart() {
-        return listRepliesWithLog(listProbesSinceStart(members.get().peers()));
-    }
-
-    private List<Peer.Probe> listProbesSinceStart(List<Peer> peers) {
-        return peers.stream()
-                .flatMap(peer -> findProbeSinceStart(peer).stream())
-                .toList();
-    }
-
-    private static List<ProbeReply> listRepliesWithLog(List<Peer.Probe> probes) {
-        return probes.stream()
-                .map(probe -> replaceForeignLog(probe.reply()))
-                .filter(ProbeReply::hasLog)
-                .toList();
-    }
-
-    /** A master with the directory of another cluster has lost its disk, so it counts as an empty one. */
-    private static ProbeReply replaceForeignLog(ProbeReply reply) {
-        return reply.getOrigin() == DirectoryOrigin.ORIGIN_FOREIGN
-                ? reply.toBuilder()
-                        .setLog(LogState.newBuilder().setLastEntryIndex(RecoveryGuard.EMPTY_LOG.getIndex()))
-                        .build()
-                : reply;
-    }
-
-    @CanIgnoreReturnValue
-    private static RaftClientReply awaitReply(CompletableFuture<RaftClientReply> future, Waiting.Check check)
-            throws IOException {
-        return Waiting.awaitResult(
-                future.handle((reply, error) -> {
-                    if (error == null && reply.isSuccess()) {
-                        return reply;
-                    }
-                    throw new CompletionException(new NotLeaderException("The masters did not confirm the log entry: "
-                            + (error == null ? reply.getException() : Throwables.getRootCause(error))));
-                }),
-                Waiting.CHECK_INTERVAL,
-                check);
-    }
-
     private static List<LogEntryProto> readEntries(RaftLog log, long lastIndex) throws IOException {
         List<LogEntryProto> entries = new ArrayList<>();
         for (long index = log.getStartIndex(); index >= 0 && index <= lastIndex; index++) {
@@ -855,40 +642,5 @@ final class RaftNode implements Closeable {
             }
         }
         return entries;
-    }
-
-    private static IOException createLoadFailure(DataDirectory directory, Exception cause) {
-        return new IOException(
-                "Cannot load the log in " + directory.getRaftDirectory() + ": " + Throwables.getRootCause(cause),
-                cause);
-    }
-
-    /** Ratis skips a file whose stat fails. The type of the exception shows no damage, so the load is repeated. */
-    private static void checkFilesAreLoaded(
-            RaftServer.Division division, TermIndex lastStoredEntry, long storedTerm, long storedMembersIndex)
-            throws FileSystemException {
-        if (division.getInfo().getCurrentTerm() < storedTerm) {
-            throw new FileSystemException("Cannot access the file with the vote of term " + storedTerm);
-        }
-        if (division.getRaftConf().getLogEntryIndex() < storedMembersIndex) {
-            throw new FileSystemException("Cannot access the file with the members of entry " + storedMembersIndex);
-        }
-        if (!holdsEntry(division.getRaftLog(), lastStoredEntry)) {
-            throw new FileSystemException("Cannot access the file with entry " + lastStoredEntry);
-        }
-    }
-
-    private static boolean holdsEntry(RaftLog log, TermIndex entry) {
-        return entry.getIndex() <= log.getSnapshotIndex() || log.contains(entry);
-    }
-
-    /** Ratis itself starts from a log whose snapshot or last entries are missing. */
-    private static void checkLogIsComplete(RaftLog log, TermIndex appliedEntry) throws IOException {
-        if (log.getStartIndex() > log.getSnapshotIndex() + 1) {
-            throw new IOException("The snapshot before entry " + log.getStartIndex() + " is missing");
-        }
-        if (!holdsEntry(log, appliedEntry)) {
-            throw new IOException("The log is truncated: it lacks the applied entry " + appliedEntry);
-        }
     }
 }

@@ -158,7 +158,7 @@ final class RaftSupervisor implements Closeable {
                 replaceLog(damage.get().description());
             } else {
                 if (!current.getGuard().isCaughtUp() && identity.isVerified()) {
-                    current.observePeers(knownBounds);
+                    current.getBoundsFinder().observePeers(knownBounds);
                 }
                 current.enableElections();
             }

@@ -388,7 +388,7 @@ public final class Replica implements Closeable {
     private Duration raiseFenceTerm() throws IOException {
         RaftNode node = supervisor.findNode().orElse(null);
         if (node != null && identity.isVerified()) {
-            node.raiseFenceTerm();
+            node.getBoundsFinder().raiseFenceTerm();
         }
         return POLL_INTERVAL;
     }
@@ -427,7 +427,7 @@ public final class Replica implements Closeable {
         if (members.get().isAlone() && !node.getGuard().isCaughtUp()) {
             // No call may read the age of a run before the log says how much of the outage is confirmed.
             Command record = clock.createRecordCommand(node.getState().getClockHistory());
-            var unused = node.appendEntry(addClusterId(node, record), () -> {
+            var unused = node.getClient().appendEntry(addClusterId(node, record), () -> {
                 if (!node.isLeaderReady()) {
                     throw new NotLeaderException("The log is closed");
                 }
