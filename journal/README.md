@@ -125,6 +125,8 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [Restarting without the third master](master-exclusion.md)
 - [Five masters](five-masters.md)
 - [Changes of the members](member-changes.md)
+- [A first master that is restored from before the growth](restored-first-master.md)
+- [Checking five masters and changes against client histories](fault-histories.md)
 - [Identities](identities.md)
 - [Sharing a cluster among teams](teams.md)
 - [Cluster clock](cluster-clock.md)

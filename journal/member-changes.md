@@ -25,6 +25,7 @@ Only one of the rejected ones was built. Each was rejected by a counterexample o
 | Growth from one master | A warning to update its `--cluster` afterwards | Built first. **Loses runs** if the operator does not: with its old disk, that master led alone in a partition, and dropped its new run when it rejoined. With an empty disk and `--create-cluster` it became a second cluster |
 | | A record of the growth outside the data directory | No path is known to survive the loss or restore of that directory |
 | | A refusal until its `--cluster` names every new master | Chosen. It costs one restart, so this step misses the target of no pause above 1 s. `cluster start` keeps that option in a file, which `cluster add-master --count` writes first, so it needs no restart |
+| | The same refusal, for a `--cluster-file` that the master syncs and reads again | Added later. The file is the operator's configuration, like the option, so the argument is unchanged. It removes a pause of 3 to 9 s |
 
 A single master grows without reloading its log, since a reload costs an election. Its rules for torn writes, terms and suspensions now follow the list. One setting of Ratis is fixed at the start
 and is unlimited for a single master: the time for which a leader without a majority does not stand again. It is now replaced by reflection.
@@ -44,13 +45,26 @@ one of two masters needs that vote. Such a master now votes for a newer log. No 
 A single master that returns with its old disk and its old `--cluster`, and that no other master can reach, sees exactly what it saw before the cluster grew. The refusal ensures that the option names the others
 at the time of the growth. It cannot stop a restore of the whole machine with its command line, or of the whole directory of `cluster start`, or an operator who takes the others out again.
 An old list of two or more masters needs no such rule: it names its own witnesses, and an empty disk creates a cluster only if all of them are empty too.
-For the same reason a cluster that has shrunk to one master waits at its next start if the option still names stopped masters.
+[restored-first-master.md](restored-first-master.md) limits the effect of that case. For the same reason a cluster that has shrunk to one master waits at its next start if the option still names stopped masters.
 
 ## What was not deleted
 
-The review proposed to delete the exclusion, `OriginVerifier` and the histories of terms. Each holds a guarantee that member ids do not give. Without the exclusion, one of three masters cannot restart while
-another is lost. Copies of all directories have the same member ids and the same cluster id as the originals ([backup-and-restore.md](backup-and-restore.md)), and directories of 0.3.0 and earlier have neither.
-The no-op that posed as a deletion and the resume without a precondition are gone.
+The review proposed to delete the exclusion, `OriginVerifier` and the histories of terms. A second reading looked for a part of each that member ids and `cluster restore` make needless, and found none.
+Each row has a history in which a guarantee of [durability.md](../docs/durability.md) fails without that part. The rows are arguments from the source; the parts were not switched off one by one.
+
+| Part | What fails without it | Why ids and restore do not help | Test |
+|---|---|---|---|
+| `MasterExclusion` | One of three masters is lost, and another can never restart | `remove-master` does the same, but needs an operator before the second failure | `twoMastersRestartInTurnAndTogetherWithoutTheThird` |
+| The provisional configuration | An election during a change leaves {A, B} in a log without the proof | Changes of the members pass through two masters too, and use it | `leaderElectedDuringAnExclusionReadmitsTheMaster` |
+| `OriginVerifier`, ids | The log of another cluster is merged into this one | Every cluster has a `master-0` | `directoryOfAnotherClusterWaitsUntilItIsEmptied` |
+| `OriginVerifier`, common runs | The same after an upgrade from 0.3.0 or earlier | Those directories have no id, and must still open | `upgradeWaitsWhileOneDirectoryHasNoRunOfTheOthers` |
+| The fork term | A copy forms a quorum with an old directory of the original | Copies keep both ids, and moving all directories is documented | `copyDoesNotTakeOverWhileTheOnlyCurrentMasterIsDown` |
+| `TermHistory` | The leader of a copy erases commits of the original | The same. It is also what keeps the runs of a [restored first master](restored-first-master.md) | `copyErasesNoCommitOfARunningMasterWhileTheThirdLags` |
+| `LogHistories` | The same, for a commit that the master has not recorded as such | `TermHistory` has only known commits, and none from 0.3.0 or earlier | `copyErasesNoCommitOfAMasterThatCrashedBeforeItRecordedTheCommit` |
+
+The last three could go if a quorum of nothing but copies had to run `cluster restore`. That would break a procedure of the 0.7.0 manual, and block-level images of a single master would still need `TermHistory`.
+
+The no-op that posed as a deletion, and the resume and the cancellation without a precondition, are gone. What still names an earlier release reads its stored data.
 
 ## Measurements
 

@@ -74,8 +74,10 @@ class OutputChecker:
             has_best_hosts = result["hosts"] <= last_round["hosts"]
             self._check_rule("A result has no more hosts than its round", has_best_hosts, event, detail)
             self._check_rule("No proof check fails", result["proof_check"] != "failed", event)
-            has_failed = result["stop_reason"] in ("failed", "tasks_failed") and "no run" not in result["cause"]
-            self._check_rule("No run fails", not has_failed, event, result["cause"])
+            has_failed = result["stop_reason"] in ("failed", "tasks_failed")
+            deletions = self._index.list_requests(output["run_id"], "delete")
+            was_deleted = "deleted" in result["cause"] and any(delete["start"] < event["end"] for delete in deletions)
+            self._check_rule("No run fails", was_deleted or not has_failed, event, result["cause"])
 
     def _check_bounds(self, results: list[tuple[Event, dict[str, Any]]]) -> None:
         plans = {(result["hosts"], result.get("migrations", 0)) for _, result in results}
