@@ -57,6 +57,9 @@ final class ClusterExecution {
     private MoveQueue queue;
     private Phase phase = Phase.EXECUTING;
     private @Nullable ClusterState state;
+    /** The last pass over {@link #state}, while it has started moves that are not confirmed. */
+    private @Nullable MoveDispatcher dispatcher;
+
     private List<Problem> problems = List.of();
     /** Why no inventory can be used any more. */
     private @Nullable String inventoryFailure;
@@ -166,6 +169,9 @@ final class ClusterExecution {
 
     void recordReturn(Attempt attempt, @Nullable Throwable failure) {
         attempt.recordReturn(failure);
+        if (failure == null && state != null && attempt.action instanceof Migration move) {
+            state.releaseSlots(move);
+        }
         attempt.judgeReturn().ifPresent(verdict -> endAttempt(attempt, verdict));
     }
 
@@ -206,6 +212,7 @@ final class ClusterExecution {
             hosts.dispatchChanges(isStopping);
             isIdle = attempts.isEmpty();
         } while (isIdle && (newEvents.size() > eventCount || moves.skipBlockedMoves()));
+        dispatcher = isIdle ? null : moves;
         if (isIdle) {
             problems = new ArrayList<>(review.listProblems());
             problems.addAll(hosts.getProblems());
@@ -225,6 +232,11 @@ final class ClusterExecution {
                         "The platform shows the host as enabled.");
             }
         }
+    }
+
+    /** Starts the moves that the last inventory allows and that have got a slot since, and returns their number. */
+    int startWaitingMoves() {
+        return dispatcher == null ? 0 : dispatcher.dispatchWaitingMoves(getRemainingTime());
     }
 
     private void confirmActions(ClusterState newState, Platform.Inventory inventory, Instant time) {
@@ -323,6 +335,7 @@ final class ClusterExecution {
 
     /** Stops the execution. The started actions stay in the journal for the next apply. */
     void abandonInventory(String reason) {
+        dispatcher = null;
         inventoryFailure = reason;
         phase = Phase.EXECUTING;
     }

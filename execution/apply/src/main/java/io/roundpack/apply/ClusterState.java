@@ -74,6 +74,15 @@ final class ClusterState {
         }
     }
 
+    /** Ends a running move's use of the links. Its VM occupies both hosts until another inventory. */
+    void releaseSlots(Migration move) {
+        if (runningActions.remove(move)) {
+            runningMoveCount--;
+            runningMoveCounts.remove(move.fromHost());
+            runningMoveCounts.remove(move.toHost());
+        }
+    }
+
     /** Makes the VM of {@code move} occupy both its hosts. */
     void reserveHosts(Migration move) {
         if (!move.toHost().isEmpty()) {

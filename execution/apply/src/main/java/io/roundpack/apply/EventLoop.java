@@ -26,6 +26,8 @@ import java.util.concurrent.LinkedBlockingQueue;
  */
 final class EventLoop {
     private static final int MAX_INVENTORY_ATTEMPTS = 6;
+    /** Reading this many rows takes a few milliseconds, which is what one move may cost. */
+    private static final int ROWS_PER_REUSE = 100;
 
     /** Makes events durable. */
     interface EventStore {
@@ -45,6 +47,11 @@ final class EventLoop {
             new ThreadFactoryBuilder().setDaemon(true).setNameFormat("apply-%d").build());
     private final Map<ClusterExecution, Integer> inventoryFailureCounts = new HashMap<>();
     private volatile boolean isCancelled;
+
+    /** How many further moves may start on the last inventory, and until which {@link System#nanoTime}. */
+    private int reuseCount;
+
+    private long reuseEndNanos;
 
     /** {@code maxMoves} limits the moves of all clusters and all their plans. */
     EventLoop(
@@ -71,8 +78,10 @@ final class EventLoop {
         try {
             publishEvents(store, listener);
             while (!hasEnded()) {
-                advanceClusters(listener);
-                startReplan();
+                if (!reuseInventory()) {
+                    advanceClusters(listener);
+                    startReplan();
+                }
                 publishEvents(store, listener);
                 if (!hasEnded()) {
                     awaitMessages();
@@ -89,11 +98,27 @@ final class EventLoop {
         return clusters.stream().allMatch(cluster -> cluster.getPhase() == Phase.ENDED);
     }
 
+    /**
+     * Returns whether moves have started on the last inventory. That happens only while moves end faster than a large inventory is
+     * read, and at most doubles the age that an inventory has anyway.
+     */
+    private boolean reuseInventory() {
+        if (reuseCount <= 0 || System.nanoTime() - reuseEndNanos > 0 || isCancelled) {
+            return false;
+        }
+        int startedCount =
+                clusters.stream().mapToInt(ClusterExecution::startWaitingMoves).sum();
+        reuseCount -= startedCount;
+        return startedCount > 0;
+    }
+
     private void advanceClusters(ApplyListener listener) throws InterruptedException {
         List<ClusterExecution> activeClusters =
                 clusters.stream().filter(ClusterExecution::needsInventory).toList();
         if (!activeClusters.isEmpty()) {
             Instant time = Instant.now();
+            long startNanos = System.nanoTime();
+            reuseCount = 0;
             try {
                 Platform.Inventory inventory = platform.readInventory();
                 for (ClusterExecution cluster : activeClusters) {
@@ -103,6 +128,13 @@ final class EventLoop {
                     } catch (BadInputException e) {
                         recordFailure(List.of(cluster), e, listener);
                     }
+                }
+                if (inventoryFailureCounts.isEmpty()) {
+                    reuseCount = inventory.workloads().stream()
+                                    .mapToInt(workload -> workload.getVms().size())
+                                    .sum()
+                            / ROWS_PER_REUSE;
+                    reuseEndNanos = 2 * System.nanoTime() - startNanos;
                 }
             } catch (IOException | BadInputException e) {
                 recordFailure(activeClusters, e, listener);

@@ -9,7 +9,9 @@ import io.roundpack.drivers.Action.Migration;
 import io.roundpack.migration.MoveLimits;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,6 +31,7 @@ final class MoveDispatcher {
     private final Set<Batch> openBatches = new HashSet<>();
     private final Set<Batch> brokenBatches = new HashSet<>();
     private final Map<List<PlannedMove>, String> obstacles = new LinkedHashMap<>();
+    private final Set<List<PlannedMove>> waitingMoves = new LinkedHashSet<>();
 
     MoveDispatcher(ClusterState state, History history, MoveQueue queue, MoveLimits limits, EventSink events) {
         this.state = state;
@@ -58,20 +61,45 @@ final class MoveDispatcher {
                     || (!isRepair && (isStopping || batch.dependencies.stream().anyMatch(openBatches::contains)))) {
                 continue;
             }
-            Optional<String> obstacle = !isRepair && exceedsWindow(moves, remainingTime)
-                    ? Optional.of(WINDOW_OBSTACLE)
-                    : hasFreeSlots(moves)
-                            ? check.findObstacle(moves)
-                            : Optional.of("Other migrations use the links of its hosts.");
-            if (obstacle.isPresent()) {
-                obstacles.put(moves, obstacle.get());
+            if (!isRepair && exceedsWindow(moves, remainingTime)) {
+                obstacles.put(moves, WINDOW_OBSTACLE);
+            } else if (hasFreeSlots(moves)) {
+                startMoves(moves);
             } else {
-                for (PlannedMove move : moves) {
-                    addEvent(Kind.STARTED, move, move.isRollback() ? "Its affinity_group cannot follow it." : "");
-                    state.addRunningAction(move.action());
-                }
+                obstacles.put(moves, "Other migrations use the links of its hosts.");
+                waitingMoves.add(moves);
             }
         }
+    }
+
+    /** Continues the pass with the moves that only lacked a slot, and returns how many have started. */
+    int dispatchWaitingMoves(Optional<Duration> remainingTime) {
+        int runningCount = state.countRunningMoves();
+        for (Iterator<List<PlannedMove>> iterator = waitingMoves.iterator();
+                iterator.hasNext() && state.countRunningMoves() < getTotalLimit(); ) {
+            List<PlannedMove> moves = iterator.next();
+            if (hasFreeSlots(moves) && !exceedsWindow(moves, remainingTime)) {
+                iterator.remove();
+                startMoves(moves);
+            }
+        }
+        return state.countRunningMoves() - runningCount;
+    }
+
+    private void startMoves(List<PlannedMove> moves) {
+        Optional<String> obstacle = check.findObstacle(moves);
+        if (obstacle.isPresent()) {
+            obstacles.put(moves, obstacle.get());
+            return;
+        }
+        for (PlannedMove move : moves) {
+            addEvent(Kind.STARTED, move, move.isRollback() ? "Its affinity_group cannot follow it." : "");
+            state.addRunningAction(move.action());
+        }
+    }
+
+    private int getTotalLimit() {
+        return limits.schedule().maxTotalParallelMoves().orElse(Integer.MAX_VALUE);
     }
 
     /** Skips the moves that met an obstacle, and returns whether there were any. Call it if no action can remove one. */
@@ -180,8 +208,8 @@ final class MoveDispatcher {
 
     /** An affinity group may exceed a limit if it is alone under it. */
     private boolean hasFreeSlots(List<PlannedMove> moves) {
-        int totalLimit = limits.schedule().maxTotalParallelMoves().orElse(Integer.MAX_VALUE);
-        if (state.countRunningMoves() > 0 && state.countRunningMoves() > totalLimit - moves.size()) {
+
+        if (state.countRunningMoves() > 0 && state.countRunningMoves() > getTotalLimit() - moves.size()) {
             return false;
         }
         for (PlannedMove move : moves) {

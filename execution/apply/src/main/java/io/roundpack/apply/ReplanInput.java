@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 
 import io.roundpack.drivers.Action.HostChange;
 import io.roundpack.drivers.Action.Migration;
+import io.roundpack.model.BadInputException;
 import io.roundpack.model.Host;
 import io.roundpack.model.InputSource;
 import io.roundpack.model.UnplannedVm;
@@ -24,12 +25,14 @@ final class ReplanInput {
     private final ClusterState state;
     private final History history;
     private final boolean controlsPower;
+    private final boolean reservesDomains;
 
     private final List<Vm> vms = new ArrayList<>();
     private final List<UnplannedVm> unplannedVms = new ArrayList<>();
     private final Set<String> keptHosts = new HashSet<>();
 
-    private ReplanInput(ClusterState state, History history, boolean controlsPower) {
+    private ReplanInput(ClusterState state, History history, boolean controlsPower, boolean reservesDomains) {
+        this.reservesDomains = reservesDomains;
         this.state = state;
         this.history = history;
         this.controlsPower = controlsPower;
@@ -38,9 +41,19 @@ final class ReplanInput {
     /** Throws a BadInputException if the VMs that cannot move contradict a rule. */
     static Workload createWorkload(
             ClusterState state, History history, Workload stored, boolean usesIds, boolean controlsPower) {
-        ReplanInput input = new ReplanInput(state, history, controlsPower);
-        state.rows.forEach(input::addRow);
-        input.addNewVms(stored, usesIds);
+        try {
+            return new ReplanInput(state, history, controlsPower, /* reservesDomains= */ true)
+                    .buildWorkload(stored, usesIds);
+        } catch (BadInputException e) {
+            // A spread group with a member in every domain has no second one for a VM that may still move.
+            return new ReplanInput(state, history, controlsPower, /* reservesDomains= */ false)
+                    .buildWorkload(stored, usesIds);
+        }
+    }
+
+    private Workload buildWorkload(Workload stored, boolean usesIds) {
+        state.rows.forEach(this::addRow);
+        addNewVms(stored, usesIds);
         Workload workload = state.workload;
         InputSource source = workload.getSource();
         return new Workload(
@@ -61,9 +74,9 @@ final class ReplanInput {
                         source.searchesRelocations(),
                         List.of()),
                 workload.getResources(),
-                input.vms,
-                workload.getHosts().stream().map(input::adaptHost).toList(),
-                input.unplannedVms);
+                vms,
+                workload.getHosts().stream().map(this::adaptHost).toList(),
+                unplannedVms);
     }
 
     private void addRow(VmRow row) {
@@ -102,7 +115,7 @@ final class ReplanInput {
                 .equals(state.workload.getFailureDomain(requireNonNull(row.host)));
         vms.add(new Vm(vm.name() + " (arriving)", vm.row(), vm.demands(), null, vm.antiAffinityGroups(), target, true)
                 .withExactDemands(vm.exactDemands())
-                .withSpreadGroups(changesDomain ? vm.spreadGroups() : Set.of()));
+                .withSpreadGroups(reservesDomains && changesDomain ? vm.spreadGroups() : Set.of()));
     }
 
     /** The run has planned room for VMs that are yet to start, which the platform need not list. */
