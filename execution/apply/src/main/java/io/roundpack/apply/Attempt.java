@@ -31,12 +31,15 @@ final class Attempt {
     final Action action;
     final Duration timeout;
 
+    private final boolean startsHost;
     private Phase phase;
     private final Instant deadline;
     private @Nullable Throwable failure;
     private boolean wasSeenRunning;
 
-    Attempt(ApplyEvent start, Duration timeout, boolean isInherited) {
+    /** {@code startsHost} is whether the action makes a host usable that is off, which only an inventory can confirm. */
+    Attempt(ApplyEvent start, Duration timeout, boolean isInherited, boolean startsHost) {
+        this.startsHost = startsHost;
         index = start.index();
         action = Objects.requireNonNull(start.action());
         this.timeout = timeout;
@@ -56,9 +59,9 @@ final class Attempt {
 
     /** Returns the verdict that needs no inventory. A platform need not show a disabled host, or one that is shutting down. */
     Optional<Verdict> judgeReturn() {
-        if (phase != Phase.RETURNED || !(action instanceof HostChange change)) {
+        if (phase != Phase.RETURNED || action instanceof Migration) {
             return Optional.empty();
-        } else if (failure == null && change.kind() != HostChange.Kind.POWER_ON) {
+        } else if (failure == null && !startsHost) {
             return Optional.of(new Verdict(Kind.COMPLETED, ""));
         }
         return failure instanceof ActionFailedException ? Optional.of(judgeFailure(failure)) : Optional.empty();
@@ -126,7 +129,7 @@ final class Attempt {
         HostChange change = (HostChange) action;
         Host.State hostState = state.getHostState(change.host());
         return switch (change.kind()) {
-            case DISABLE -> hostState == Host.State.MAINTENANCE;
+            case DISABLE -> hostState == Host.State.MAINTENANCE || hostState == Host.State.OFF;
             case ENABLE -> hostState == Host.State.ON;
             case POWER_OFF -> hostState == Host.State.OFF || hostState == Host.State.UNAVAILABLE;
             case POWER_ON -> hostState == Host.State.ON || hostState == Host.State.MAINTENANCE;

@@ -405,7 +405,10 @@ final class ClusterExecution {
         Duration estimate = start.index() == ApplyEvent.NO_INDEX
                 ? Duration.ZERO
                 : queue.getMove(start.index()).estimate();
-        Attempt attempt = new Attempt(start, context.options.selectTimeout(estimate), isInherited);
+        boolean startsHost = start.action() instanceof HostChange change
+                && (change.kind() == HostChange.Kind.POWER_ON
+                        || (change.kind() == HostChange.Kind.ENABLE && !history.hostsToEnable.contains(change.host())));
+        Attempt attempt = new Attempt(start, context.options.selectTimeout(estimate), isInherited, startsHost);
         attempts.put(attempt.action, attempt);
     }
 

@@ -171,7 +171,10 @@ final class History {
                 disabledHosts.add(host);
                 disableCounts.add(host);
             }
-            case ENABLE -> forgetDisabledHost(host);
+            case ENABLE -> {
+                forgetDisabledHost(host);
+                leftDisabledHosts.remove(host);
+            }
             case POWER_OFF -> {
                 forgetDisabledHost(host);
                 if (!poweredOnHosts.remove(host)) {

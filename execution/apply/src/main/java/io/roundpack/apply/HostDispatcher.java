@@ -88,7 +88,7 @@ final class HostDispatcher {
                     });
         }
         for (String host : List.copyOf(history.hostsToEnable)) {
-            if (!retiringHosts.contains(host) && state.getHostState(host) != Host.State.OFF) {
+            if (!retiringHosts.contains(host) && !isOff(host)) {
                 startChange(Kind.ENABLE, host);
             }
         }
@@ -105,9 +105,7 @@ final class HostDispatcher {
             boolean isNeeded = action.kind() == HostAction.Kind.POWER_ON
                     || (action.kind() == HostAction.Kind.TEMPORARY && queue.hasOpenMoves(host));
             if (isNeeded && state.getHostState(host) == Host.State.OFF && !history.hostsToEnable.contains(host)) {
-                if (controlsPower) {
-                    startChange(Kind.POWER_ON, host);
-                }
+                startChange(controlsPower ? Kind.POWER_ON : Kind.ENABLE, host);
                 problems.add(new Problem("Host " + quoteText(host) + " is needed, but is off.", true));
             } else if (isNeeded && !isUsable(host)) {
                 problems.add(new Problem("Host " + quoteText(host) + " is needed, but is not on and enabled.", true));
@@ -117,7 +115,7 @@ final class HostDispatcher {
 
     /** Returns whether {@code host} is on its way to being powered off. */
     private boolean retireHost(String host) {
-        if (history.isRetired(host) || state.getHostState(host) == Host.State.OFF) {
+        if (history.isRetired(host) || isOff(host)) {
             return false;
         }
         if (state.isChanging(host) || queue.hasOpenMoves(host)) {
@@ -152,7 +150,7 @@ final class HostDispatcher {
             HostChange change = new HostChange(kind, host);
             if (history.isAbandoned(change) && (kind == Kind.POWER_OFF || !history.disabledHosts.contains(host))) {
                 return Optional.of(new Problem(
-                        "The action " + kind.formatVerb() + " has failed. " + history.getLastError(change), false));
+                        "The action " + kind.formatVerb() + " is given up. " + history.getLastError(change), false));
             }
         }
         int ownCount = isUsable(host) ? 1 : 0;
@@ -187,12 +185,19 @@ final class HostDispatcher {
         }
     }
 
+    /** A driver that cannot power hosts may show a disabled one as off, so that later plans can use it. */
+    private boolean isOff(String host) {
+        return state.getHostState(host) == Host.State.OFF && (controlsPower || !history.hostsToEnable.contains(host));
+    }
+
     /** Returns whether {@code host} is on, and disabled by nobody else. */
     private boolean isOn(String host) {
         Host.State hostState = state.getHostState(host);
         return !history.isRetired(host)
                 && (hostState == Host.State.ON
-                        || (hostState == Host.State.MAINTENANCE && history.hostsToEnable.contains(host)));
+                        || (hostState != Host.State.UNAVAILABLE
+                                && !isOff(host)
+                                && history.hostsToEnable.contains(host)));
     }
 
     private boolean isEmptyAndOn(String host) {

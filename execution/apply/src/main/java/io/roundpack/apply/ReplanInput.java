@@ -168,7 +168,9 @@ final class ReplanInput {
         Host.State hostState = state.getHostState(host);
         boolean isUsable = switch (hostState) {
             case ON -> history.allowsTarget(host);
-            case OFF -> controlsPower && !history.isAbandoned(new HostChange(HostChange.Kind.POWER_ON, host));
+            case OFF ->
+                !history.isAbandoned(
+                        new HostChange(controlsPower ? HostChange.Kind.POWER_ON : HostChange.Kind.ENABLE, host));
             case MAINTENANCE, UNAVAILABLE -> true;
         };
         return isUsable ? hostState : Host.State.UNAVAILABLE;

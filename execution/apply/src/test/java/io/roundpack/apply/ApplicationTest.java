@@ -250,6 +250,46 @@ class ApplicationTest {
     }
 
     @Test
+    void withoutPowerControlAHostThatShowsAsOffIsEnabled() throws IOException, InterruptedException {
+        platform.controlsPower = false;
+        platform.addHost("large").isEnabled = false;
+        platform.getHost("large").memory = 128;
+        platform.getVm("base").isPinned = false;
+        platform.getVm("base").memory = 60;
+        solve();
+
+        assertThat(apply().getStatus()).isEqualTo(Status.ALL);
+        assertThat(platform.listCalls())
+                .startsWith("enable large")
+                .hasSize(7)
+                .noneMatch(call -> call.startsWith("power"));
+    }
+
+    @Test
+    void aHostThatGetsKeepOnWhileItIsDisabledIsEnabledAgain() throws IOException, InterruptedException {
+        solve();
+        platform.beforeInventory = () -> platform.getHost("b").keepsOn |= !platform.getHost("b").isEnabled;
+        options.setMaxReplans(0);
+
+        assertThat(listProblems(apply())).contains("Host \"b\" stays on. It has keep_on.");
+        assertThat(platform.listCalls()).containsSubsequence("disable b", "enable b");
+        assertThat(platform.listHostsThatAreOff()).containsExactly("c");
+    }
+
+    @Test
+    void aLargeInventoryServesSeveralQuickMovesWithinTheLimits() throws IOException, InterruptedException {
+        for (int index = 0; index < 400; index++) {
+            SimulatedPlatform.SimVm vm = platform.addVm("idle" + index, index % 10 == 0 ? "b" : "a", 0);
+            vm.cpu = 0;
+            vm.disk = 1;
+        }
+        solve();
+
+        assertThat(apply().getStatus()).isEqualTo(Status.ALL);
+        assertThat(platform.calls).hasSize(46).doesNotHaveDuplicates();
+    }
+
+    @Test
     void noMoveStartsThatWouldOutlastTheWindow() throws IOException, InterruptedException {
         solve();
         options.setWindow(Duration.ofSeconds(1));

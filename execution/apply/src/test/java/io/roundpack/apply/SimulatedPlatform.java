@@ -48,6 +48,7 @@ final class SimulatedPlatform {
         boolean isOn = true;
         boolean isEnabled = true;
         boolean hasAgent;
+        boolean keepsOn;
 
         SimHost(String name) {
             this.name = name;
@@ -151,10 +152,14 @@ final class SimulatedPlatform {
                         false));
         Files.writeString(directory.resolve(PlatformDriver.VMS_FILE_NAME), text);
         text.setLength(0);
-        text.append("name,state,cpu,memory (GiB),disk,cluster,failure_domain\n");
+        text.append("name,state,cpu,memory (GiB),disk,cluster,failure_domain,keep_on\n");
         for (SimHost host : hosts.values()) {
-            String state = !host.isOn ? "off" : host.isEnabled ? "on" : "maintenance";
-            appendRow(text, host.name, state, host.cpu, host.memory, host.disk, host.cluster, host.domain);
+            boolean countsAsOff = !controlsPower
+                    && !host.isEnabled
+                    && listOccupants(host.name).isEmpty();
+            String state = !host.isOn || countsAsOff ? "off" : host.isEnabled ? "on" : "maintenance";
+            appendRow(
+                    text, host.name, state, host.cpu, host.memory, host.disk, host.cluster, host.domain, host.keepsOn);
         }
         Files.writeString(directory.resolve(PlatformDriver.HOSTS_FILE_NAME), text);
     }

@@ -44,7 +44,10 @@ public interface PlatformDriver extends Closeable {
         return false;
     }
 
-    /** Returns whether it can power hosts on and off. Otherwise an emptied host is only disabled, and none is powered on. */
+    /**
+     * Returns whether it can power hosts on and off. Otherwise an emptied host is only disabled, and may then show as off. A host
+     * that shows as off and is needed is only enabled.
+     */
     default boolean controlsPower() {
         return true;
     }
