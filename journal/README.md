@@ -30,6 +30,7 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [An auction instead of dives](move-auction.md)
 - [Few moves at every size: shards of the current hosts](move-shards.md)
 - [The plan in time: priorities, dependencies and the window](plan-in-time.md)
+- [The OpenStack driver](openstack.md)
 - [Memory moved](memory-moved.md)
 - [What a planner decides: prices, sites and host failures](planner-decisions.md)
 - [Moves on hosts of several types](moves-on-host-types.md)

@@ -15,5 +15,18 @@
       <groupId>io.roundpack</groupId>
       <artifactId>roundpack-formats-input</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.roundpack</groupId>
+      <artifactId>roundpack-formats-output</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.failsafe</groupId>
+      <artifactId>failsafe</artifactId>
+      <version>3.3.2</version>
+    </dependency>
   </dependencies>
 </project>

@@ -3,6 +3,7 @@ package io.roundpack.cli;
 import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
 import io.roundpack.cli.apply.ApplyCommand;
+import io.roundpack.cli.apply.ExportCommand;
 import io.roundpack.cli.input.InitCommand;
 import io.roundpack.cli.node.ClusterCommand;
 import io.roundpack.cli.node.CredentialsCommand;
@@ -62,6 +63,7 @@ public final class Main {
             ResumeCommand.class,
             StatusCommand.class,
             VerifyCommand.class,
+            ExportCommand.class,
             ApplyCommand.class,
             ListCommand.class,
             FetchCommand.class,

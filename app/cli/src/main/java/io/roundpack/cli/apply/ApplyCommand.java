@@ -33,7 +33,8 @@ import picocli.CommandLine.Parameters;
         },
         footer = {
             "  roundpack apply runs/tonight --driver command --command ./libvirt-driver --dry-run",
-            "  roundpack apply runs/tonight --driver command --command ./libvirt-driver --window 2h"
+            "  roundpack apply runs/tonight --driver command --command ./libvirt-driver --window 2h",
+            "  roundpack apply runs/tonight --driver openstack --cloud production"
         })
 public final class ApplyCommand implements Callable<Integer> {
     @Parameters(paramLabel = "DIR", description = "The output directory of solve.")

@@ -51,11 +51,17 @@ public final class CommandDriver implements PlatformDriver {
         return program.getId();
     }
 
-    @Override
-    public Set<Action> writeInventory(Path directory, Duration timeout) throws IOException, InterruptedException {
+    /** Returns the actions for which the program is running, also those of an earlier process. */
+    public Set<Action> listRunningActions() {
         Set<Action> actions = new HashSet<>();
         program.listRunningArguments()
                 .forEach(arguments -> Action.parseArguments(arguments).ifPresent(actions::add));
+        return actions;
+    }
+
+    @Override
+    public Set<Action> writeInventory(Path directory, Duration timeout) throws IOException, InterruptedException {
+        Set<Action> actions = new HashSet<>(listRunningActions());
         runProgram(List.of("inventory", directory.toAbsolutePath().toString()), timeout);
         Path runningFile = directory.resolve(RUNNING_FILE_NAME);
         listsAllMigrations = Files.exists(runningFile);

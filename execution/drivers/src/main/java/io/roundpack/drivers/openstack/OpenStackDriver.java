@@ -1,0 +1,160 @@
+package io.roundpack.drivers.openstack;
+
+import static io.roundpack.model.BadInputException.quoteText;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.net.UrlEscapers;
+import io.roundpack.drivers.Action;
+import io.roundpack.drivers.Action.HostChange;
+import io.roundpack.drivers.ActionFailedException;
+import io.roundpack.drivers.PlatformDriver;
+import io.roundpack.drivers.command.CommandDriver;
+import io.roundpack.drivers.openstack.ApiClient.Service;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** Reads a region from Nova and Placement, migrates its servers and disables its hosts. A program may power them. */
+public final class OpenStackDriver implements PlatformDriver {
+    public static final String SCHEMA_FILE_NAME = "schema.yaml";
+
+    private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
+
+    private final ApiClient client;
+    private final Poller poller;
+    private final Optional<CommandDriver> powerDriver;
+    private final String platformId;
+
+    /**
+     * Authenticates at the cloud.
+     *
+     * @param powerDriver gets only the actions power-off and power-on
+     */
+    public OpenStackDriver(CloudConfig config, Optional<CommandDriver> powerDriver)
+            throws IOException, InterruptedException {
+        this(config, powerDriver, POLL_INTERVAL);
+    }
+
+    OpenStackDriver(CloudConfig config, Optional<CommandDriver> powerDriver, Duration pollInterval)
+            throws IOException, InterruptedException {
+        this.powerDriver = powerDriver;
+        client = new ApiClient(config, pollInterval.dividedBy(4));
+        poller = new Poller(pollInterval);
+        // Unlike that of Nova, this address never holds a project.
+        platformId = client.getEndpoint(Service.PLACEMENT);
+    }
+
+    @Override
+    public String getPlatformId() {
+        return platformId;
+    }
+
+    /** Returns the input of solve by file name: the two tables and {@link #SCHEMA_FILE_NAME}. */
+    public Map<String, byte[]> exportFiles(Duration timeout) throws IOException, InterruptedException {
+        CloudTables tables = new CloudTables(CloudReader.readCloud(client, timeout));
+        return Map.of(
+                VMS_FILE_NAME, tables.formatVms(),
+                HOSTS_FILE_NAME, tables.formatHosts(),
+                SCHEMA_FILE_NAME, tables.formatSchema());
+    }
+
+    @Override
+    public Set<Action> writeInventory(Path directory, Duration timeout) throws IOException, InterruptedException {
+        Set<Action> actions = new HashSet<>();
+        if (powerDriver.isPresent()) {
+            actions.addAll(powerDriver.get().listRunningActions());
+        }
+        Cloud cloud = CloudReader.readCloud(client, timeout);
+        for (Server server : cloud.servers()) {
+            String target = cloud.migrationTargets().get(server.id());
+            if (target != null) {
+                actions.add(new Action.Migration(server.id(), server.host(), target));
+            }
+        }
+        CloudTables tables = new CloudTables(cloud);
+        Files.write(directory.resolve(VMS_FILE_NAME), tables.formatVms());
+        Files.write(directory.resolve(HOSTS_FILE_NAME), tables.formatHosts());
+        return actions;
+    }
+
+    @Override
+    public boolean listsAllMigrations() {
+        return true;
+    }
+
+    @Override
+    public boolean controlsPower() {
+        return powerDriver.isPresent();
+    }
+
+    @Override
+    public void performAction(Action action, Duration timeout) throws IOException, InterruptedException {
+        if (action instanceof Action.Migration move) {
+            new LiveMigration(client, poller, move).perform(timeout);
+        } else {
+            changeHost((HostChange) action, timeout);
+        }
+    }
+
+    private void changeHost(HostChange change, Duration timeout) throws IOException, InterruptedException {
+        ComputeService service = readService(change.host());
+        if (service.isDisabledByOperator()) {
+            throw new ActionFailedException("An operator has disabled host " + quoteText(change.host()) + ".");
+        }
+        switch (change.kind()) {
+            case DISABLE ->
+                disableService(
+                        service, controlsPower() ? ComputeService.DISABLED_REASON : ComputeService.UNUSED_REASON);
+            case ENABLE -> {
+                if (!service.isUp()) {
+                    throw new ActionFailedException("The compute service of " + quoteText(change.host()) + " is down.");
+                }
+                updateService(service, Map.of("status", "enabled"));
+            }
+            case POWER_OFF -> {
+                getPowerDriver().performAction(change, timeout);
+                disableService(service, ComputeService.UNUSED_REASON);
+            }
+            case POWER_ON -> {
+                getPowerDriver().performAction(change, timeout);
+                if (!poller.waitUntil(timeout, () -> readService(change.host()).isUp())) {
+                    throw new IOException("The compute service of " + quoteText(change.host()) + " is still down.");
+                }
+                disableService(service, ComputeService.DISABLED_REASON);
+            }
+        }
+    }
+
+    private CommandDriver getPowerDriver() throws ActionFailedException {
+        return powerDriver.orElseThrow(() -> new ActionFailedException("Nova cannot power hosts. Pass --command."));
+    }
+
+    private ComputeService readService(String host) throws IOException, InterruptedException {
+        String query = "&host=" + UrlEscapers.urlFormParameterEscaper().escape(host);
+        for (JsonNode service :
+                client.get(Service.COMPUTE, ComputeService.PATH + query).path("services")) {
+            if (service.path("host").asText().equals(host) && service.has("id")) {
+                return ComputeService.parseService(service);
+            }
+        }
+        throw new ActionFailedException("Nova reports no compute service on host " + quoteText(host) + ".");
+    }
+
+    private void disableService(ComputeService service, String reason) throws IOException, InterruptedException {
+        updateService(service, Map.of("status", "disabled", "disabled_reason", reason));
+    }
+
+    private void updateService(ComputeService service, Map<String, String> fields)
+            throws IOException, InterruptedException {
+        try {
+            client.send(Service.COMPUTE, "PUT", "/os-services/" + service.id(), fields);
+        } catch (IOException e) {
+            throw ApiClient.isRejection(e) ? new ActionFailedException(String.valueOf(e.getMessage())) : e;
+        }
+    }
+}

@@ -1,0 +1,195 @@
+package io.roundpack.drivers.openstack;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.base.Throwables;
+import io.roundpack.drivers.Action;
+import io.roundpack.drivers.Action.HostChange;
+import io.roundpack.drivers.ActionFailedException;
+import io.roundpack.drivers.command.CommandDriver;
+import io.roundpack.drivers.openstack.MockCloud.MigrationMode;
+import io.roundpack.model.BadInputException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class OpenStackDriverTest {
+    private static final Duration TIMEOUT = Duration.ofMinutes(5);
+    private static final Action.Migration MOVE = new Action.Migration("vm0", "a", "b");
+
+    private final MockCloud cloud = new MockCloud(5);
+
+    @TempDir
+    Path directory;
+
+    OpenStackDriverTest() throws IOException {}
+
+    @AfterEach
+    void stopCloud() {
+        cloud.close();
+    }
+
+    private OpenStackDriver createDriver(Map<String, String> environment, Optional<CommandDriver> powerDriver)
+            throws Exception {
+        return new OpenStackDriver(
+                CloudConfig.readConfig(Optional.empty(), environment), powerDriver, Duration.ofMillis(8));
+    }
+
+    private Map<String, String> createEnvironment(String password) {
+        return Map.of(
+                "OS_AUTH_URL",
+                cloud.getUrl(),
+                "OS_USERNAME",
+                "admin",
+                "OS_PASSWORD",
+                password,
+                "OS_PROJECT_NAME",
+                "admin");
+    }
+
+    private OpenStackDriver createDriver() throws Exception {
+        return createDriver(createEnvironment(MockCloud.PASSWORD), Optional.empty());
+    }
+
+    private List<String> readTable(OpenStackDriver driver, String fileName) throws Exception {
+        driver.writeInventory(directory, TIMEOUT);
+        return Files.readAllLines(directory.resolve(fileName));
+    }
+
+    @Test
+    void inventoryHasAllPagesDespiteFailuresAndAnExpiredToken() throws Exception {
+        OpenStackDriver driver = createDriver();
+        cloud.expireToken();
+        cloud.failRequests(503, 429, 500);
+
+        assertThat(readTable(driver, "vms.csv")).hasSize(1 + 5);
+        assertThat(cloud.countRequests("POST /v3/auth/tokens")).isEqualTo(2);
+    }
+
+    @Test
+    void cloudsYamlIsMergedWithSecureYaml() throws Exception {
+        Path clouds = Files.writeString(directory.resolve("clouds.yaml"), """
+                clouds:
+                  base: &base
+                    auth_type: v3applicationcredential
+                    auth: {auth_url: "%s/v3/", application_credential_id: id}
+                  production:
+                    <<: *base
+                    region_name: one
+                """.formatted(cloud.getUrl()));
+        Path secure = Files.writeString(
+                directory.resolve("secure.yaml"),
+                "clouds: {production: {auth: {application_credential_secret: 0123}}}");
+
+        OpenStackDriver driver = createDriver(
+                Map.of(
+                        "OS_CLOUD",
+                        "production",
+                        "OS_CLIENT_CONFIG_FILE",
+                        clouds.toString(),
+                        "OS_CLIENT_SECURE_FILE",
+                        secure.toString()),
+                Optional.empty());
+
+        assertThat(driver.getPlatformId()).isEqualTo(cloud.getUrl());
+    }
+
+    @Test
+    void errorsShowNoSecret() throws Exception {
+        Path clouds = Files.writeString(directory.resolve("clouds.yaml"), "clouds:\n  x:\n    password: \"hunter2\n");
+
+        assertThatThrownBy(() -> createDriver(createEnvironment("hunter2"), Optional.empty()))
+                .hasMessageContaining("status 400")
+                .extracting(Throwables::getStackTraceAsString)
+                .asString()
+                .doesNotContain("hunter2");
+        assertThatThrownBy(() -> createDriver(
+                        Map.of("OS_CLOUD", "x", "OS_CLIENT_CONFIG_FILE", clouds.toString()), Optional.empty()))
+                .isInstanceOf(BadInputException.class)
+                .hasMessageContaining("not valid YAML")
+                .hasMessageNotContaining("hunter2")
+                .hasNoCause();
+        assertThatThrownBy(() -> createDriver(Map.of(), Optional.empty())).hasMessageContaining("auth_url is missing");
+    }
+
+    @Test
+    void migrationIsCompleteOnceTheServerIsOnItsTarget() throws Exception {
+        OpenStackDriver driver = createDriver();
+        cloud.expireToken();
+
+        driver.performAction(MOVE, TIMEOUT);
+
+        assertThat(readTable(driver, "vms.csv")).anyMatch(row -> row.startsWith("vm0,vm0,nova,b,"));
+        assertThatThrownBy(() -> driver.performAction(MOVE, TIMEOUT)).isInstanceOf(ActionFailedException.class);
+        assertThat(cloud.countRequests("POST /servers")).isEqualTo(1);
+    }
+
+    @Test
+    void acceptedMigrationThatNovaRejectsHasFailed() {
+        cloud.migrationMode = MigrationMode.REJECT;
+
+        assertThatThrownBy(() -> createDriver().performAction(MOVE, TIMEOUT))
+                .isInstanceOf(ActionFailedException.class)
+                .hasMessageContaining("status is error");
+    }
+
+    @Test
+    void migrationIsAbortedAtItsTimeout() {
+        cloud.migrationMode = MigrationMode.HANG;
+
+        assertThatThrownBy(() -> createDriver().performAction(MOVE, Duration.ZERO))
+                .isInstanceOf(ActionFailedException.class)
+                .hasMessageContaining("status is cancelled");
+    }
+
+    @Test
+    void migrationWithALostResponseIsNotSentAgainAndShowsAsRunning() throws Exception {
+        OpenStackDriver driver = createDriver();
+        cloud.migrationMode = MigrationMode.LOSE_RESPONSE;
+
+        assertThatThrownBy(() -> driver.performAction(MOVE, TIMEOUT))
+                .isInstanceOf(IOException.class)
+                .isNotInstanceOf(ActionFailedException.class);
+        assertThat(cloud.countRequests("POST /servers")).isEqualTo(1);
+        assertThat(driver.writeInventory(directory, TIMEOUT)).isEqualTo(Set.of(MOVE));
+    }
+
+    @Test
+    void hostIsOffAfterTheProgramAndOnAfterItIsEnabled() throws Exception {
+        Path program = Files.writeString(directory.resolve("power"), "#!/bin/sh\necho \"$*\" >>\"$0.log\"\n");
+        Files.setPosixFilePermissions(program, PosixFilePermissions.fromString("rwx------"));
+        OpenStackDriver driver =
+                createDriver(createEnvironment(MockCloud.PASSWORD), Optional.of(new CommandDriver(program)));
+
+        for (Map.Entry<HostChange.Kind, String> step : List.of(
+                Map.entry(HostChange.Kind.DISABLE, "maintenance"),
+                Map.entry(HostChange.Kind.POWER_OFF, "off"),
+                Map.entry(HostChange.Kind.POWER_ON, "maintenance"),
+                Map.entry(HostChange.Kind.ENABLE, "on"))) {
+            driver.performAction(new HostChange(step.getKey(), "b"), TIMEOUT);
+
+            assertThat(readTable(driver, "hosts.csv").get(2)).startsWith("b,nova," + step.getValue() + ",");
+        }
+        assertThat(directory.resolve("power.log")).hasContent("power-off b\npower-on b");
+    }
+
+    @Test
+    void hostThatAnOperatorHasDisabledIsNotEnabled() throws Exception {
+        cloud.disableHost("b", "bad memory");
+        OpenStackDriver driver = createDriver();
+
+        assertThatThrownBy(() -> driver.performAction(new HostChange(HostChange.Kind.ENABLE, "b"), TIMEOUT))
+                .isInstanceOf(ActionFailedException.class);
+        assertThat(readTable(driver, "hosts.csv").get(2)).startsWith("b,nova,maintenance,");
+    }
+}
