@@ -41,12 +41,16 @@ final class RestartSearch {
     /** By host, then dimension. The empty hosts follow those of the placement. */
     private final long[][] freeCapacities;
 
+    /** Has the free capacities before any restart. */
+    private final FreeCapacityIndex freeCapacityIndex;
+
     private final int[] hostByItem;
     private final Set<Integer> spreadGroups;
     /** The hosts of each large conflict group. */
     private final Map<Integer, BitSet> hostsByGroup = new HashMap<>();
 
     private final List<List<Integer>> unpinnedItemsByHost = new ArrayList<>();
+    private final BitSet reusedHostSet = new BitSet();
     private long remainingWork;
     /** The dimension in which the last item did not fit. It usually rejects the next host too. */
     private int bindingDimension;
@@ -84,6 +88,7 @@ final class RestartSearch {
                 Arrays.stream(freeCapacities),
                 (vms, capacities) -> subtractStorage(vms, workload.getResources(), capacities));
         subtractDeficits();
+        freeCapacityIndex = new FreeCapacityIndex(instance, freeCapacities);
     }
 
     /** A lowered item lacks under one scaled unit, which it needs wherever it shares a host with another load. */
@@ -185,24 +190,28 @@ final class RestartSearch {
 
     /** The empty hosts come first, so that the search needs no backtracking if one of them has room for all items. */
     private int[] listCandidateHosts(int item, int failedHost, int maxCount) {
-        BitSet excludedHosts = findConflictingHosts(item);
-        excludedHosts.set(failedHost);
+        BitSet conflictingHosts = findConflictingHosts(item);
+        FreeCapacityIndex.Filter filter = freeCapacityIndex.createFilter(instance.copyDemands(item));
         int[] hosts = new int[Math.min(maxCount, freeCapacities.length)];
         int count = 0;
-        for (int host = excludedHosts.previousClearBit(freeCapacities.length - 1);
+        for (int host = filter.findPreviousHost(freeCapacities.length - 1);
                 host >= 0 && count < hosts.length;
-                host = excludedHosts.previousClearBit(host - 1)) {
-            if (fitsHost(item, host) && workload.acceptsItem(hostIndexes[host], item)) {
+                host = filter.findPreviousHost(host - 1)) {
+            if (host != failedHost
+                    && fitsHost(item, host)
+                    && workload.acceptsItem(hostIndexes[host], item)
+                    && !conflictingHosts.get(host)) {
                 hosts[count++] = host;
             }
         }
         return Arrays.copyOf(hosts, count);
     }
 
-    /** Returns the hosts that run a member of one of the groups of {@code item}. A restart ignores spread groups. */
+    /** Returns the hosts that run a member of one of the groups of {@code item}, until the next call. A restart ignores spread groups. */
     private BitSet findConflictingHosts(int item) {
         ConflictGroups groups = instance.getConflictGroups();
-        BitSet hosts = new BitSet();
+        BitSet hosts = reusedHostSet;
+        hosts.clear();
         for (int group : groups.copyGroups(item)) {
             if (spreadGroups.contains(groups.getId(group))) {
                 continue;

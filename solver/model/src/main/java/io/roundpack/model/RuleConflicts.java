@@ -31,6 +31,9 @@ final class RuleConflicts {
     private final int[] pinnedHosts;
     private final BitSet openHosts = new BitSet();
     private final Map<List<Resource>, long[]> capacitiesBySize = new IdentityHashMap<>();
+    /** Items with equal rules share one set of hosts. */
+    private final Map<BitSet, BitSet> openHostsByAcceptingHosts = new IdentityHashMap<>();
+
     private final List<String> problems = new ArrayList<>();
 
     RuleConflicts(
@@ -233,10 +236,13 @@ final class RuleConflicts {
                         .toArray());
     }
 
-    /** Returns the hosts that the rules, the pin and the states leave to {@code item}. */
+    /** Returns the hosts that the rules, the pin and the states leave to {@code item}. The caller must not modify them. */
     BitSet listCandidates(int item) {
         if (pinnedHosts[item] == Workload.NO_HOST) {
-            return intersectSets(hostsByItem.get(item), openHosts);
+            return openHostsByAcceptingHosts.computeIfAbsent(hostsByItem.get(item), accepting -> {
+                BitSet candidates = intersectSets(accepting, openHosts);
+                return candidates.equals(openHosts) ? openHosts : candidates;
+            });
         }
         BitSet candidates = new BitSet();
         candidates.set(pinnedHosts[item]);

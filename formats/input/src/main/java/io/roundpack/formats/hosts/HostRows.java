@@ -8,6 +8,7 @@ import io.roundpack.formats.table.Cell;
 import io.roundpack.formats.table.LabelChecker;
 import io.roundpack.formats.table.Row;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,31 +45,30 @@ public final class HostRows {
 
     /** Returns for each host its non-empty canonical cells of {@code field}, from both tables. */
     public List<List<Cell>> readCells(Field field) {
-        return Streams.zip(
-                        readExportedCells(field).stream(),
-                        transposeColumns(listed.readColumns(field)).stream(),
-                        (first, second) ->
-                                Stream.concat(first.stream(), second.stream()).toList())
-                .toList();
+        return transposeColumns(Stream.concat(readExportedColumns(field).stream(), listed.readColumns(field).stream())
+                .toList());
     }
 
     /** As {@link #readCells}, but from the first table that has any for the host. */
     List<List<Cell>> readNewestCells(Field field) {
         return Streams.zip(
-                        readExportedCells(field).stream(),
+                        transposeColumns(readExportedColumns(field)).stream(),
                         transposeColumns(listed.readColumns(field)).stream(),
                         (first, second) -> first.isEmpty() ? second : first)
                 .toList();
     }
 
-    private List<List<Cell>> readExportedCells(Field field) {
-        return transposeColumns(exported.stream()
+    private List<List<Cell>> readExportedColumns(Field field) {
+        return exported.stream()
                 .flatMap(table -> table.readColumns(field).stream())
                 .map(this::alignCells)
-                .toList());
+                .toList();
     }
 
     private List<List<Cell>> transposeColumns(List<List<Cell>> columns) {
+        if (columns.isEmpty()) {
+            return Collections.nCopies(names.size(), List.of());
+        }
         return IntStream.range(0, names.size())
                 .mapToObj(index -> columns.stream()
                         .map(column -> column.get(index))
@@ -86,7 +86,8 @@ public final class HostRows {
     /** Returns for each host whether a cell of {@code field} has {@code value}. */
     public List<Boolean> matchValue(Field field, String value) {
         return readCells(field).stream()
-                .map(cells -> cells.stream().anyMatch(cell -> cell.text().equals(value)))
+                .map(cells -> !cells.isEmpty()
+                        && cells.stream().anyMatch(cell -> cell.text().equals(value)))
                 .toList();
     }
 

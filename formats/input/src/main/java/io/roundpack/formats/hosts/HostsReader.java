@@ -150,6 +150,10 @@ final class HostsReader {
                                 .filter(header -> !OptionValues.containsName(canonicalHeaders, header)))
                 .toList();
         List<HostCapacities> dimensions = resources.listDimensions();
+        // A capacity that no VM needs today may be needed the next night.
+        List<BoundColumn> unplannedColumns = table.binding().resourceColumns().stream()
+                .filter(column -> resources.findResource(column.field().name()).isEmpty())
+                .toList();
         for (Row row : table.table().getRows()) {
             int index = entries.size();
             String name = names.get(index).orElseThrow();
@@ -173,11 +177,7 @@ final class HostsReader {
             Map<String, String> cells = copyCells(table, row, otherHeaders);
             costColumn.adaptCell(index, cells);
             speedColumn.adaptCell(index, cells);
-            // A capacity that no VM needs today may be needed the next night.
-            table.binding().resourceColumns().stream()
-                    .filter(column ->
-                            resources.findResource(column.field().name()).isEmpty())
-                    .forEach(column -> cells.put(column.header(), row.getField(column.index())));
+            unplannedColumns.forEach(column -> cells.put(column.header(), row.getField(column.index())));
             records.add(new HostRecord(
                     name,
                     states.get(index),
