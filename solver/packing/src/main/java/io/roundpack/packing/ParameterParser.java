@@ -3,6 +3,7 @@ package io.roundpack.packing;
 import com.google.protobuf.TextFormat;
 import io.roundpack.packing.classes.ClassBoundTasks;
 import io.roundpack.packing.tasks.Escalation;
+import io.roundpack.packing.waste.WasteBoundTasks;
 import io.roundpack.records.packing.SolverParameters;
 import java.util.List;
 import java.util.stream.Stream;
@@ -37,7 +38,8 @@ public final class ParameterParser {
                         field.getName() + " (" + value + ") must be finite and not negative.");
             }
         });
-        List<String> names = Stream.concat(Escalation.getKindNames().stream(), Stream.of(ClassBoundTasks.NAME))
+        List<String> names = Stream.concat(
+                        Escalation.getKindNames().stream(), Stream.of(ClassBoundTasks.NAME, WasteBoundTasks.NAME))
                 .toList();
         if (!names.containsAll(parameters.getDisabledKindsList())) {
             throw new IllegalArgumentException(

@@ -68,7 +68,8 @@ public final class DividedRepair {
         List<CountNodePath> nodes =
                 record.getOpenNodesList().stream().sorted(DEPTH_FIRST_ORDER).toList();
         WorkBudget splitBudget = budget.createSlice((long) (MAX_SPLIT_SHARE * (double) budget.getRemaining()));
-        if (partCount > 1) {
+        // A tree with leading positions starts with enough nodes, and their sizes are known.
+        if (partCount > 1 && record.getDiscountPerWork() == 0) {
             nodes = splitNodes(nodes, splitBudget);
         }
         long initialWork = budget.getUsed();
@@ -136,16 +137,17 @@ public final class DividedRepair {
                     .toList();
             for (SubtreeRepair.OpenNode openNode :
                     claim.repair.repairSubtree(path, minSplitSize, budget, claim.violatedPatterns)) {
-                CountNodePath.Builder openPath = CountNodePath.newBuilder()
-                        .setClaimIndex(node.getClaimIndex())
-                        .setEstimatedSize((float) openNode.estimatedSize());
-                openNode.path()
-                        .forEach(
-                                step -> openPath.addBranchings(step.branching()).addChildIndexes(step.childIndex()));
-                open.add(openPath.build());
+                open.add(encodeNode(node.getClaimIndex(), openNode));
             }
         }
         return open;
+    }
+
+    public static CountNodePath encodeNode(int claimIndex, SubtreeRepair.OpenNode node) {
+        CountNodePath.Builder path =
+                CountNodePath.newBuilder().setClaimIndex(claimIndex).setEstimatedSize((float) node.estimatedSize());
+        node.path().forEach(step -> path.addBranchings(step.branching()).addChildIndexes(step.childIndex()));
+        return path.build();
     }
 
     private LoadedClaim loadClaim(int claimIndex, WorkBudget budget) {
@@ -155,17 +157,16 @@ public final class DividedRepair {
                 root.hasHostTypes() ? root.createEnvelope(hostTypes) : root,
                 Longs.toArray(record.getCut().getPricesList()));
         budget.charge((long) LOAD_WORK_PER_TYPE * root.getTypeCount());
-        return new LoadedClaim(
-                prices,
-                new SubtreeRepair(
-                        new Knapsack(prices, Ints.toArray(claim.getTree().getOrderList())),
-                        claim.getTree().getCountBranching().getRowsList(),
-                        new SubtreeRepair.Goal(
-                                claim.getThreshold(),
-                                record.getHostValues(claimIndex),
-                                record.getDiscounts(claimIndex)),
-                        partCount),
-                PriceCuts.forwardPatterns(root, hostTypes, violatedPatterns));
+        SubtreeRepair repair = new SubtreeRepair(
+                new Knapsack(prices, Ints.toArray(claim.getTree().getOrderList())),
+                claim.getTree().getCountBranching(),
+                new SubtreeRepair.Goal(
+                        claim.getThreshold(), record.getHostValues(claimIndex), record.getDiscounts(claimIndex)),
+                partCount);
+        if (record.getDiscountPerWork() > 0) {
+            repair.useLeadingDiscounts(record.getDiscountPerWork());
+        }
+        return new LoadedClaim(prices, repair, PriceCuts.forwardPatterns(root, hostTypes, violatedPatterns));
     }
 
     /** Combines the results of two parts, or of two sets of them. */

@@ -1,11 +1,9 @@
 package io.roundpack.packing.classes;
 
-import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.roundpack.packing.hints.ClassBoundInput;
 import io.roundpack.packing.hints.ClassBoundRecord;
 import io.roundpack.packing.hints.ClassRepairPart;
-import io.roundpack.packing.hints.SearchHintsOrBuilder;
 import io.roundpack.packing.hints.TaskInput;
 import io.roundpack.packing.strategy.PlanningContext;
 import io.roundpack.packing.strategy.RoundDraft;
@@ -74,17 +72,9 @@ final class ClassBoundPlan {
     ClassBoundPlan(PlanningContext context) {
         this.context = context;
         state = context.hints().getClassBound();
-        claimedBound = getClaimedBound(context.state().lowerBound(), context.hints());
+        claimedBound = ClassBoundTasks.getClaimedBound(context.state().lowerBound(), context.hints());
         classCount = state.getLp().getWarmStart().getPricesCount();
         objective = state.getLp().getObjective();
-    }
-
-    /** Returns the highest bound that is proven, or that a tree will prove. */
-    static int getClaimedBound(int lowerBound, SearchHintsOrBuilder hints) {
-        return Ints.max(
-                lowerBound,
-                hints.getProof().getCertificate().getBound(),
-                hints.getClassBound().getProposal().getCertificate().getBound());
     }
 
     boolean hasWork() {

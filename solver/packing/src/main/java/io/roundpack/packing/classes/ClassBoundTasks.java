@@ -9,6 +9,7 @@ import io.roundpack.packing.hints.ClassLpRecord;
 import io.roundpack.packing.hints.ClassRepairRecord;
 import io.roundpack.packing.hints.DividedRepairRecord;
 import io.roundpack.packing.hints.RootProof;
+import io.roundpack.packing.hints.SearchHintsOrBuilder;
 import io.roundpack.packing.hints.TaskInput;
 import io.roundpack.packing.hints.TaskSummary;
 import io.roundpack.packing.lp.WarmStartRecords;
@@ -134,7 +135,8 @@ public final class ClassBoundTasks implements TaskKind {
                 .build();
     }
 
-    private static ClassRepairRecord combineParts(ClassRepairRecord first, ClassRepairRecord second) {
+    /** Combines the results of two parts of a repair, or of two sets of them. */
+    public static ClassRepairRecord combineParts(ClassRepairRecord first, ClassRepairRecord second) {
         ClassRepairRecord.Builder combined = first.toBuilder()
                 .setCompletePartCount(first.getCompletePartCount() + second.getCompletePartCount())
                 .mergeColumns(second.getColumns());
@@ -267,6 +269,14 @@ public final class ClassBoundTasks implements TaskKind {
     }
 
     private static int getClaimedBound(Conclusion conclusion) {
-        return ClassBoundPlan.getClaimedBound(conclusion.state.lowerBound(), conclusion.hints);
+        return getClaimedBound(conclusion.state.lowerBound(), conclusion.hints);
+    }
+
+    /** Returns the highest bound that is proven, or that a tree will prove. */
+    public static int getClaimedBound(int lowerBound, SearchHintsOrBuilder hints) {
+        return Ints.max(
+                lowerBound,
+                hints.getProof().getCertificate().getBound(),
+                hints.getClassBound().getProposal().getCertificate().getBound());
     }
 }

@@ -17,7 +17,7 @@ public final class ItemClasses {
     private static final int DEMAND_WORK = 15;
 
     final Instance instance;
-    final PackingNode node;
+    public final PackingNode node;
 
     /** The type of each item in {@link #node}. Never modified. */
     final int[] classByItem;
@@ -42,6 +42,12 @@ public final class ItemClasses {
         PackingNode node = roundDown(instance, Ints.toArray(certificate.getItemClassesList()), budget).node;
         CertificateTrees.Searcher searcher = CertificateTrees.createSearcher(node, certificate);
         return (subtree, subtreeBudget, counterexamples) -> searcher.search(subtree, subtreeBudget, pattern -> {});
+    }
+
+    /** Returns the classes of the items with equal demands, which relax only the conflicts. */
+    public static ItemClasses createExact(Instance instance) {
+        return roundDown(
+                instance, IntStream.range(0, instance.getItemCount()).toArray(), new WorkBudget(Long.MAX_VALUE));
     }
 
     /**
@@ -93,7 +99,7 @@ public final class ItemClasses {
     }
 
     /** Returns {@link #classByItem} as records hold it. */
-    List<Integer> listClasses() {
+    public List<Integer> listClasses() {
         return Ints.asList(classByItem);
     }
 

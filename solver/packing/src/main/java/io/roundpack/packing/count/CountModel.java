@@ -1,8 +1,10 @@
 package io.roundpack.packing.count;
 
+import com.google.common.primitives.Ints;
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.pricing.Knapsack;
 import io.roundpack.packing.pricing.PriceVector;
+import io.roundpack.records.packing.CountBranching;
 import io.roundpack.records.packing.CountRow;
 import java.util.Arrays;
 import java.util.List;
@@ -20,6 +22,9 @@ final class CountModel {
     final int dimensionCount;
     final int listedRowCount;
 
+    /** See {@link LeadingRange}. */
+    final int leadingCount;
+
     /** For each position, the listed rows in which it has a positive weight. */
     final int[][] listedRowsByPosition;
 
@@ -30,6 +35,15 @@ final class CountModel {
     int priceVersion;
 
     CountModel(Knapsack knapsack, List<CountRow> listedRows) {
+        this(knapsack, listedRows, 0);
+    }
+
+    CountModel(Knapsack knapsack, CountBranching branching) {
+        this(knapsack, branching.getRowsList(), branching.getLeadingCount());
+    }
+
+    private CountModel(Knapsack knapsack, List<CountRow> listedRows, int leadingCount) {
+        this.leadingCount = Ints.constrainToRange(leadingCount, 0, knapsack.size());
         this.knapsack = knapsack;
         node = knapsack.node;
         dimensionCount = node.getDimensionCount();

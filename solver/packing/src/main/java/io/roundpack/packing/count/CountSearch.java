@@ -8,6 +8,7 @@ import io.roundpack.search.WorkBudget;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,8 @@ final class CountSearch {
     /** A search that descends this far stops, because its frames and the paths of its open nodes would take too much memory. */
     static final int MAX_DESCENT = 400;
 
+    private static final int MAX_SOLVED_RANGE_SIZE = 600;
+
     private static final double MIN_GROUP_COUNT = 1.01;
 
     /** The LP must be this far below the threshold, so that rounding its duals keeps the node closed. */
@@ -29,7 +32,9 @@ final class CountSearch {
         CLOSED,
         BRANCHED,
         /** {@link #counterexample} is above the threshold. The node is evaluated again when the search continues. */
-        REFUTED
+        REFUTED,
+        /** {@link #discountTest} has accepted the node instead of a branching. It is evaluated again, as after {@code REFUTED}. */
+        DISCOUNTED
     }
 
     /** One node of the current path. */
@@ -43,6 +48,11 @@ final class CountSearch {
 
         /** Present if the selector chose {@link #branching}, so that it learns from the children. */
         BranchSelector.@Nullable Choice choice;
+
+        LeadingRange leadingRange = LeadingRange.NONE;
+
+        /** The leading position whose subtree holds the node, or -1. */
+        int leadingPosition = -1;
 
         boolean isEmpty;
         int pendingCount;
@@ -80,6 +90,9 @@ final class CountSearch {
 
     @Nullable
     Consumer<CountProofStep> proofSink;
+
+    /** May lower the prices so that a node closes, and returns whether it has. */
+    Predicate<Frame> discountTest = frame -> false;
 
     CountSearch(CountModel model) {
         this(model, CountTree.MAX_GROUP_ROW_COUNT);
@@ -138,6 +151,7 @@ final class CountSearch {
         isUnevaluated = true;
         getFrame(0).lp.copyFrom(root);
         getFrame(0).isEmpty = false;
+        getFrame(0).leadingRange = LeadingRange.createRoot(model);
     }
 
     /** Moves from the current node, which has a branching, to one of its children. */
@@ -155,6 +169,10 @@ final class CountSearch {
             gains.backtrack(parent.trailLength);
         }
         isUnevaluated = true;
+        child.leadingRange = parent.leadingRange.createChild(model, parent.branching, childIndex);
+        child.leadingPosition = parent.leadingRange.size() > 0 && child.leadingRange.size() == 0 && childIndex == 0
+                ? parent.leadingRange.start()
+                : parent.leadingPosition;
         child.isEmpty = !parent.branching.applyChild(model, child.lp, childIndex);
     }
 
@@ -228,6 +246,7 @@ final class CountSearch {
         isUnevaluated = false;
         CountProofStep.Builder step = proofSink == null ? null : CountProofStep.newBuilder();
         exactBound.step = step;
+        solution.size = 0;
         if (step != null && depth > 0 && parent.branching.excludesRow(model, parent.childIndex)) {
             step.addTighteningsBuilder()
                     .addRows(model.dimensionCount + parent.branching.index())
@@ -235,7 +254,10 @@ final class CountSearch {
         }
         boolean isClosed = frame.isEmpty
                 || (depth > 0 && parent.childIndex == 0 && propagator.closeOrTighten(frame.lp))
-                || boundNode(frame.lp);
+                || (needsLp(frame) && boundNode(frame.lp));
+        if (!isClosed && pathBranching == null && discountTest.test(frame)) {
+            return Outcome.DISCOUNTED;
+        }
         Outcome outcome = isClosed ? Outcome.CLOSED : branchNode(frame);
         if (depth > 0 && parent.choice != null) {
             double objective = outcome == Outcome.CLOSED ? cutoff : frame.lp.objective;
@@ -251,6 +273,11 @@ final class CountSearch {
             proofSink.accept(frame.step);
         }
         return outcome;
+    }
+
+    /** The LP of a wide leading range closes nothing, and has nearly all columns. */
+    private static boolean needsLp(Frame frame) {
+        return frame.leadingRange.size() <= MAX_SOLVED_RANGE_SIZE;
     }
 
     /** Solves the LP, and returns whether its duals close the node. Otherwise {@link #solution} is that of the LP. */
@@ -287,6 +314,12 @@ final class CountSearch {
     }
 
     private Outcome branchNode(Frame frame) {
+        if (frame.leadingRange.size() > 0) {
+            frame.lp.dropExcludedColumns();
+            frame.choice = null;
+            frame.branching = frame.leadingRange.selectBranching(model, frame.lp, solution);
+            return Outcome.BRANCHED;
+        }
         frame.choice = selector.selectBranching(frame.lp, solution, cutoff);
         if (frame.choice != null && frame.choice.branching().narrowsBothChildren(model, frame.lp)) {
             frame.branching = frame.choice.branching();

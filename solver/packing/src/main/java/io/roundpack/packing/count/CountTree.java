@@ -39,8 +39,13 @@ public final class CountTree {
 
     /** Creates the tree of the claim that no pattern of {@code knapsack} has a dual value above {@code threshold}. */
     public CountTree(Knapsack knapsack, CountBranching branching, long threshold) {
-        search = new CountSearch(new CountModel(knapsack, branching.getRowsList()), branching.getMaxGroupRowCount());
+        search = new CountSearch(new CountModel(knapsack, branching), branching.getMaxGroupRowCount());
         search.setThreshold(threshold);
+    }
+
+    /** Returns the step to the patterns with a position of the listed row {@code rowIndex}, or to those without one. */
+    public static Step createRowStep(int rowIndex, boolean holdsRow) {
+        return new Step(new Branching(rowIndex, 0).encode(), Branching.CHILD_COUNT, holdsRow ? 0 : 1);
     }
 
     /**

@@ -4,7 +4,7 @@ import com.google.common.collect.Lists;
 import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.pricing.Knapsack;
 import io.roundpack.packing.pricing.PriceVector;
-import io.roundpack.records.packing.CountRow;
+import io.roundpack.records.packing.CountBranching;
 import io.roundpack.search.Step;
 import io.roundpack.search.WorkBudget;
 import java.util.ArrayList;
@@ -53,8 +53,8 @@ public final class SubtreeRepair {
     public record OpenNode(List<Step> path, double estimatedSize) {}
 
     /** Creates one of {@code partCount} repairs that share the discount of {@code goal}. It modifies the prices of {@code knapsack}. */
-    public SubtreeRepair(Knapsack knapsack, List<CountRow> rows, Goal goal, int partCount) {
-        this(new CountSearch(new CountModel(knapsack, rows)), goal, partCount);
+    public SubtreeRepair(Knapsack knapsack, CountBranching branching, Goal goal, int partCount) {
+        this(new CountSearch(new CountModel(knapsack, branching)), goal, partCount);
     }
 
     SubtreeRepair(CountSearch search, Goal goal, int partCount) {
@@ -68,6 +68,12 @@ public final class SubtreeRepair {
         remainingDiscountCount = 1 + (discountCount - 1) / partCount;
         nextDiscountNode = search.nodeCount + UNDISCOUNTED_NODE_COUNT;
         search.moveToRoot(threshold);
+    }
+
+    /** Replaces the discounts of the goal by {@link LeadingDiscounts}. */
+    public void useLeadingDiscounts(double discountPerWork) {
+        remainingDiscountCount = 0;
+        search.discountTest = new LeadingDiscounts(search.model, threshold, discountPerWork)::applyDiscount;
     }
 
     /**
@@ -85,6 +91,8 @@ public final class SubtreeRepair {
             boolean isBranched = outcome == CountSearch.Outcome.BRANCHED;
             if (outcome == CountSearch.Outcome.REFUTED) {
                 repairCounterexample(violatedPatterns);
+            } else if (outcome == CountSearch.Outcome.DISCOUNTED) {
+                search.model.priceVersion++;
             } else if (isBranched && search.nodeCount >= nextDiscountNode && remainingDiscountCount > 0) {
                 applyDiscount();
             } else if (isBranched && minSize > 0 && estimateSize(search.depth) < minSize) {
@@ -150,6 +158,9 @@ public final class SubtreeRepair {
 
     /** The work of a subtree grows with the types that are left, and with the excess of its LP over the threshold. */
     private double estimateSize(int depth) {
+        if (search.getFrame(depth).leadingRange.size() > 0) {
+            return search.getFrame(depth).leadingRange.size();
+        }
         NodeLp lp = search.getFrame(depth).lp;
         double excess = lp.objective - (double) threshold / PriceVector.HOST_DUAL_VALUE;
         return (1 + lp.columns.size()) * Math.sqrt(excess > MIN_EXCESS ? excess : MIN_EXCESS);

@@ -64,6 +64,15 @@ public final class ColumnGeneration {
         master = new ProximalMaster(node, columns, prices, thresholds, random);
     }
 
+    /**
+     * Keeps each price at or below its limit. Only the types with an infinite one need to be covered, and start walks.
+     *
+     * @param maxPrices by type
+     */
+    public void limitPrices(double[] maxPrices) {
+        master.priceLimits = new PriceLimits(maxPrices);
+    }
+
     /** Adds a feasible pattern and returns whether it is new. */
     public boolean addColumn(Pattern pattern) {
         return columns.add(pattern, 0);
@@ -139,6 +148,9 @@ public final class ColumnGeneration {
         long remainingWork = budget.getRemaining();
         for (int type = 0; type < prices.length; type++) {
             WorkBudget.checkInterrupt();
+            if (master.priceLimits != null && master.priceLimits.hasLimit(type)) {
+                continue;
+            }
             for (int walk = 0; walk < walkCount && node.getCount(type) > 0; walk++) {
                 boolean isCovered = coverage[type] > 0;
                 Pattern start = isCovered ? columns.getPattern(startColumns[type]) : Pattern.of(type);

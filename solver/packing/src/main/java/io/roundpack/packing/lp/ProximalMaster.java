@@ -28,6 +28,10 @@ final class ProximalMaster {
 
     private final double maxPrice;
 
+    /** Null unless single prices have limits. */
+    @Nullable
+    PriceLimits priceLimits;
+
     /** Creates a master that updates {@code prices}, {@code thresholds} and the values of {@code columns} in place. */
     ProximalMaster(PackingNode node, MasterColumns columns, double[] prices, double[] thresholds, SeededRandom random) {
         hostRows = node.hasHostTypes() ? new HostRows(node.getHosts(), thresholds) : null;
@@ -46,13 +50,16 @@ final class ProximalMaster {
     /** Moves the center {@code updateCount} times. An uncovered type's price grows by about {@code stepSize} of itself. */
     void solveLp(double stepSize, int updateCount, WorkBudget budget) {
         initializeSteps(stepSize);
+        if (priceLimits != null) {
+            priceLimits.resetSlacks(unclippedPrices, budget);
+        }
         ActiveColumns active = new ActiveColumns(columns, steps, hostRows);
         for (int update = 0; update < updateCount; update++) {
             WorkBudget.checkInterrupt();
             if (update % FULL_SWEEP_PERIOD == 0) {
                 active.selectColumns(unclippedPrices, random, budget);
             }
-            active.updateValues(unclippedPrices, INNER_PASS_COUNT, budget);
+            updateValues(active, budget);
             for (int type = 0; type < counts.length; type++) {
                 double price = Math.max(0, unclippedPrices[type]);
                 price = price < maxPrice ? price : maxPrice;
@@ -62,6 +69,18 @@ final class ProximalMaster {
             if (hostRows != null) {
                 hostRows.moveCenter();
             }
+        }
+    }
+
+    private void updateValues(ActiveColumns active, WorkBudget budget) {
+        if (priceLimits == null) {
+            active.updateValues(unclippedPrices, INNER_PASS_COUNT, budget);
+            return;
+        }
+        priceLimits.updateSlacks(unclippedPrices, budget);
+        for (int pass = 0; pass < INNER_PASS_COUNT; pass++) {
+            active.updateValues(unclippedPrices, 1, budget);
+            priceLimits.updateSlacks(unclippedPrices, budget);
         }
     }
 

@@ -7,6 +7,7 @@ import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.region.ShardTasks;
 import io.roundpack.packing.strategy.PlanningContext;
 import io.roundpack.packing.strategy.Rule;
+import io.roundpack.packing.waste.WasteBoundTasks;
 import io.roundpack.records.packing.SolverParameters;
 import java.util.List;
 import java.util.stream.Stream;
@@ -19,7 +20,9 @@ public final class RegionRules {
     public static List<Rule> createRules(
             Instance instance, PackingNode root, SolverParameters parameters, ShardTasks shards) {
         if (PlanningContext.isRegion(root, parameters)) {
+            WasteBoundTasks wasteBound = new WasteBoundTasks(instance, root);
             return List.of(
+                    new Rule(wasteBound, wasteBound::hasWork, 0.5),
                     new Rule(new ClassBoundTasks(instance), ClassBoundTasks::hasWork, 0.5),
                     new Rule(new RootTreeTasks(), PlanningContext::hasOpenRootTree, 0.5),
                     new Rule(shards, context -> true, 1));

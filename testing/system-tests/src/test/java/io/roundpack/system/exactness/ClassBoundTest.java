@@ -12,6 +12,7 @@ import io.roundpack.engine.testing.InProcessBackend.Faults;
 import io.roundpack.model.Instance;
 import io.roundpack.model.PackingRecords;
 import io.roundpack.packing.PackingProblem;
+import io.roundpack.packing.classes.ClassBoundTasks;
 import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.records.packing.SolverParameters;
 import io.roundpack.runtime.SolverCountTree;
@@ -37,7 +38,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Treats small instances as regions, and has the verifier prove each bound from their item classes. */
+/** Treats small instances as regions, and has the verifier prove each bound from their item classes or their outliers. */
 class ClassBoundTest {
     private static final int SLOT_COUNT = 8;
     private static final long CAPACITY = 100_000;
@@ -95,6 +96,29 @@ class ClassBoundTest {
 
         assertThat(computeInitialBound(instance)).isLessThan(hostCount);
         assertThat(solveAndVerify(instance, 8, 100_000_000).lowerBound()).isEqualTo(hostCount);
+    }
+
+    /** Nothing fits beside an outlier, and the other items fill their hosts in pairs. */
+    @Test
+    void outliersAloneProveAPlantedOptimumDespiteLostTasks() throws Exception {
+        Random random = createRandom(4);
+        int outlierCount = 100;
+        int pairCount = 500;
+        List<long[]> demands = new ArrayList<>();
+        for (int outlier = 0; outlier < outlierCount; outlier++) {
+            demands.add(new long[] {random.nextLong(10_000, 30_000), random.nextLong(96_000, CAPACITY)});
+        }
+        for (int pair = 0; pair < pairCount; pair++) {
+            long demand = random.nextLong(30_000, 70_000);
+            demands.add(new long[] {demand, random.nextLong(5000, 40_000)});
+            demands.add(new long[] {CAPACITY - demand, random.nextLong(5000, 40_000)});
+        }
+        Instance instance = new Instance(new long[] {CAPACITY, CAPACITY}, demands.toArray(long[][]::new));
+
+        RoundReport last = solveAndVerify(instance, 10, 30_000_000, new Faults(1, 0.3, 0.03, 0), ClassBoundTasks.NAME);
+
+        assertThat(computeInitialBound(instance)).isLessThan(pairCount + outlierCount / 2);
+        assertThat(last.lowerBound()).isEqualTo(pairCount + outlierCount);
     }
 
     /** A host of 100 holds two of these VMs, and one of 130 holds three. */
@@ -158,12 +182,14 @@ class ClassBoundTest {
         return solveAndVerify(instance, maxRound, budget, Faults.NONE);
     }
 
-    private static RoundReport solveAndVerify(Instance instance, int maxRound, long budget, Faults faults)
-            throws Exception {
+    private static RoundReport solveAndVerify(
+            Instance instance, int maxRound, long budget, Faults faults, String... disabledKinds) throws Exception {
         SearchTaskFunction function = TaskCode.createTaskFunction();
         InMemoryRunStore store = new InMemoryRunStore();
         ProblemRecord problem = PackingRecords.toRecord(instance).toBuilder()
-                .setParameters(SolverParameters.newBuilder().setMinRegionItemCount(1))
+                .setParameters(SolverParameters.newBuilder()
+                        .setMinRegionItemCount(1)
+                        .addAllDisabledKinds(List.of(disabledKinds)))
                 .build();
         RoundReport last = new InProcessBackend(function, SLOT_COUNT, faults)
                 .createDriver(store)

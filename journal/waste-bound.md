@@ -1,0 +1,1 @@
+# A bound for regions from the waste of outliers

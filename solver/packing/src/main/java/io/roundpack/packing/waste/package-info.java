@@ -1,0 +1,5 @@
+/** The bound of a region from the capacity that its outliers waste. See docs/waste-bound.md. */
+@NullMarked
+package io.roundpack.packing.waste;
+
+import org.jspecify.annotations.NullMarked;
