@@ -2,6 +2,7 @@ package io.roundpack.output;
 
 import io.roundpack.check.CheckedBound;
 import io.roundpack.engine.RoundReport;
+import io.roundpack.formats.output.ApplyResult;
 import io.roundpack.formats.output.InstanceJson;
 import io.roundpack.model.Workload;
 import io.roundpack.output.proto.ResultRecord;
@@ -16,7 +17,7 @@ import java.util.Optional;
 /**
  * A snapshot of an output directory.
  *
- * @param locked whether a command is using the directory
+ * @param locked whether a command that may change the result is using the directory
  * @param lastRound the last committed round
  * @param hostCount the hosts of the result, or else of the last round if they are known
  * @param bound that of the result, or else what the last round claims for the exact demands
@@ -34,7 +35,9 @@ public record DirectoryStatus(
     public static DirectoryStatus readStatus(Path directory) throws IOException {
         RunFile runFile = OutputDirectory.readRunFile(directory);
         // Read first: a command that ends meanwhile must not appear to have died.
-        boolean locked = DirectoryLock.isLocked(directory);
+        Path applyDirectory = directory.resolve(ApplyResult.DIRECTORY_NAME);
+        boolean locked = DirectoryLock.isLocked(directory)
+                && !(Files.isDirectory(applyDirectory) && DirectoryLock.isLocked(applyDirectory));
         Optional<RoundReport> lastRound = StoredRounds.readLastRound(directory);
         // Without result.json, the next command must be one that writes it.
         Optional<ResultRecord> stored =

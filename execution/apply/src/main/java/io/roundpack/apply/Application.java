@@ -103,6 +103,10 @@ public final class Application implements Closeable {
         }
         for (Path runDirectory : runDirectories) {
             locks.add(resources.register(DirectoryLock.acquireLock(runDirectory)));
+            // It shows status that the run is not being solved.
+            Path stateDirectory = runDirectory.resolve(ApplyResult.DIRECTORY_NAME);
+            AtomicFiles.createDirectories(stateDirectory);
+            locks.add(resources.register(DirectoryLock.acquireLock(stateDirectory)));
         }
         Path platformDirectory = lockDirectory.resolve(
                 Hashing.sha256().hashString(driver.getPlatformId(), UTF_8).toString());

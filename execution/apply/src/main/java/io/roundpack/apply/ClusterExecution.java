@@ -223,8 +223,7 @@ final class ClusterExecution {
     /** Someone may have enabled a host since an earlier process disabled it. */
     private void forgetEnabledHosts(ClusterState newState) {
         for (String host : List.copyOf(history.disabledHosts)) {
-            if (newState.getHostState(host) == Host.State.ON
-                    && !attempts.containsKey(new HostChange(HostChange.Kind.POWER_OFF, host))) {
+            if (newState.getHostState(host) == Host.State.ON && !isChanging(host)) {
                 addActionEvent(
                         Kind.RESET,
                         ApplyEvent.NO_INDEX,
@@ -237,6 +236,12 @@ final class ClusterExecution {
     /** Starts the moves that the last inventory allows and that have got a slot since, and returns their number. */
     int startWaitingMoves() {
         return dispatcher == null ? 0 : dispatcher.dispatchWaitingMoves(getRemainingTime());
+    }
+
+    private boolean isChanging(String host) {
+        return attempts.keySet().stream()
+                .anyMatch(action ->
+                        action instanceof HostChange change && change.host().equals(host));
     }
 
     private void confirmActions(ClusterState newState, Platform.Inventory inventory, Instant time) {
@@ -347,10 +352,7 @@ final class ClusterExecution {
         }
         for (String host : List.copyOf(history.hostsToEnable)) {
             HostChange change = new HostChange(HostChange.Kind.ENABLE, host);
-            if (!history.isAbandoned(change)
-                    && attempts.keySet().stream()
-                            .noneMatch(action -> action instanceof HostChange other
-                                    && other.host().equals(host))) {
+            if (!history.isAbandoned(change) && !isChanging(host)) {
                 addActionEvent(Kind.STARTED, ApplyEvent.NO_INDEX, change, "");
             }
         }

@@ -31,7 +31,7 @@ final class History {
     final Set<String> movedVms = new HashSet<>();
     /** The hosts that may be disabled because of this journal. Each is enabled before the end, unless it is powered off. */
     final Set<String> hostsToEnable = new LinkedHashSet<>();
-    /** Those of {@link #hostsToEnable} that are known to be disabled. */
+    /** Those of {@link #hostsToEnable} that it has disabled, and not enabled since for all it knows. */
     final Set<String> disabledHosts = new HashSet<>();
 
     final Set<String> poweredOffHosts = new LinkedHashSet<>();
@@ -134,8 +134,8 @@ final class History {
         String host = change.host();
         boolean wasUnknown = unknownChanges.remove(change);
         switch (kind) {
-            case STARTED, RESET -> {
-                if (change.kind() == HostChange.Kind.ENABLE || change.kind() == HostChange.Kind.DISABLE) {
+            case RESET -> {
+                if (change.kind() == HostChange.Kind.DISABLE) {
                     disabledHosts.remove(host);
                 }
             }

@@ -118,7 +118,9 @@ final class HostDispatcher {
         if (history.isRetired(host) || isOff(host)) {
             return false;
         }
-        if (state.isChanging(host) || queue.hasOpenMoves(host)) {
+        if (state.isChanging(host)
+                || queue.hasOpenMoves(host)
+                || history.unknownChanges.contains(new HostChange(Kind.ENABLE, host))) {
             return false;
         }
         Optional<Problem> obstacle = findObstacle(host);

@@ -277,6 +277,23 @@ class ApplicationTest {
     }
 
     @Test
+    void aHostWhoseEnableHasFailedIsNotDisabledAgain() throws IOException, InterruptedException {
+        solve();
+        platform.fates =
+                action -> action.equals(new HostChange(HostChange.Kind.ENABLE, "b")) ? Fate.FAIL : Fate.SUCCEED;
+        platform.beforeAction = action -> {
+            if (action.equals(new HostChange(HostChange.Kind.DISABLE, "b"))) {
+                platform.addVm("arrival", "b", 4);
+            } else if (action.equals(new HostChange(HostChange.Kind.ENABLE, "b"))) {
+                platform.vms.remove("arrival");
+            }
+        };
+
+        assertThat(apply().getStatus()).isEqualTo(Status.ALL);
+        assertThat(platform.listCalls()).containsOnlyOnce("disable b").containsSubsequence("enable b", "power-off b");
+    }
+
+    @Test
     void aLargeInventoryServesSeveralQuickMovesWithinTheLimits() throws IOException, InterruptedException {
         for (int index = 0; index < 400; index++) {
             SimulatedPlatform.SimVm vm = platform.addVm("idle" + index, index % 10 == 0 ? "b" : "a", 0);

@@ -79,6 +79,7 @@ class ApplyCommandTest extends CommandTestBase {
         RoundpackProcess first = startApply();
         waitUntil("the first migration", () -> readLines("calls").size() == 1);
         assertThat(startApply().expectExit(1).readStderr()).contains("locked");
+        assertThat(harness.runCommand("status", output).readStdout()).contains("finished");
         first.kill();
 
         int inventoryCount = readLines("inventories").size();
