@@ -25,6 +25,9 @@ counted as faulty until 4 s after its restart.
 The long ones are the documented wait: two masters restart while a third is absent, so neither has three witnesses. They ended 1 to 6 s after the last master's start. Twelve of 5,420 probes failed; a call gives up after 20 s.
 Only a faster start of a master would narrow that window.
 
+A second run, of 4 minutes with `bench/faults` and seed 7306, was worse: 21% in five intervals of up to 18 s, at a load average of up to 124. Each began with three or four masters faulty. No probe failed, and nothing was lost. Its
+findings were the first and the third of the next table, 10 times and once (0.66 s).
+
 ## Findings
 
 | Finding | Count | Judgement |
