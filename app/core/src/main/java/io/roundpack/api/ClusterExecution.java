@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Futures;
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Deadline;
 import io.roundpack.engine.DryRun;
 import io.roundpack.engine.StopReason;
@@ -19,7 +18,7 @@ import io.roundpack.service.proto.RunStatus;
 import io.roundpack.store.RunStore;
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -53,7 +52,7 @@ final class ClusterExecution implements Execution {
     private final StartMode mode;
     private final ClusterWarnings warnings;
     private final ClusterCancellation cancellation;
-    private final CountDownLatch roundRequested = new CountDownLatch(1);
+    private final CompletableFuture<Boolean> roundRequested = new CompletableFuture<>();
     private volatile boolean cancelRequested;
     private volatile boolean closed;
     private volatile Deadline responseDeadline = Deadline.after(0, TimeUnit.SECONDS);
@@ -114,15 +113,9 @@ final class ClusterExecution implements Execution {
         RunFollower follower = new RunFollower(client, runId, store, commitListener);
         isCopyingBacklog = follower::isCopyingBacklog;
         Deadline fallbackTime = selectFallbackTime(Run.selectCutoff(mode, deadlines));
-        Thread fallback = new Thread(
-                () -> {
-                    var unused = Uninterruptibles.awaitUninterruptibly(
-                            roundRequested, RunDeadlines.getRemainingTime(fallbackTime));
-                    commitInitialRound(follower);
-                },
-                "initial-round");
-        fallback.setDaemon(true);
-        fallback.start();
+        var unused = roundRequested
+                .completeOnTimeout(true, fallbackTime.timeRemaining(MILLISECONDS), MILLISECONDS)
+                .thenRunAsync(() -> commitInitialRound(follower), DaemonThreads.EXECUTOR);
         try {
             return followRun(follower);
         } finally {
@@ -227,7 +220,7 @@ final class ClusterExecution implements Execution {
 
     @Override
     public void requestInitialRound() {
-        roundRequested.countDown();
+        roundRequested.complete(true);
     }
 
     @Override
@@ -263,7 +256,7 @@ final class ClusterExecution implements Execution {
     @Override
     public Future<?> shutDown() {
         closed = true;
-        roundRequested.countDown();
+        roundRequested.cancel(false);
         client.close();
         return Futures.immediateVoidFuture();
     }

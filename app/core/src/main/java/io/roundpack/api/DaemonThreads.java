@@ -1,17 +1,19 @@
 package io.roundpack.api;
 
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 
 /** The application's threads may occupy the common pool, so no step of a run is submitted to it. */
 final class DaemonThreads {
-    private DaemonThreads() {}
+    /**
+     * Starts each task at once, on an idle thread if there is one. Starting or ending a thread holds a lock of the JVM
+     * for a time that grows with the number of threads.
+     */
+    static final Executor EXECUTOR = Executors.newCachedThreadPool(new ThreadFactoryBuilder()
+            .setNameFormat("roundpack-run-%d")
+            .setDaemon(true)
+            .build());
 
-    /** Returns an executor that starts a daemon thread for each task. */
-    static Executor createExecutor(String threadName) {
-        return task -> {
-            Thread thread = new Thread(task, threadName);
-            thread.setDaemon(true);
-            thread.start();
-        };
-    }
+    private DaemonThreads() {}
 }

@@ -65,9 +65,7 @@ final class EmbeddedExecution implements Execution {
         if (startsInProcess) {
             // Its compilation of the solver would take the cores from the first job.
             var unused = StandbyWorker.takeWorker()
-                    .thenAcceptAsync(
-                            worker -> worker.ifPresent(WorkerJvm::killProcess),
-                            DaemonThreads.createExecutor("standby-worker-shutdown"));
+                    .thenAcceptAsync(worker -> worker.ifPresent(WorkerJvm::killProcess), DaemonThreads.EXECUTOR);
         }
         LocalCluster cluster =
                 workers.getCluster(local, runFile.getDefinition().getSpec().getSlotCount());
@@ -116,6 +114,6 @@ final class EmbeddedExecution implements Execution {
     @Override
     public Future<?> shutDown() {
         driver.cancelRun();
-        return CompletableFuture.runAsync(backendCloser, DaemonThreads.createExecutor("backend-shutdown"));
+        return CompletableFuture.runAsync(backendCloser, DaemonThreads.EXECUTOR);
     }
 }

@@ -68,9 +68,7 @@ final class ExecutionMonitor {
             throws RunDeletedException, InterruptedException {
         committed = hasRound;
         runningExecution = execution;
-        Thread thread = new Thread(() -> runSearch(execution, commitListener), "roundpack-search");
-        thread.setDaemon(true);
-        thread.start();
+        DaemonThreads.EXECUTOR.execute(() -> runSearch(execution, commitListener));
 
         waitUntil(this::isStopRequested, cutoff);
         while (stop == null && !isStopRequested() && execution.isCollectingRounds()) {

@@ -13,8 +13,7 @@ import java.util.function.Consumer;
 final class ListenerQueue implements ProgressListener {
     private final ProgressListener listener;
     private final Consumer<Throwable> failureHandler;
-    private final Executor executor =
-            MoreExecutors.newSequentialExecutor(DaemonThreads.createExecutor("progress-listener"));
+    private final Executor executor = MoreExecutors.newSequentialExecutor(DaemonThreads.EXECUTOR);
 
     private volatile boolean failed;
     /** The calls that have not returned. Guarded by this. */

@@ -16,6 +16,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,11 +34,14 @@ final class ProofRace {
     /** Most checks end within this time, and so need no job. */
     private static final Duration JOB_DELAY = Duration.ofMillis(100);
 
+    /** The checks of this process. They share its cores, so each takes longer without being larger. */
+    private static final AtomicInteger RUNNING_COUNT = new AtomicInteger();
+
     private ProofRace() {}
 
     /**
      * Returns once all tasks are proved. This process uses one thread while the jobs run, because their workers may
-     * share its cores, and {@code threadCount} threads once they have ended without a verdict.
+     * share its cores, and its share of up to {@code threadCount} threads once they have ended without a verdict.
      *
      * @throws VerificationException if a claim is false
      */
@@ -45,10 +49,11 @@ final class ProofRace {
             throws InterruptedException {
         Iterator<ProofTask> ownTasks = tasks.iterateTasks();
         ExecutorService executor = Executors.newCachedThreadPool(THREAD_FACTORY);
+        int runningCount = RUNNING_COUNT.incrementAndGet();
         try {
             CompletionService<ProofCounts> checks = new ExecutorCompletionService<>(executor);
             Future<ProofCounts> firstThread = checks.submit(() -> tasks.checkInProcess(ownTasks, 1));
-            if (checks.poll(JOB_DELAY.toNanos(), NANOSECONDS) != null) {
+            if (checks.poll(JOB_DELAY.toNanos() * runningCount, NANOSECONDS) != null) {
                 return awaitCounts(firstThread);
             }
             Future<ProofCounts> jobs = checks.submit(() -> tasks.checkInJobs(runner, jobTimeLimit));
@@ -59,12 +64,15 @@ final class ProofRace {
             if (first == firstThread) {
                 return awaitCounts(jobs);
             }
-            if (threadCount == 1) {
+            int extraCount =
+                    Math.min(threadCount, Runtime.getRuntime().availableProcessors() / RUNNING_COUNT.get()) - 1;
+            if (extraCount <= 0) {
                 return awaitCounts(firstThread);
             }
-            var unused = checks.submit(() -> tasks.checkInProcess(ownTasks, threadCount - 1));
+            var unused = checks.submit(() -> tasks.checkInProcess(ownTasks, extraCount));
             return awaitCounts(checks.take()).addCounts(awaitCounts(checks.take()));
         } finally {
+            RUNNING_COUNT.decrementAndGet();
             executor.shutdownNow();
         }
     }

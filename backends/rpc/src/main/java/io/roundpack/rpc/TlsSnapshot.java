@@ -1,7 +1,13 @@
 package io.roundpack.rpc;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Throwables;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.util.concurrent.UncheckedExecutionException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.math.BigInteger;
@@ -14,7 +20,10 @@ import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509ExtendedTrustManager;
 
@@ -23,8 +32,26 @@ record TlsSnapshot(
         KeyedCertificate identity, Caller holder, X509ExtendedTrustManager trustManager, Set<String> revokedSerials) {
     private static final CharMatcher HEX_DIGITS = CharMatcher.anyOf("0123456789abcdef");
 
+    /** Each run of a client reads the credentials. A thousand that parsed them at once in a cold JVM took 4 s. */
+    private static final Cache<Key, TlsSnapshot> SNAPSHOTS =
+            CacheBuilder.newBuilder().weakValues().build();
+
+    private record Key(CredentialFiles files, List<Map<String, Object>> version) {}
+
+    /** Checks the permissions of {@code files}, and parses them unless that version of them is in use. */
     static TlsSnapshot readFiles(CredentialFiles files) throws IOException {
         files.checkPermissions();
+        try {
+            return SNAPSHOTS.get(new Key(files, files.readVersion()), () -> parseFiles(files));
+        } catch (ExecutionException | UncheckedExecutionException e) {
+            Throwable cause = requireNonNull(e.getCause());
+            Throwables.throwIfInstanceOf(cause, IOException.class);
+            Throwables.throwIfUnchecked(cause);
+            throw new IOException(cause);
+        }
+    }
+
+    private static TlsSnapshot parseFiles(CredentialFiles files) throws IOException {
         KeyedCertificate identity = KeyedCertificate.readFile(files.getIdentityFile());
         try {
             return new TlsSnapshot(

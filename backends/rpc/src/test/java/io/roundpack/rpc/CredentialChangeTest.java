@@ -3,6 +3,7 @@ package io.roundpack.rpc;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.Empty;
@@ -21,6 +22,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -147,6 +149,19 @@ class CredentialChangeTest {
         TlsSnapshot snapshot = TlsSnapshot.readFiles(masterFiles);
         assertThat(snapshot.trustManager().getAcceptedIssuers()).hasSize(2);
         assertThat(snapshot.revokedSerials()).containsExactlyInAnyOrder("abc", revoked.serial());
+    }
+
+    @Test
+    void filesAreParsedOnceForEachVersionButTheirPermissionsAreAlwaysChecked() throws IOException {
+        TlsSnapshot first = TlsSnapshot.readFiles(masterFiles);
+        assertThat(TlsSnapshot.readFiles(masterFiles)).isSameAs(first);
+
+        Files.writeString(masterFiles.getRevocationFile(), "abc\n");
+        TlsSnapshot second = TlsSnapshot.readFiles(masterFiles);
+        assertThat(second.revokedSerials()).containsExactly("abc");
+
+        Files.setPosixFilePermissions(masterFiles.directory(), PosixFilePermissions.fromString("rwxrwxrwx"));
+        assertThatThrownBy(() -> TlsSnapshot.readFiles(masterFiles)).hasMessageContaining("Every user can replace");
     }
 
     private CertificateAuthority createAuthority(String name) throws IOException {
