@@ -144,6 +144,7 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [Cold start](cold-start.md)
 - [Cold workers](cold-workers.md)
 - [The fixed cost of a night](fixed-cost.md)
+- [Executing a plan](apply.md)
 
 ## Measurements of releases
 

@@ -1,0 +1,84 @@
+# Executing a plan
+
+A plan ended at a CSV file. A week of nights took 320 lines of glue, and with 3% of the migrations failing that glue had to block 21 power-offs of occupied hosts.
+`apply` runs unattended, so each safety property had to follow from its structure.
+
+## One thread, one cycle
+
+`EventLoop` repeats four steps: take the returns of the driver, read one inventory, let each cluster decide, and sync the journal before it calls the driver.
+The state is rebuilt from each inventory, and everything else is a fold over the journal's events, by the same code in a live run and after a restart.
+
+- A decision always follows an inventory that began after each return on which it counts. "Disabled, then seen to be empty" needs no code of its own.
+- A restart is no special path. A started action without an end is an attempt like any other, which the next inventory judges.
+- The dry run is the same loop on a copy of one inventory in memory, so it cannot drift from the real one.
+
+A thread for each move with a shared model of the hosts was not built. That model would be a second source of truth, which no inventory corrects.
+
+## How often to read the inventory
+
+The reader takes about 0.3 s for 14,000 rows on a loaded machine, so one inventory for each move would cost 30 times the budget of 10 ms. The table has single runs of
+`OverheadBenchmark`, at a load of 70 to 105 on 32 cores.
+
+| Design | Plan | Moves at once | Inventories | ms for each move |
+|---|---|---|---|---|
+| One inventory for each cycle | 13,220 moves, 18,000 VMs | Any | 21 | 1.5 |
+| The same | The same | 20 | 766 | 27 |
+| With reuse | The same | 20 | 70 | 8.2 |
+| With reuse | The same | 1 | 237 | 16 |
+| With reuse | 10,072 moves, 13,680 VMs | Any, 20, 1 | 13, 69, 161 | 1.3, 2.2, 7.0 |
+
+The first design looked finished until it met a limit on the total moves, which makes one cycle of each 20 moves. With reuse, a move that has returned frees its slot at once but
+keeps its room on both hosts, and the moves that only lacked a slot start on the last inventory. That is as safe as before, apart from the inventory's age, which is at most
+doubled. Reuse by age alone was rejected: on a small platform it would save nothing and lose freshness, so it is also limited to one move for each 100 VMs.
+
+With one move at a time, 28 of 40 stack samples were in the reader and 3 in the journal's sync. The floor is that sync. Getting near it needs an inventory of changes,
+which the driver's fixed arguments do not offer.
+
+## Finding a program that outlives `apply`
+
+| Option | Verdict |
+|---|---|
+| A process id in the journal | A kill between the start and the write loses it |
+| A marker in the environment | It needs the environment of every process, and a daemon such as ssh's control master inherits it |
+| `flock` around the program | It shows that the program runs, but gives no timeout and no process group |
+| `timeout` around the program | Chosen. Its command line names the action for exactly as long as the program runs, even after an `exec`. It enforces the timeout without `apply`, and its own process group keeps Ctrl-C from aborting a migration |
+
+The program's output goes to an unlinked file, because a pipe would kill it at its first write after `apply` has died.
+
+## Failed is not unknown
+
+A killed program says nothing about a task that vSphere still runs. So a timeout, a signal and ssh's status 255 leave the outcome unknown: the VM keeps its room on both hosts, and
+a further plan gets a pinned copy of it on the target. That cost whole nights their status: 69 of the first 200 seeded nights ended with `part`. A driver may now state that it lists all running
+migrations, and `apply` waits 15 s beyond the timeout for an abort to show. With such a driver in half of the nights, 34 end so. The two changes were not measured apart.
+
+## When to disable a host
+
+Disabling a host at its first move would keep new VMs off it. But a night that is killed and never continued would leave many occupied hosts disabled, and the next one would read
+them as in maintenance. So a host is disabled only once it is empty, and a VM that arrives earlier costs a further plan. This was decided without a measurement.
+
+## Affinity groups
+
+A further plan would join a group whose member has failed, but only if the window, `--max-moves` and the solver allow one. The queue therefore does it by itself: it tries
+the member again, and then returns the others.
+
+## What the seeded nights found
+
+The simulated platform executes whatever it is told, and records each broken rule with code of its own. The hand-written scenarios found none of these.
+
+| Seed | Defect | Fix |
+|---|---|---|
+| 85, 152 | A disable that had timed out without effect was followed by an enable | The inventory resolves an unknown change first |
+| 129 | A group's member hung on a host in maintenance, to which its partner could not return | Such a member is tried again once no migration of it shows |
+| 83 | The pinned copy of a hung VM needed a fifth domain for its spread group, so no plan could repair that group | The copy drops its spread groups if they contradict the rules |
+| 193 | After a failed enable, the host was disabled a second time | A host counts as disabled until an enable completes |
+
+Threads interleave differently in each run, so a seed does not fix its faults: 83 and 193 had passed before they failed. After the last fix, the seeds 0 to 199 and the unused 1,000 to 1,199 passed.
+
+On four libvirt daemons with running guests, two nights reached their plans, one of them across a `kill -9` during two migrations. In each, one migration failed by itself, because the
+daemons of one machine share their range of ports, and a further plan completed it.
+
+## What stays open
+
+- A VM can arrive between an inventory and the call that follows it. Only the platform can refuse that move.
+- A hung member of an affinity group that completes after its partners have returned, and after `apply` has ended, splits the group. The result names that move.
+- A further plan treats a VM that cannot move as pinned, which exempts it from restarts. The check before a power-off does not, so with `--tolerate-failures 1` a host may stay on.
