@@ -603,8 +603,6 @@ def check_plan(directory, instance, result, rows, restart_loads):
     check_fields(result, {"migrations": len(moves)})
     is_ordered = "migration_steps" in result
     headroom_move_count, peak_loads = replay_moves(instance, result, moves, host_by_name) if is_ordered else (0, {})
-    if "result_id" in result:
-        check_schedule(instance, result, moves, read_rows(directory / "schedule.csv"))
     host_rows = read_rows(directory / "hosts.csv")
     active_hosts = {*host_by_name.values(), *restart_loads}
     actions = check_host_actions(instance, result, host_rows, active_hosts, {move[2] for move in moves})
@@ -612,6 +610,8 @@ def check_plan(directory, instance, result, rows, restart_loads):
         for host, loads in restart_loads.items():
             peak_loads[host] = list(map(max, loads, peak_loads.get(host, loads)))
         check_unplanned_vms(directory, instance, result, actions, host_by_name, peak_loads)
+    if "result_id" in result:
+        check_schedule(instance, result, moves, read_rows(directory / "schedule.csv"))
     if not is_ordered:
         print("Not checked: the moves, which version 0.1.0 did not order.")
         return

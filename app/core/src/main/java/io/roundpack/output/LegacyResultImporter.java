@@ -230,6 +230,7 @@ final class LegacyResultImporter {
     static void adaptFields(
             ResultRecord stored, RunResult result, Map<String, Object> actual, Map<String, Object> expected) {
         expected.remove(FleetFiles.RESULT_ID_FIELD);
+        expected.remove("estimated_seconds");
         if (!actual.containsKey(FleetFiles.ANY_SIZE_BOUND_FIELD)) {
             expectPlannedSizeAnswer(result, expected);
         }

@@ -83,6 +83,7 @@ final class PlanAudit {
                             AuditedOutput.readFile(directory, PlanCsv.UNPLANNED_FILE_NAME),
                             String.valueOf(result.fields().getOrDefault("outcome", ""))));
         }
+        ScheduleAudit.auditFile(directory, result, plan);
         return plan;
     }
 
@@ -114,7 +115,6 @@ final class PlanAudit {
         }
         result.checkField(
                 "headroom_moves", MigrationReplay.replayMigrations(plan, result.getCount("max_parallel_moves")));
-        ScheduleAudit.auditFile(directory, result, plan);
         result.checkField("moved_vms", plan.countMovedVms());
         result.checkField("migration_steps", plan.countSteps());
         result.checkField(
