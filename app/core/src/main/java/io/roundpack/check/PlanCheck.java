@@ -3,6 +3,7 @@ package io.roundpack.check;
 import static io.roundpack.verifier.VerificationException.checkCondition;
 import static io.roundpack.verifier.VerificationException.checkValue;
 
+import java.util.OptionalInt;
 import com.google.protobuf.ByteString;
 import io.roundpack.formats.output.PlanCsv;
 import io.roundpack.migration.DeliveredPlan;
@@ -125,6 +126,7 @@ public final class PlanCheck {
         Plan plan = delivered.plan();
         MoveSummary moves = delivered.moves().get();
         MoveBoundCheck bounds = new MoveBoundCheck(plan.getWorkload(), refinement);
+        OptionalInt maxMoves = moves.limits().maxMoves();
         return new DeliveredPlan(
                 plan,
                 Optional.of(new MoveSummary(
@@ -132,6 +134,7 @@ public final class PlanCheck {
                         bounds.computeBound(plan.getObjective()),
                         bounds.computeBound(Integer.MAX_VALUE),
                         moves.headroomMoveCount(),
+                        maxMoves.isPresent() ? bounds.computeObjectiveBound(maxMoves.getAsInt()) : OptionalInt.empty(),
                         moves.tradeOffs().stream()
                                 .map(row -> new MoveSummary.TradeOff(
                                         row.hostCount(),

@@ -287,6 +287,8 @@ public final class ResultBuilder {
                 .setHostCount(delivered.plan().getObjective())
                 .setBound(retainProvedBound(DeliveredResult.encodeBound(bound), earlier))
                 .setPlans(plan.content())
+                .setStatesBoundWithinMaxMoves(delivered.moves().stream()
+                        .anyMatch(moves -> moves.limits().maxMoves().isPresent()))
                 .addAllUnplannedActions(DeliveredResult.encodeUnplannedActions(delivered.plan()))
                 .setInputDefect(LegacyInputs.describeDefects(definition, workload));
         directory.getMaxGap().ifPresent(record::setMaxGap);

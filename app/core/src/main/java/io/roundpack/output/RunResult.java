@@ -1,5 +1,6 @@
 package io.roundpack.output;
 
+import java.util.stream.IntStream;
 import io.roundpack.check.CheckedBound;
 import io.roundpack.engine.RoundReport;
 import io.roundpack.migration.MoveSummary;
@@ -118,6 +119,24 @@ public record RunResult(
     /** Returns a cost that no feasible placement is below, if the run minimizes the cost. */
     public Optional<BigDecimal> getCostLowerBound() {
         return convertToCost(bound.hostCount());
+    }
+
+    /** Returns a number of hosts that every plan within the limit on moves needs; nothing without a limit, or if no plan meets it. */
+    public OptionalInt getLowerBoundWithinMaxMoves() {
+        return streamObjectiveBound()
+                .map(objective -> ArithmeticBound.convertToHosts(plan.getWorkload(), objective))
+                .findFirst();
+    }
+
+    /** As {@link #getLowerBoundWithinMaxMoves}, for the cost, if the run minimizes it. */
+    public Optional<BigDecimal> getCostLowerBoundWithinMaxMoves() {
+        return streamObjectiveBound().boxed().findFirst().flatMap(this::convertToCost);
+    }
+
+    private IntStream streamObjectiveBound() {
+        return moves.stream()
+                .flatMapToInt(summary -> summary.objectiveBound().stream())
+                .map(objective -> Math.max(objective, bound.hostCount()));
     }
 
     /** Returns whether all or none of {@code results} minimize the cost. */

@@ -1,5 +1,6 @@
 package io.roundpack.planning;
 
+import io.roundpack.output.RunResult;
 import io.roundpack.formats.output.PlanCsv;
 import io.roundpack.migration.MoveLimits;
 import io.roundpack.migration.MovePolicy;
@@ -50,6 +51,24 @@ public final class MoveText {
             lines.addAll(PlanSummary.alignColumns(rows));
         }
         return lines;
+    }
+
+    /** Returns what is proven about the plans within --max-moves, if the plan of {@code result} is one and that limit may cost hosts. */
+    public static Optional<String> describeLimitBound(RunResult result) {
+        Plan plan = result.plan();
+        MoveSummary moves = result.moves().orElse(null);
+        if (moves == null
+                || moves.objectiveBound().isEmpty()
+                || result.isOptimal()
+                || plan.listMigrations().size() > moves.limits().maxMoves().orElseThrow()) {
+            return Optional.empty();
+        }
+        int bound = Math.max(moves.objectiveBound().getAsInt(), result.bound().hostCount());
+        ObjectiveUnit unit = plan.getWorkload().getObjectiveUnit();
+        return Optional.of("Every plan within --max-moves " + moves.limits().maxMoves().getAsInt()
+                + (unit.isCost() ? " costs at least " : " needs at least ") + unit.formatQuantity(bound)
+                + (unit.isCost() ? "" : " hosts") + qualifySize(List.of(plan))
+                + (bound == plan.getObjective() ? ", so this plan is optimal for that limit." : "."));
     }
 
     /** Says how to get the plan of {@code row} instead of {@code plan}, or why it was passed over. */

@@ -3,6 +3,7 @@ package io.roundpack.engine;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import java.util.stream.Stream;
 import com.google.protobuf.ByteString;
 import io.roundpack.batch.JobResult;
 import io.roundpack.engine.RoundExecutor.RunningRound;
@@ -44,6 +45,8 @@ import org.jspecify.annotations.Nullable;
 public final class RoundLoop implements Closeable {
     /** A limit is near unless round 1 could afford its follow-ups this many times. */
     private static final int AMPLE_FOLLOW_UP_FACTOR = 4;
+    /** These rounds prove most of the bound, which a result states even if its refinement excludes the incumbent. */
+    private static final int MIN_EXCLUDED_ROUND_COUNT = 2;
 
     private final DriverEnvironment environment;
     private final RunOptions options;
@@ -211,12 +214,24 @@ public final class RoundLoop implements Closeable {
         } else if (state.decidesTarget(options.planning().objectiveTarget())
                 && (secondTarget.isEmpty() || state.decidesTarget(secondTarget))) {
             return Optional.of(StopReason.TARGET_DECIDED);
+        } else if (isIncumbentExcluded()) {
+            return Optional.of(StopReason.MAX_MOVES);
         } else if (problem.isStalled(state.search())) {
             return Optional.of(StopReason.STALLED);
         } else if (state.round() >= maxRound && !cancellation.isCancelled()) {
             return Optional.of(StopReason.MAX_ROUNDS);
         }
         return Optional.empty();
+    }
+
+    /** Returns whether the search has no question left, and a better incumbent would not change the refinement's result. */
+    private boolean isIncumbentExcluded() {
+        return state.round() >= MIN_EXCLUDED_ROUND_COUNT
+                && log.getLastManifest().getCompleteTaskCount() > 0
+                && Stream.of(options.planning().objectiveTarget(), options.planning().secondObjectiveTarget())
+                        .allMatch(target -> target.isEmpty() || state.decidesTarget(target))
+                && refinementRounds.isPresent()
+                && refinementRounds.get().refinement().excludesObjective(state.search().incumbent().objective());
     }
 
     private Optional<StopReason> findExhaustedLimit() {

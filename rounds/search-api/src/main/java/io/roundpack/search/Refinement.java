@@ -24,6 +24,11 @@ public interface Refinement {
 
     Reserve estimateReserve(RoundLimits limits);
 
+    /** Returns whether every result has a greater objective than {@code objective}, so that no better incumbent changes it. */
+    default boolean excludesObjective(int objective) {
+        return false;
+    }
+
     /**
      * Plans tasks that stand in for round 1. Each follows one task of the search's first round, in the same attempt, and
      * gets that task's best solution as its incumbent. So their results may belong to other solutions than the one that

@@ -26,10 +26,8 @@ record Effort(int itemCount, boolean limitsMoves, boolean hasCosts) {
     /** Each host's tree reads every item, so the work of a proof grows with the square of the fleet. */
     private static final int MAX_PROVEN_ITEM_COUNT = 12_000;
 
-    /** In a larger fleet, the last hosts within this share would each cost about a thousand moves or more. */
+    /** A larger fleet is too slow for the searches on the whole of it. */
     private static final int MIN_REGION_ITEM_COUNT = 20_000;
-
-    private static final double MAX_REGION_EXCESS = 0.003;
 
     private static final long OPENING_WORK_PER_ITEM = 1_000_000;
     private static final long ROUND_WORK_PER_ITEM = 2_000_000;
@@ -91,11 +89,6 @@ record Effort(int itemCount, boolean limitsMoves, boolean hasCosts) {
 
     boolean isRegion() {
         return itemCount > MIN_REGION_ITEM_COUNT;
-    }
-
-    /** Returns whether a plan on {@code hostCount} hosts is delivered rather than the unproven incumbent, which moves nearly every VM. */
-    boolean isNearHostCount(int hostCount, int incumbentHostCount) {
-        return isRegion() && hostCount <= (1 + MAX_REGION_EXCESS) * incumbentHostCount;
     }
 
     /** Returns whether the rounds pass on prices. */

@@ -3,6 +3,7 @@ package io.roundpack.migration;
 import com.google.common.primitives.Ints;
 import io.roundpack.migration.bound.MoveBounds;
 import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.limit.PlanTrimmer;
 import io.roundpack.migration.proto.MigrationResult;
 import io.roundpack.migration.proto.PlanRecord;
 import io.roundpack.migration.search.HeadroomBalancer;
@@ -22,6 +23,10 @@ final class Findings {
     static final long ORDERING_WORK_PER_ITEM = 60_000;
 
     private static final double MATCHING_SIZE_SHARE = 0.25;
+
+    private static final int MAX_TRIM_COUNT = 4;
+    /** Of the moves. A failure rule adds moves to a plan, and a site divides its limit among clusters. */
+    private static final double[] TRIMMED_SHARES = {0.9, 0.5};
 
     final Fleet fleet;
     final SeededRandom random;
@@ -136,6 +141,27 @@ final class Findings {
         // Balancing may close a cycle of moves, which costs a further one.
         if (canImprove.getAsBoolean() && !budget.isExhausted()) {
             orderMoves(placement, budget);
+        }
+    }
+
+    /** Offers {@code hostByItem} without as many of its emptied hosts as the limit on moves takes, and with fewer still. */
+    void offerWithinLimit(int[] hostByItem, WorkBudget budget) {
+        PlanTrimmer trimmer = new PlanTrimmer(fleet, hostByItem);
+        int maxMoves = plans.goal().getMaxMoves();
+        // A VM that waits on a third host has two moves.
+        for (int attempt = 0, excessCount = 0; attempt < MAX_TRIM_COUNT; attempt++) {
+            int[] placement = trimmer.trimPlacement(Math.min(maxMoves, trimmer.countMovedVms()) - excessCount);
+            offerPlacement(placement, budget);
+            excessCount = plans.findPlan(fleet.getHosts().countHosts(placement))
+                    .map(plan -> plan.getMovesCount() - maxMoves)
+                    .orElse(0);
+            if (excessCount <= 0 || !trimmer.canTrim()) {
+                break;
+            }
+        }
+        int movedCount = trimmer.countMovedVms();
+        for (int index = 0; index < TRIMMED_SHARES.length && trimmer.canTrim(); index++) {
+            orderMoves(trimmer.trimPlacement((int) (TRIMMED_SHARES[index] * movedCount)), budget);
         }
     }
 

@@ -2,6 +2,7 @@ package io.roundpack.migration;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.roundpack.migration.bound.MoveBounds;
 import io.roundpack.migration.columns.HostModel;
@@ -27,6 +28,7 @@ import io.roundpack.search.WorkBudget;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -42,6 +44,9 @@ public final class MigrationProblem implements MigrationPhase {
     private static final long FALLBACK_BUDGET_PER_ITEM = 100_000;
 
     private static final long MIN_FALLBACK_BUDGET = WorkBudget.UNITS_PER_SECOND / 50;
+
+    private static final Set<MigrationTask.Method> FALLBACK_METHODS =
+            Sets.immutableEnumSet(MigrationTask.Method.REPAIR, MigrationTask.Method.EXECUTABLE);
 
     private final Fleet fleet;
     private final MoveBound countingBound;
@@ -96,11 +101,15 @@ public final class MigrationProblem implements MigrationPhase {
     public RoundRequest planRound(SearchState state, RoundLimits limits) {
         MigrationState parsed = parseState(state);
         if (effort.usesShards() && !parsed.getShardSearch().getIsFinished()) {
-            List<HeuristicTask> tasks =
-                    new ArrayList<>(loadShardSearch(parsed, state.incumbent()).planPass(limits));
-            tasks.addAll(toHeuristics(
-                    createSelector(parsed, state.incumbent(), 1).selectShardProof(limits.slotCount() - tasks.size()),
-                    limits));
+            ShardSearch search = loadShardSearch(parsed, state.incumbent());
+            TaskSelector selector = createSelector(parsed, state.incumbent(), 1);
+            List<HeuristicTask> tasks = new ArrayList<>(toHeuristics(selector.selectIncumbentOrder(), limits));
+            tasks.addAll(search.planPass(new RoundLimits(
+                    limits.round(),
+                    Math.max(1, limits.slotCount() - tasks.size()),
+                    limits.minBudget(),
+                    limits.suggestedBudget())));
+            tasks.addAll(toHeuristics(selector.selectShardProof(limits.slotCount() - tasks.size()), limits));
             return new RoundRequest(1, tasks, 0, 0);
         }
         // All passes of the shards together have one outcome.
@@ -116,11 +125,23 @@ public final class MigrationProblem implements MigrationPhase {
         if (state.hasShardSearch()) {
             return new ShardSearch(fleet, state.getShardSearch());
         }
+        ShardSearch search = startShardSearch(state, incumbent);
+        return excludesObjective(search.getRecord().getHostCount())
+                ? search.limitMoves(fleet.getRecord().getMaxMoves())
+                : search;
+    }
+
+    private ShardSearch startShardSearch(MigrationState state, Solution incumbent) {
         int hostCount = selectMinHostCount(state, incumbent);
         int[] hosts = createFindings(state, incumbent, 0)
                 .selectHosts(fleet, hostCount)
                 .listHosts();
         return ShardSearch.startSearch(fleet, hostCount, hosts);
+    }
+
+    @Override
+    public boolean excludesObjective(int objective) {
+        return createBounds(MigrationState.getDefaultInstance()).excludesHostCount(objective);
     }
 
     private TaskSelector createSelector(MigrationState state, Solution incumbent, int round) {
@@ -158,11 +179,12 @@ public final class MigrationProblem implements MigrationPhase {
         ResultMerger merger = new ResultMerger(parsed, createFindings(parsed, state.incumbent(), 0), parsedResults);
         boolean isPass = effort.usesShards()
                 && !parsed.getShardSearch().getIsFinished()
-                && parsedResults.stream().allMatch(result -> result.hasShard() || result.hasPartialLeaf());
+                && parsedResults.stream()
+                        .noneMatch(result ->
+                                FALLBACK_METHODS.contains(result.getTask().getMethod()));
         MigrationState merged = isPass
                 ? merger.mergeShards(
-                        loadShardSearch(parsed, state.incumbent()),
-                        state.lowerBound() >= state.incumbent().objective())
+                        loadShardSearch(parsed, state.incumbent()), () -> startShardSearch(parsed, state.incumbent()))
                 : merger.mergeResults(selectMinHostCount(parsed, state.incumbent()));
         return new Solution(new PlanSet(merged, fleet.getRecord()).selectPlan().getMovesCount(), merged.toByteString());
     }
@@ -191,18 +213,6 @@ public final class MigrationProblem implements MigrationPhase {
                 createSelector(parseState(state), incumbent, 1).selectFallback().toByteString(),
                 0,
                 budget);
-        if (effort.isRegion()
-                && content.isEmpty()
-                && PackingRecords.parseMessage(MigrationResult.parser(), result).getPlansCount() == 0) {
-            // The merge would order the moves to the incumbent, which are nearly all VMs and take quadratic time.
-            MigrationState empty = MigrationState.getDefaultInstance();
-            Findings findings = createFindings(empty, incumbent, 0);
-            findings.orderMoves(
-                    loadShardSearch(empty, incumbent).createPlacement(), new WorkBudget(MIN_FALLBACK_BUDGET));
-            if (!findings.getPlans().plans().isEmpty()) {
-                return findings.getPlans().writePlans(empty.toBuilder()).build().toByteString();
-            }
-        }
         ByteString repaired = mergeResults(state, List.of(result)).content();
         SearchState repairedState = new SearchState(incumbent, 0, repaired);
         return createSelector(parseState(repairedState), incumbent, 1)

@@ -13,6 +13,8 @@ record PlanGoal(MigrationRecord record) {
     /** A plan may have this many more moves to do without one temporary or overfilled host. */
     private static final int TEMPORARY_HOST_COST = 10;
 
+    private static final double WINDOW_AIM_SHARE = 1.25;
+
     /** A plan takes further existing hosts to be executable, but adds none, and under a price powers none on, for stopped VMs. */
     static final Comparator<Score> BY_OBSTACLES = Comparator.comparingInt(Score::missingCount)
             .thenComparingInt(Score::excessHostCount)
@@ -65,6 +67,13 @@ record PlanGoal(MigrationRecord record) {
 
     boolean isWithinLimits(PlanRecord plan) {
         return plan.getMovesCount() <= getMaxMoves() && computeExcessSeconds(plan) == 0;
+    }
+
+    /** Returns the moves at which to aim. A window is likely to allow a few more than {@code plan} has, the best within it. */
+    int estimateMoveLimit(PlanRecord plan) {
+        return record.getSchedule().hasWindowSeconds()
+                ? Math.min(getMaxMoves(), (int) (WINDOW_AIM_SHARE * plan.getMovesCount()))
+                : getMaxMoves();
     }
 
     long computeExcessSeconds(PlanRecord plan) {

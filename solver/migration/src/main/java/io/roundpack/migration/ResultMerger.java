@@ -18,6 +18,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
@@ -29,8 +31,6 @@ final class ResultMerger {
     private static final long ORDERING_BUDGET = WorkBudget.UNITS_PER_SECOND / 5;
 
     private static final long SHARD_ORDERING_WORK_PER_ITEM = 20_000;
-    /** Once a pass exceeds the limit on moves this many times, no further one brings as few hosts within it. */
-    private static final double HOPELESS_MOVE_RATIO = 1.5;
     /** Further tasks add more size than quality to the warm start. */
     private static final int MAX_MERGED_RELAXATION_COUNT = 8;
 
@@ -53,6 +53,10 @@ final class ResultMerger {
             next.setWorkUnits(next.getWorkUnits() + result.getWorkUnits());
         }
         joinProofs();
+        return concludeRound(minHostCount);
+    }
+
+    private MigrationState concludeRound(int minHostCount) {
         findings.ensurePlan(minHostCount, new WorkBudget(ORDERING_BUDGET));
         findings.offerCurrentPlacement(new WorkBudget(ORDERING_BUDGET));
         PlanSet plans = findings.getPlans();
@@ -71,39 +75,58 @@ final class ResultMerger {
     }
 
     /**
-     * Every pass yields a plan, on further hosts while items are left out.
+     * Every pass yields a plan, on further hosts while items are left out. Unless a limit excludes it, the state also has one on
+     * the incumbent's host count from the first pass on, whatever that moves.
      *
-     * @param isProven whether no placement has fewer hosts than the incumbent
+     * @param start supplies the search as it was before its first pass
      */
-    MigrationState mergeShards(ShardSearch search, boolean isProven) {
+    MigrationState mergeShards(ShardSearch search, Supplier<ShardSearch> start) {
         ShardSearch merged = search.mergeResults(
                 results.stream().filter(MigrationResult::hasShard).toList());
+        ShardSearchRecord record = merged.getRecord();
+        int hostCount = record.getHostCount();
         WorkBudget budget =
                 new WorkBudget(Math.max(ORDERING_BUDGET, SHARD_ORDERING_WORK_PER_ITEM * findings.fleet.getItemCount()));
-        findings.offerPlacement(merged.createPlacement(), budget);
-        int hostCount = merged.getRecord().getHostCount();
-        next.setShardSearch(merged.getRecord());
-        if (findings.getPlans().plans().isEmpty()) {
-            return mergeResults(hostCount);
+        int[] placement = merged.createPlacement();
+        PlanGoal goal = findings.getPlans().goal();
+        if (record.hasMoveLimit()) {
+            findings.offerWithinLimit(placement, budget);
+        } else {
+            findings.offerPlacement(placement, budget);
         }
-        PlanRecord tightest = findings.getPlans().plans().get(0);
-        if (tightest.getMovesCount()
-                > HOPELESS_MOVE_RATIO * findings.getPlans().goal().getMaxMoves()) {
-            return finishShards(tightest.getHostCount());
-        } else if (merged.getRecord().getIsFinished()) {
-            PlanRecord selected = findings.getPlans().selectPlan();
-            if (findings.hasPlan(hostCount) || merged.getRecord().getIsRestarted()) {
-                return mergeResults(hostCount);
-            } else if (!isProven
-                    && selected.getObstacle() == Obstacle.NO_OBSTACLE
-                    && new Effort(findings.fleet).isNearHostCount(selected.getHostCount(), hostCount)) {
-                return finishShards(selected.getHostCount());
+        Optional<PlanRecord> passPlan =
+                findings.getPlans().findPlan(findings.fleet.getHosts().countHosts(placement));
+        for (MigrationResult result : results) {
+            findings.addResult(result);
+            next.setWorkUnits(next.getWorkUnits() + result.getWorkUnits());
+        }
+        joinProofs();
+        if (!findings.getBounds().excludesHostCount(hostCount)
+                || findings.getPlans().plans().isEmpty()) {
+            findings.ensurePlan(hostCount, budget);
+        }
+        next.setShardSearch(record);
+        if (record.hasMoveLimit()) {
+            if (record.getIsFinished()) {
+                return finishShards();
+            }
+            next.setShardSearch(start.get().repeatPass(record).getRecord());
+        } else if (passPlan.filter(plan -> !goal.isWithinLimits(plan)).isPresent()) {
+            // Further passes would only add moves.
+            findings.offerWithinLimit(placement, budget);
+            next.setShardSearch(start.get()
+                    .limitMoves(goal.estimateMoveLimit(findings.getPlans().selectPlan()))
+                    .getRecord());
+        } else if (record.getIsFinished()) {
+            if (record.getIsRestarted()
+                    || passPlan.filter(plan -> plan.getHostCount() <= hostCount).isPresent()) {
+                boolean isBlocked = findings.getPlans().selectPlan().getHostCount() > hostCount
+                        && findings.getPlans().selectPlan().getObstacle() == Obstacle.NO_OBSTACLE;
+                return isBlocked && new Effort(findings.fleet).isRegion() ? finishShards() : concludeRound(hostCount);
             }
             next.setShardSearch(
                     merged.restartSearch(findings.findPlacement(hostCount)).getRecord());
         }
-        results.forEach(result -> next.setWorkUnits(next.getWorkUnits() + result.getWorkUnits()));
-        joinProofs();
         return findings.getPlans()
                 .writePlans(next)
                 .clearCertificates()
@@ -111,15 +134,12 @@ final class ResultMerger {
                 .build();
     }
 
-    /** The later rounds attend to {@code hostCount} and above, instead of the incumbent's host count. */
-    private MigrationState finishShards(int hostCount) {
+    /** The later rounds attend to the host count of the plan to deliver and above, instead of the incumbent's. */
+    private MigrationState finishShards() {
         ShardSearchRecord.Builder search = next.getShardSearchBuilder();
-        search.setHostCount(Math.max(hostCount, search.getHostCount()))
-                .clearHosts()
-                .clearActiveHosts()
-                .setIsFinished(true)
+        search.setHostCount(Math.max(findings.getPlans().selectPlan().getHostCount(), search.getHostCount()))
                 .setIsComplete(true);
-        return mergeResults(search.getHostCount());
+        return concludeRound(search.getHostCount());
     }
 
     private List<MigrationResult> listParts(MigrationTask.Method method) {

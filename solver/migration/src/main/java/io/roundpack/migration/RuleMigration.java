@@ -112,6 +112,11 @@ final class RuleMigration implements MigrationPhase {
     }
 
     @Override
+    public boolean excludesObjective(int objective) {
+        return plainProblem.get().excludesObjective(objective);
+    }
+
+    @Override
     public List<HeuristicTask> planFollowUps(SearchState state, RoundLimits limits) {
         return getPhase(state.incumbent())
                 .problem
@@ -247,7 +252,7 @@ final class RuleMigration implements MigrationPhase {
 
     /** Gives {@code state} the plans of {@code gate}, of which there is then at least one, and the bounds of its relaxed state. */
     private MigrationState completeState(RuleGate gate, MigrationState.Builder state) {
-        // The shards of a large fleet reach the incumbent's host count only in their last pass.
+        // The shards of a large fleet leave out a host count that the limit on moves excludes.
         if (gate.getPlans().plans().isEmpty()
                 || readPlans(state.getRelaxedState())
                         .findPlan(gate.getIncumbentObjective())

@@ -1,9 +1,12 @@
 package io.roundpack.migration;
 
 import com.google.common.primitives.Ints;
+import io.roundpack.migration.columns.Draft;
+import io.roundpack.migration.columns.Drafts;
 import io.roundpack.migration.columns.HostModel;
 import io.roundpack.migration.columns.Relaxation;
 import io.roundpack.migration.columns.RelaxationRecords;
+import io.roundpack.migration.limit.LimitAuction;
 import io.roundpack.migration.proto.MigrationResult;
 import io.roundpack.migration.proto.MigrationState;
 import io.roundpack.migration.proto.MigrationTask;
@@ -29,6 +32,7 @@ final class TaskRunner {
     private static final double LOWER_ROW_SHARE = 0.5;
     private static final double FIRST_ROW_SHARE = 0.6;
     private static final double SHORT_AUCTION_SHARE = 0.4;
+    private static final double LIMIT_SHARE = 0.35;
     private static final double COLUMN_SHARE = 0.3;
 
     /** In moves: a repair that is closer to its bound needs only a short auction. */
@@ -74,6 +78,8 @@ final class TaskRunner {
             case EXECUTABLE -> new ExecutableSearch(findings, minHostCount).searchPlans(budget);
             case PROOF -> provePart(task, budget);
             case BRANCHING -> new ColumnSearch(findings, loadRelaxation(task.getHostCounts(0))).raiseBound(budget);
+            case LIMIT -> searchWithinLimit(task.getHostCounts(0), task.getPartIndex(), budget);
+            case INCUMBENT -> findings.ensurePlan(minHostCount, budget);
             case SHARD, UNRECOGNIZED ->
                 throw new IllegalArgumentException("The method of task (" + task + ") is unknown.");
         }
@@ -98,6 +104,8 @@ final class TaskRunner {
         if (hasChoice && !findings.fleet.getRecord().getGoal().getSharesLimits()) {
             annealing.repairPlacements(Ints.asList(hostCounts), budget.createSlice(tradeOffWork));
             searchPricedRows(table, prefersProof, slice);
+        } else if (prefersProof && !hasChoice && findings.getBounds().excludesHostCount(minHostCount)) {
+            closeLimitGap(slice);
         } else {
             closeGap(minHostCount, prefersProof, slice);
             annealing.repairPlacements(Ints.asList(hostCounts), budget.createSlice(tradeOffWork));
@@ -114,6 +122,30 @@ final class TaskRunner {
         annealing.repairPlacements(Ints.asList(lowerHostCounts), sliceBudget(budget, LOWER_ROW_SHARE));
         // As a tie-breaker, memory gets only what the moves have left.
         reduceMemory(table, budget.createSlice(memoryWork));
+    }
+
+    /** Finds a plan within the limit on moves, and then either one on a host less or the proof that there is none. */
+    private void closeLimitGap(WorkBudget budget) {
+        annealing.repairPlacements(List.of(minHostCount), sliceBudget(budget, REPAIR_SHARE));
+        findings.ensurePlan(minHostCount, budget);
+        searchWithinLimit(minHostCount, 0, sliceBudget(budget, LIMIT_SHARE));
+        int hostCount = findings.getPlans().selectPlan().getHostCount();
+        int lowerCount =
+                Math.max(minHostCount, hostCount - findings.fleet.getHosts().getHostStep());
+        closeGap(findings.getBounds().excludesHostCount(lowerCount) ? hostCount : lowerCount, true, budget);
+    }
+
+    private void searchWithinLimit(int lowestHostCount, int attempt, WorkBudget budget) {
+        if (findings.fleet.getHosts().countExistingHosts() > 0) {
+            PlanSet plans = findings.getPlans();
+            int moveLimit = plans.goal().estimateMoveLimit(plans.selectPlan());
+            Draft draft =
+                    LimitAuction.findDraft(model.get(), moveLimit, lowestHostCount, attempt, findings.random, budget);
+            // The auction uses up the budget.
+            WorkBudget extra = new WorkBudget(Long.MAX_VALUE);
+            findings.offerWithinLimit(Drafts.completeDraft(findings.fleet, draft), extra);
+            budget.charge(extra.getUsed());
+        }
     }
 
     /** Attends to the fewest hosts if they can be worth their price, and then to the plan to deliver. */

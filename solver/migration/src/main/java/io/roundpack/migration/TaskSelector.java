@@ -22,6 +22,10 @@ final class TaskSelector {
     private static final int MIN_ITEMS_PER_PART = 800;
     /** The last round that narrows down the host count for a limit on moves. */
     private static final int LAST_LIMIT_ROUND = 6;
+    /** The last of those rounds that also aims at the limit itself, and the tasks that it takes for that. */
+    private static final int LAST_LIMIT_AUCTION_ROUND = 3;
+
+    private static final int LIMIT_TASK_COUNT = 2;
     /** The last round that searches for a plan without an obstacle unless that has just saved hosts, and the tasks that it takes for that. */
     private static final int LAST_EXECUTABLE_ROUND = 3;
 
@@ -264,6 +268,13 @@ final class TaskSelector {
         return tasks;
     }
 
+    /** Returns the task that joins a region's first pass. The merge would otherwise order the moves to the incumbent itself, which takes seconds. */
+    List<MigrationTask> selectIncumbentOrder() {
+        return effort.isRegion() && plans.plans().isEmpty() && !bounds.excludesHostCount(minHostCount)
+                ? List.of(createTask(Method.INCUMBENT, minHostCount))
+                : List.of();
+    }
+
     /** Returns the parts of a proof for the {@code freeSlotCount} slots that a pass of the shards leaves. */
     List<MigrationTask> selectShardProof(int freeSlotCount) {
         boolean isFirst = !state.hasProofEffort();
@@ -301,6 +312,13 @@ final class TaskSelector {
             low += fleet.getHosts().getHostStep();
         }
         List<MigrationTask> tasks = new ArrayList<>();
+        if (low < high && round <= LAST_LIMIT_AUCTION_ROUND && !effort.usesShards() && plans.isWithinLimit(selected)) {
+            for (int attempt = 0; attempt < LIMIT_TASK_COUNT; attempt++) {
+                tasks.add(createTask(Method.LIMIT, low).toBuilder()
+                        .setPartIndex(attempt + LIMIT_TASK_COUNT * round)
+                        .build());
+            }
+        }
         // Each host count gets two methods. Rounds alternate, so that few tasks try more counts.
         int levelCount = (taskCount + 1) / 2;
         Method firstMethod = effort.usesShards() ? Method.REPAIR : Method.TRADE_OFF;

@@ -179,13 +179,14 @@ class MigrationProblemTest {
     }
 
     @Test
-    void largeFleetHasAPlanAfterALostShardAndFewMovesAfterTheNextPass() throws Exception {
+    void largeFleetHasAPlanOnTheIncumbentsHostsAfterALostShardAndFewMovesAfterTheNextPass() throws Exception {
         Phase phase = new Phase(createFleet(5000, 700, 200));
         List<HeuristicTask> shards = shortenTasks(phase.planRound(2));
         assertThat(shards).hasSize(2).allMatch(HeuristicTask::isStandalone);
 
         phase.runRound(shards.subList(0, 1));
-        assertThat(phase.parseState().getPlans(0).getHostCount()).isGreaterThan(phase.incumbent.objective());
+        assertThat(phase.parseState().getPlans(0).getHostCount()).isEqualTo(phase.incumbent.objective());
+        assertThat(phase.parseState().getShardSearch().getIsComplete()).isFalse();
 
         for (List<HeuristicTask> tasks = phase.planRound(2); !tasks.isEmpty(); tasks = phase.planRound(2)) {
             phase.runRound(shortenTasks(tasks));
@@ -195,6 +196,30 @@ class MigrationProblemTest {
         assertThat(plan.getHostCount()).isLessThanOrEqualTo(phase.incumbent.objective());
         assertThat(phase.fleet.isFeasible(Ints.toArray(plan.getHostsList()))).isTrue();
         assertThat(plan.getMovesCount()).isBetween(phase.computeBound(), phase.computeBound() * 3 / 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {600, 3000, 13_000})
+    void limitOnMovesIsMetAtOnceWithinAFewHostsOfItsBound(int vmCount) throws Exception {
+        int maxMoves = vmCount / 20;
+        ProblemRecord record = createFleet(vmCount, vmCount / 6, 170);
+        Phase phase = new Phase(record.toBuilder()
+                .setMigration(MigrationRecord.parseFrom(record.getMigration()).toBuilder()
+                        .setMaxMoves(maxMoves)
+                        .build()
+                        .toByteString())
+                .build());
+        assertThat(phase.problem.excludesObjective(phase.incumbent.objective())).isTrue();
+
+        phase.runRound(shortenTasks(phase.planRound(1)));
+
+        MigrationState state = phase.parseState();
+        PlanRecord plan = new PlanSet(state, phase.fleet.getRecord()).selectPlan();
+        int hostBound = new MoveBounds(phase.fleet, new MoveBound(phase.fleet), state.getCertificatesList())
+                .computeHostBound(plan.getHostCount());
+        assertThat(plan.getMovesCount()).isLessThanOrEqualTo(maxMoves);
+        assertThat(phase.fleet.isFeasible(Ints.toArray(plan.getHostsList()))).isTrue();
+        assertThat(plan.getHostCount()).isBetween(hostBound, hostBound + 1 + hostBound / 300);
     }
 
     /** Each task claims its whole budget and has none, so no pass places an item. */

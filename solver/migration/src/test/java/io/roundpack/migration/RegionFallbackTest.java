@@ -27,7 +27,7 @@ class RegionFallbackTest {
 
     /** Three VMs fill each host of the incumbent exactly, so no repair finds another placement on so few hosts. */
     @Test
-    void regionWhoseRepairFailsKeepsMostVmsOnTheirHosts() {
+    void regionWhoseRepairFailsGetsTheHostCountOfTheIncumbent() {
         Resource cpu =
                 new Resource("cpu", "", BigInteger.ONE, BigDecimal.valueOf(CAPACITY), BigDecimal.ONE, BigDecimal.ZERO);
         Random random = new Random(1);
@@ -54,6 +54,6 @@ class RegionFallbackTest {
                 () -> true);
 
         Plan plan = DeliveredPlan.fromContent(workload, problem, content).plan();
-        assertThat(plan.listMigrations()).hasSizeLessThan(VM_COUNT / 2);
+        assertThat(plan.getHostCount()).isEqualTo(HOST_COUNT);
     }
 }

@@ -95,6 +95,7 @@ final class RunPresenter {
         printLine("Lower bound:  " + unit.formatQuantity(result.bound().hostCount()));
         printLine("Gap:          " + result.getGap()
                 + (result.isOptimal() ? " (optimal)" : " (feasible" + describeCostGap(result) + ")"));
+        MoveText.describeLimitBound(result).ifPresent(text -> printLine("Move limit:   " + text));
         GapDiagnosis.explainGap(
                         Math.min(
                                 result.plan().getObjective(), result.lastRound().incumbentObjective()),

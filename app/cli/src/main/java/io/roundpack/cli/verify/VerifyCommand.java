@@ -181,6 +181,7 @@ public final class VerifyCommand implements Callable<Integer> {
             }
         }
         checkMoveClaims(run, output);
+        printLimitBound(runDirectory, workload.getObjectiveUnit());
         int objective = output.plan().getObjective();
         ObjectiveUnit unit = workload.getObjectiveUnit();
         printFormatted(
@@ -194,6 +195,16 @@ public final class VerifyCommand implements Callable<Integer> {
                         ? "holds if the recorded searches were correct"
                         : "is proved independently of the solver");
         return output;
+    }
+
+    /** {@link ResultAudit} has compared the fields with the verifier's own bound. */
+    private static void printLimitBound(Path runDirectory, ObjectiveUnit unit) throws IOException {
+        Map<String, Object> result = Json.readObject(runDirectory.resolve(FleetFiles.RESULT_FILE_NAME));
+        Object bound = result.get(unit.getBoundField() + "_within_max_moves");
+        if (bound != null) {
+            printFormatted(
+                    "The lower bound within --max-moves %s is %s.", String.valueOf(result.get("max_moves")), bound);
+        }
     }
 
     private void checkMoveClaims(AuditedRun run, AuditedOutput output) throws IOException, InterruptedException {

@@ -26,7 +26,7 @@ final class ResumeRules {
         }
         boolean followsStop = request.getPrecondition().getStopped();
         return switch (CloseReason.parseText(run.closeReason().orElseThrow()).reason()) {
-            case OPTIMAL, TARGET_DECIDED, STALLED -> false;
+            case OPTIMAL, TARGET_DECIDED, STALLED, MAX_MOVES -> false;
             case MAX_ROUNDS, MAX_WORKER_SECONDS -> changesSettings;
             case CANCELLED -> followsStop;
             default -> changesSettings || followsStop;

@@ -2,10 +2,13 @@ package io.roundpack.migration.bound;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Ints;
 import io.roundpack.migration.columns.Restrictions;
 import io.roundpack.migration.fleet.Fleet;
 import io.roundpack.migration.fleet.MoveBound;
+import io.roundpack.migration.proto.MigrationRecord;
 import io.roundpack.records.moves.MoveCertificate;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -24,14 +27,37 @@ public record MoveBounds(Fleet fleet, MoveBound countingBound, List<MoveCertific
         return Certificates.computeBound(fleet, Restrictions.createRoot(fleet), certificate, hostCount);
     }
 
+    /** Returns whether every placement on at most {@code hostCount} hosts exceeds the limit on moves, which another may meet. */
+    public boolean excludesHostCount(int hostCount) {
+        MigrationRecord record = fleet.getRecord();
+        return record.hasMaxMoves()
+                && computeBound(hostCount) > record.getMaxMoves()
+                && countingBound.computeBound(Integer.MAX_VALUE) <= record.getMaxMoves();
+    }
+
+    /** Returns the fewest hosts, up to {@code maxHostCount}, that {@link #excludesHostCount} leaves. */
+    public int computeHostBound(int maxHostCount) {
+        int low = 0;
+        for (int high = maxHostCount; low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (excludesHostCount(middle)) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
     public MoveBounds addCertificates(List<MoveCertificate> added) {
         return new MoveBounds(fleet, countingBound, ImmutableList.copyOf(Iterables.concat(certificates, added)));
     }
 
-    /** Keeps the certificates that the bounds for {@code hostCounts} need, since a full verification searches each again. */
+    /** Keeps the certificates that the bounds for {@code hostCounts} and for the limit on moves need, since a full verification searches each again. */
     public MoveBounds retainBounds(int[] hostCounts) {
         Set<MoveCertificate> needed = new LinkedHashSet<>();
-        for (int hostCount : hostCounts) {
+        int excludedCount = computeHostBound(Arrays.stream(hostCounts).max().orElse(0)) - 1;
+        for (int hostCount : excludedCount < 0 ? hostCounts : Ints.concat(hostCounts, new int[] {excludedCount})) {
             int bestBound = countingBound.computeBound(hostCount);
             MoveCertificate best = null;
             for (MoveCertificate certificate : Iterables.concat(needed, certificates)) {

@@ -1,9 +1,12 @@
 package io.roundpack.migration.columns;
 
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import io.roundpack.migration.fleet.Assignment;
 import io.roundpack.migration.fleet.Fleet;
 import io.roundpack.migration.fleet.HostTable;
 import io.roundpack.migration.fleet.Indexes;
-import io.roundpack.model.Instance;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -13,57 +16,23 @@ import java.util.stream.IntStream;
 
 /** Converts between placements and drafts, by first fit. */
 public final class Drafts {
-    /** An item is tried on this many of the hosts that were opened last, which keeps the work linear. */
-    private static final int MAX_TRIED_HOST_COUNT = 256;
+    /** An item is tried on this many of the hosts with the most room, and of those that were added last. That keeps the work linear. */
+    private static final int MAX_TRIED_HOST_COUNT = 512;
 
     private Drafts() {}
 
-    /** The items of one host, and the capacity that they leave. */
-    private static final class Load {
-        private final Fleet fleet;
-        private final int host;
-        private final long[] residuals;
-        private final List<Integer> items = new ArrayList<>();
-
-        Load(Fleet fleet, int host) {
-            this.fleet = fleet;
-            this.host = host;
-            residuals = fleet.getHosts().getCapacities(host).clone();
-        }
-
-        boolean tryItem(int item, int[] hostByItem) {
-            Instance instance = fleet.getInstance();
-            for (int dimension = 0; dimension < residuals.length; dimension++) {
-                if (instance.getDemand(item, dimension) > residuals[dimension]) {
-                    return false;
-                }
-            }
-            if (!fleet.getHosts().acceptsItem(host, item)
-                    || (fleet.countConflictGroups(item) > 0
-                            && items.stream().anyMatch(other -> fleet.hasConflict(item, other)))) {
-                return false;
-            }
-            Arrays.setAll(residuals, dimension -> residuals[dimension] - instance.getDemand(item, dimension));
-            items.add(item);
-            hostByItem[item] = host;
-            return true;
-        }
-    }
-
     /** Returns the draft in which each of the ascending {@code activeHosts} keeps as many of its items as fit. */
     public static Draft keepItems(Fleet fleet, int[] activeHosts) {
-        int[] hostByItem = new int[fleet.getItemCount()];
-        Arrays.fill(hostByItem, Fleet.NO_HOST);
+        Assignment assignment = new Assignment(fleet);
         int[][] itemsByOrigin = Indexes.groupIndexes(
                 fleet.copyOrigins(),
                 Indexes.findHostLimit(activeHosts, fleet.getHosts().getListedCount()));
         for (int host : activeHosts) {
-            Load load = new Load(fleet, host);
             for (int item : sortItems(fleet, Arrays.stream(itemsByOrigin[host]))) {
-                var unused = load.tryItem(item, hostByItem);
+                var unused = assignment.tryMove(item, host);
             }
         }
-        return new Draft(fleet, hostByItem, activeHosts);
+        return new Draft(fleet, assignment.copyHosts(), activeHosts);
     }
 
     /** Returns the complete draft of the feasible {@code placement}. */
@@ -86,17 +55,25 @@ public final class Drafts {
                 .toArray();
     }
 
-    /** Returns a feasible placement that has the items which {@code draft} leaves out on further hosts, existing ones first. */
+    /** Returns a feasible placement. It has the items which {@code draft} leaves out on active hosts with room, or else on further hosts, existing ones first. */
     public static int[] completeDraft(Fleet fleet, Draft draft) {
         HostTable table = fleet.getHosts();
-        int[] hostByItem = draft.hostByItem.clone();
+        Assignment assignment = new Assignment(fleet, draft.hostByItem);
         BitSet usedHosts = new BitSet();
-        Arrays.stream(table.listActiveHosts(hostByItem)).forEach(usedHosts::set);
-        List<Load> loads = new ArrayList<>();
+        Arrays.stream(draft.activeHosts).forEach(usedHosts::set);
+        double[] rooms = new double[usedHosts.length()];
+        usedHosts.stream().forEach(host -> rooms[host] = assignment.computeRoom(host));
+        List<Integer> roomyHosts = usedHosts.stream()
+                .boxed()
+                .collect(Comparators.greatest(MAX_TRIED_HOST_COUNT, Comparator.comparingDouble(host -> rooms[host])));
+        List<Integer> addedHosts = new ArrayList<>();
         for (int item : sortItems(
-                fleet, IntStream.range(0, hostByItem.length).filter(item -> hostByItem[item] == Fleet.NO_HOST))) {
-            if (loads.subList(Math.max(0, loads.size() - MAX_TRIED_HOST_COUNT), loads.size()).stream()
-                    .noneMatch(load -> load.tryItem(item, hostByItem))) {
+                fleet,
+                IntStream.range(0, fleet.getItemCount()).filter(item -> assignment.getHost(item) == Fleet.NO_HOST))) {
+            List<Integer> lastHosts =
+                    addedHosts.subList(Math.max(0, addedHosts.size() - MAX_TRIED_HOST_COUNT), addedHosts.size());
+            if (!Iterables.any(
+                    Iterables.concat(Lists.reverse(roomyHosts), lastHosts), host -> assignment.tryMove(item, host))) {
                 int host = fleet.getOrigin(item);
                 if (host == Fleet.NO_HOST || usedHosts.get(host)) {
                     host = usedHosts.nextClearBit(0);
@@ -105,10 +82,10 @@ public final class Drafts {
                     host = usedHosts.nextClearBit(host + 1);
                 }
                 usedHosts.set(host);
-                loads.add(new Load(fleet, host));
-                var unused = loads.get(loads.size() - 1).tryItem(item, hostByItem);
+                addedHosts.add(host);
+                assignment.moveItem(item, host);
             }
         }
-        return hostByItem;
+        return assignment.copyHosts();
     }
 }

@@ -72,6 +72,10 @@ final class Shard {
                 problem.setMigration(migration.build().toByteString()).build().toByteString());
     }
 
+    boolean hasHost(int host) {
+        return findIndex(host) != Fleet.NO_HOST;
+    }
+
     private int findIndex(int host) {
         return Math.max(Fleet.NO_HOST, Arrays.binarySearch(hosts, host));
     }

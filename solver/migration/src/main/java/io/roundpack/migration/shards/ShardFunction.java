@@ -4,9 +4,12 @@ import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.roundpack.migration.columns.Auction;
 import io.roundpack.migration.columns.Draft;
+import io.roundpack.migration.columns.Drafts;
 import io.roundpack.migration.columns.HostModel;
 import io.roundpack.migration.fleet.Fleet;
 import io.roundpack.migration.fleet.MoveBound;
+import io.roundpack.migration.limit.LimitAuction;
+import io.roundpack.migration.limit.PlanTrimmer;
 import io.roundpack.migration.proto.MigrationResult;
 import io.roundpack.migration.proto.ShardResult;
 import io.roundpack.migration.proto.ShardTask;
@@ -29,17 +32,25 @@ public final class ShardFunction implements StandaloneFunction {
                 * fleet.getItemCount()
                 * fleet.getInstance().getDimensionCount());
         Draft start = new Draft(fleet, Ints.toArray(task.getHostsList()), Ints.toArray(task.getActiveHostsList()));
-        Draft draft = new Auction(new HostModel(fleet), start, new SeededRandom(seed), budget)
-                .findDraft(
-                        Auction.Pressure.forAttempt(task.getAttempt()),
-                        new MoveBound(fleet).computeBound(fleet.getHosts().countHosts(start.activeHosts)),
-                        Auction.CostFunction.MOVED_VMS);
+        SeededRandom random = new SeededRandom(seed);
+        int objective = fleet.getHosts().countHosts(start.activeHosts);
+        Draft draft = task.hasMoveLimit()
+                ? searchWithinLimit(fleet, task, objective, random, budget)
+                : new Auction(new HostModel(fleet), start, random, budget)
+                        .findDraft(
+                                Auction.Pressure.forAttempt(task.getAttempt()),
+                                new MoveBound(fleet).computeBound(objective),
+                                Auction.CostFunction.MOVED_VMS);
         ShardResult.Builder shard = ShardResult.newBuilder()
                 .addAllItems(task.getFleetItemsList())
                 .addAllDealtHosts(task.getFleetHostsList())
                 .setUnplacedSize(draft.unplacedSize)
                 .setMovedCount(draft.movedCount)
                 .setWorkShare(workShare);
+        if (task.hasMoveLimit()) {
+            shard.setObjective(fleet.getHosts().countHosts(draft.activeHosts))
+                    .setExcessMoveCount(Math.max(0, draft.movedCount - task.getMoveLimit()));
+        }
         for (int host : draft.hostByItem) {
             shard.addHosts(host == Fleet.NO_HOST ? host : task.getFleetHosts(host));
         }
@@ -52,5 +63,16 @@ public final class ShardFunction implements StandaloneFunction {
                 .setWorkUnits(budget.getUsed())
                 .build()
                 .toByteString();
+    }
+
+    /** The driver finds room for what the shard's own hosts cannot hold. */
+    private static Draft searchWithinLimit(
+            Fleet fleet, ShardTask task, int minObjective, SeededRandom random, WorkBudget budget) {
+        Draft draft = LimitAuction.findDraft(
+                new HostModel(fleet), task.getMoveLimit(), minObjective, task.getAttempt(), random, budget);
+        int[] placement = Drafts.completeDraft(fleet, draft);
+        return Ints.max(placement) < fleet.getHosts().getListedCount()
+                ? Drafts.fromPlacement(fleet, new PlanTrimmer(fleet, placement).trimPlacement(task.getMoveLimit()))
+                : draft;
     }
 }

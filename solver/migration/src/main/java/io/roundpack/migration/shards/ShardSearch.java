@@ -38,6 +38,14 @@ public final class ShardSearch {
     private static final int MAX_SHARD_SIZE = 5000;
     private static final int MAX_ATTEMPT_COUNT = 4;
 
+    /** Few moves need few partners, but gain from every hole that they can choose. */
+    private static final int MAX_LIMITED_SHARD_SIZE = 12_500;
+
+    private static final long LIMITED_WORK_PER_ITEM = 400_000;
+    private static final long LIMITED_WORK_PER_MOVE = 3_000_000;
+    /** Several shards together get this share of the limit, and the driver takes back the most expensive of all their hosts. */
+    private static final double SHARED_LIMIT_SHARE = 1.02;
+
     /** That of the first pass. Each further one has twice as much, up to a limit. */
     private static final long WORK_PER_ITEM = 1_000_000;
 
@@ -69,6 +77,21 @@ public final class ShardSearch {
                 fleet,
                 writeDraft(
                         ShardSearchRecord.newBuilder().setHostCount(hostCount), Drafts.keepItems(fleet, activeHosts)));
+    }
+
+    /** Returns the search whose only pass aims at the fewest hosts within {@code moveLimit} moves. No pass may have changed the draft. */
+    public ShardSearch limitMoves(int moveLimit) {
+        return new ShardSearch(fleet, record.toBuilder().setMoveLimit(moveLimit).build());
+    }
+
+    /** Returns the search that repeats the {@code shortened} pass under a limit from this draft, and counts its work. */
+    public ShardSearch repeatPass(ShardSearchRecord shortened) {
+        return new ShardSearch(
+                fleet,
+                record.toBuilder()
+                        .setMoveLimit(shortened.getMoveLimit())
+                        .setWholePassCount(shortened.getWholePassCount())
+                        .build());
     }
 
     /** Returns the search that has one more pass, from the feasible {@code placement}, whose tight patterns it can keep. */
@@ -112,6 +135,10 @@ public final class ShardSearch {
 
     /** Returns the tasks of the next pass. Slots that no shard needs repeat the others with their own seeds. */
     public List<HeuristicTask> planPass(RoundLimits limits) {
+        if (record.hasMoveLimit() || record.getIsRestarted()) {
+            // From the incumbent, an item can return only if its origin is in its shard.
+            return planPass(IntMath.divide(fleet.getItemCount(), MAX_LIMITED_SHARD_SIZE, RoundingMode.CEILING), limits);
+        }
         return planPass(countShards(fleet.getItemCount(), limits.slotCount()), limits);
     }
 
@@ -127,9 +154,14 @@ public final class ShardSearch {
                 fleet.getVms().stream().mapToInt(vm -> vm.item).toArray(), fleet.getItemCount());
         int attemptCount =
                 Ints.constrainToRange(limits.slotCount() / shards.size(), 1, MAX_ATTEMPT_COUNT * (pass == 0 ? 1 : 2));
+        int[] moveLimits = record.hasMoveLimit() ? divideLimit(shards, vmsByItem) : new int[0];
         List<HeuristicTask> tasks = new ArrayList<>();
         for (int index = 0; index < shards.size(); index++) {
-            long work = WORK_PER_ITEM * shards.get(index).items.length;
+            int itemCount = shards.get(index).items.length;
+            long work = record.hasMoveLimit()
+                    ? LIMITED_WORK_PER_ITEM * itemCount
+                            + LIMITED_WORK_PER_MOVE * Math.min(moveLimits[index], itemCount / 2)
+                    : WORK_PER_ITEM * itemCount;
             long budget = Longs.constrainToRange(
                     limits.minBudget(), Math.min(1L << wholePassCount, MAX_WORK_FACTOR) * work, MAX_WORK_FACTOR * work);
             ShardTask.Builder task = shards.get(index)
@@ -141,13 +173,37 @@ public final class ShardSearch {
                             .setPartCount(shards.size())
                             .setRound(1))
                     .setPlannedWork(budget);
+            if (record.hasMoveLimit()) {
+                task.setMoveLimit(moveLimits[index]);
+            }
+            int firstAttempt = record.hasMoveLimit() ? 0 : (attemptCount > 2 ? 1 : 2) + 2 * wholePassCount;
             for (int attempt = 0; attempt < attemptCount; attempt++) {
-                task.setAttempt((attemptCount > 2 ? 1 : 2) + wholePassCount + attempt % MAX_ATTEMPT_COUNT);
+                task.setAttempt(firstAttempt + attempt % MAX_ATTEMPT_COUNT);
                 tasks.add(HeuristicTask.createStandalone(
                         "migration_shard", task.build().toByteString(), budget));
             }
         }
         return tasks;
+    }
+
+    /** Each shard gets the moves that its overloads and rules take, and of the others a part in proportion to its items. */
+    private int[] divideLimit(List<Shard> shards, int[][] vmsByItem) {
+        int[] keptHosts = Drafts.keepItems(
+                        fleet, fleet.getHosts().rankHosts(fleet.getHosts().getListedCount(), host -> 0))
+                .hostByItem;
+        int[] limits = new int[shards.size()];
+        double freeCount = record.getMoveLimit() - fleet.countMovedVms(keptHosts);
+        double share = (shards.size() > 1 ? SHARED_LIMIT_SHARE : 1) / fleet.getItemCount();
+        for (int index = 0; index < limits.length; index++) {
+            Shard shard = shards.get(index);
+            long forcedCount = Arrays.stream(shard.items)
+                    .flatMap(item -> Arrays.stream(vmsByItem[item]))
+                    .mapToObj(fleet.getVms()::get)
+                    .filter(vm -> keptHosts[vm.item] != vm.host && shard.hasHost(vm.host))
+                    .count();
+            limits[index] = (int) Math.max(0, Math.round(forcedCount + share * freeCount * shard.items.length));
+        }
+        return limits;
     }
 
     private boolean hasUnplacedItem(Shard shard) {
@@ -162,6 +218,8 @@ public final class ShardSearch {
                     result.getTask().getPartIndex(),
                     result.getShard(),
                     BinaryOperator.minBy(Comparator.comparingDouble(ShardResult::getUnplacedSize)
+                            .thenComparingInt(ShardResult::getExcessMoveCount)
+                            .thenComparingInt(ShardResult::getObjective)
                             .thenComparingInt(ShardResult::getMovedCount)));
         }
         int[] hostByItem = draft.hostByItem.clone();
@@ -184,10 +242,16 @@ public final class ShardSearch {
                                 ? record.getStalledCount() + workShare
                                 : 0)
                 .setIsComplete(merged.isComplete());
+        if (record.hasMoveLimit()) {
+            return new ShardSearch(
+                    fleet, writeDraft(next.setIsFinished(next.getWholePassCount() >= MIN_WHOLE_PASS_COUNT), merged));
+        }
+        // Rounding leaves less than a host in each shard. More than that takes larger shards, which have no time.
+        int maxStalledCount = merged.unplacedSize * MIN_SHARD_SIZE > fleet.getItemCount() ? 1 : MAX_STALLED_COUNT;
         next.setIsFinished(
                 merged.isComplete()
                         ? next.getWholePassCount() >= MIN_WHOLE_PASS_COUNT || next.getPassCount() >= MAX_PASS_COUNT
-                        : next.getStalledCount() >= MAX_STALLED_COUNT || next.getPassCount() >= MAX_PASS_COUNT);
+                        : next.getStalledCount() >= maxStalledCount || next.getPassCount() >= MAX_PASS_COUNT);
         return new ShardSearch(fleet, writeDraft(next, merged));
     }
 }

@@ -39,9 +39,6 @@ import java.util.stream.Stream;
  * @param lowerBound the bound on the objective in result.json. It is below the manifest's only if demands were rounded.
  */
 public record AuditedOutput(Plan plan, Manifest manifest, int lowerBound) {
-    /** Above this, the moves are searched from the current placement toward the incumbent's host count. See docs/planning.md. */
-    private static final int MAX_SMALL_FLEET_ITEM_COUNT = 2500;
-
     private static final String RESULT_FILE_NAME = "result.json";
     private static final String ROUNDS_FILE_NAME = "rounds.jsonl";
     private static final int RESULT_FORMAT_VERSION = 1;
@@ -146,14 +143,11 @@ public record AuditedOutput(Plan plan, Manifest manifest, int lowerBound) {
         int objective = plan.getObjective();
         int gap = unit.toScaledInteger(objective - lowerBound);
         // The migration phase may save a host, and spends hosts only for a limit or a price of moves, or for a
-        // plan that the existing hosts can execute beside their stopped VMs. A large fleet's search may also end
-        // before it has emptied the last hosts.
+        // plan that the existing hosts can execute beside their stopped VMs.
         checkCondition(
                 objective >= manifest.getLowerBound()
                         && (objective <= manifest.getIncumbentObjective()
                                 || !plan.getWorkload().canAddHosts()
-                                || (plan.getWorkload().hasCurrentHosts()
-                                        && plan.getWorkload().getInstance().getItemCount() > MAX_SMALL_FLEET_ITEM_COUNT)
                                 || plan.getWorkload().getUnplannedVms().stream()
                                         .anyMatch(vm -> vm.kind() == UnplannedVm.Kind.STOPPED)
                                 || Stream.of("max_moves", "window_seconds", "power_off_price", "fewest_moves")

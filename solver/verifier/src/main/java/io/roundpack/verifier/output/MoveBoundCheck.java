@@ -18,6 +18,7 @@ import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.certificate.MoveCertificateCheck;
 import io.roundpack.verifier.proto.HostClaims;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.stream.Stream;
 
 /**
@@ -79,6 +80,24 @@ public final class MoveBoundCheck {
             freeCost -= cost;
         }
         return (int) Longs.max(splitCount, runningCount - stayingCount, certificates.computeBound(objective));
+    }
+
+    /** Returns an objective that every placement has which moves at most {@code maxMoves} VMs; nothing if there is no such placement. */
+    public OptionalInt computeObjectiveBound(int maxMoves) {
+        if (computeBound(Integer.MAX_VALUE) > maxMoves) {
+            return OptionalInt.empty();
+        }
+        // Every placement with an objective below `low` moves more.
+        int low = 0;
+        for (int high = Integer.MAX_VALUE; low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (computeBound(middle) > maxMoves) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return OptionalInt.of(low);
     }
 
     /** Returns the claims of the certificates that only a search can prove. */

@@ -197,6 +197,7 @@ class MoveCertificateCheckTest {
                             .isLessThanOrEqualTo(minMoveCounts[hostCount]);
                     tightCount += bound > 0 && bound == minMoveCounts[hostCount] ? 1 : 0;
                 }
+                checkObjectiveBounds(workload, certificate, minMoveCounts);
                 SmallFleets.lowerValue(certificate, random)
                         .ifPresent(forged -> assertThat(catchThrowable(() ->
                                         proveClaims(workload, readCertificate(workload, forged), EXHAUSTIVE_TREES)))
@@ -205,6 +206,23 @@ class MoveCertificateCheckTest {
             }
         }
         assertThat(tightCount).isGreaterThan(hasMixedHosts ? 200 : 300);
+    }
+
+    private static void checkObjectiveBounds(Workload workload, MoveCertificate certificate, int[] minMoveCounts) {
+        MoveBoundCheck check = new MoveBoundCheck(
+                workload,
+                MoveCertificates.newBuilder()
+                        .addCertificates(certificate)
+                        .build()
+                        .toByteString());
+        for (int hostCount = 1; hostCount < minMoveCounts.length; hostCount++) {
+            if (minMoveCounts[hostCount] <= workload.getVms().size()) {
+                int bound =
+                        check.computeObjectiveBound(minMoveCounts[hostCount]).orElseThrow();
+                assertThat(bound).isLessThanOrEqualTo(hostCount);
+                assertThat(check.computeBound(bound)).isLessThanOrEqualTo(minMoveCounts[hostCount]);
+            }
+        }
     }
 
     @Test

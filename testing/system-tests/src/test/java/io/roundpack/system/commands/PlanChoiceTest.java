@@ -71,6 +71,21 @@ class PlanChoiceTest extends CommandTestBase {
     }
 
     @Test
+    void aLimitOnMovesHasItsOwnBoundWhichVerifyChecks() throws IOException {
+        RoundpackProcess solve = startSolve(writeClusters(List.of(List.of(9, 7, 4, 1))), "--max-moves=6")
+                .expectExit(0);
+
+        JsonNode result = assertPlan(2, 5);
+        assertThat(result.get("lower_bound").intValue()).isEqualTo(1);
+        assertThat(result.get("lower_bound_within_max_moves").intValue()).isEqualTo(2);
+        assertThat(solve.readStdout()).contains("needs at least 2 hosts, so this plan is optimal for that limit");
+        Path file = output.directory().resolve("result.json");
+        Files.writeString(file, Files.readString(file).replaceFirst("(within_max_moves\"\\s*:\\s*)2", "$13"));
+        assertThat(harness.startCommand("verify", output).expectExit(1).readStderr())
+                .contains("lower_bound_within_max_moves is 3, expected 2");
+    }
+
+    @Test
     void theFewestMovesUseNoMoreHostsThanTheyNeed() throws IOException {
         Path input = writeClusters(List.of(List.of(9, 7)));
         Files.writeString(input, "n1,1,2GiB,c0,\nn2,1,2GiB,c0,\nn3,1,2GiB,c0,\nn4,1,2GiB,c0,\n", APPEND);

@@ -1,0 +1,114 @@
+package io.roundpack.migration.limit;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.roundpack.migration.columns.Column;
+import io.roundpack.migration.columns.HostModel;
+import io.roundpack.migration.columns.PriceAveraging;
+import io.roundpack.migration.columns.Relaxation;
+import io.roundpack.migration.columns.Restrictions;
+import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.fleet.HostTable;
+import io.roundpack.packing.node.SeededRandom;
+import io.roundpack.search.WorkBudget;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.stream.IntStream;
+
+/**
+ * Selects the hosts that a number of moves can empty. Prices for the items give each host a value, which is what emptying it adds
+ * to the moves. The moves are convex in the emptied hosts, so alternating between prices and hosts is Newton's method. See
+ * journal/move-limit.md.
+ */
+public final class LimitPrices {
+    /** The shares of the budget. */
+    private static final double[] STEP_SHARES = {0.2, 0.3, 0.5};
+    /** Without prices, each item seems to find room at once, so the first step aims at this share of the moves. */
+    private static final double FIRST_AIM_SHARE = 0.6;
+
+    private final HostModel model;
+    private final Fleet fleet;
+    private final HostTable table;
+    private final Restrictions restrictions;
+    private final int minObjective;
+    /** By listed host: the prices of its best known pattern, plus the VMs of it that stay. */
+    private final double[] values;
+
+    /** The VMs that move if every host stays on, extrapolated from the last step. */
+    private double baseMoveCount;
+
+    /** @param minObjective no selection has less */
+    public LimitPrices(HostModel model, int minObjective) {
+        this.model = model;
+        this.minObjective = minObjective;
+        fleet = model.fleet;
+        table = fleet.getHosts();
+        restrictions = Restrictions.createRoot(fleet);
+        values = new double[table.getListedCount()];
+        Arrays.setAll(values, host -> IntStream.of(model.getStayCounts(host)).sum());
+        baseMoveCount = fleet.getVms().size() - Arrays.stream(values).sum();
+    }
+
+    /** Converges the prices for the hosts that {@code moveCount} moves leave, and returns their relaxation. */
+    public Relaxation computePrices(int moveCount, SeededRandom random, WorkBudget budget) {
+        double work = (double) budget.getRemaining();
+        Relaxation relaxation = new Relaxation(model, restrictions, 1);
+        for (int step = 0; step < STEP_SHARES.length; step++) {
+            int[] hosts = selectHosts(step == 0 ? FIRST_AIM_SHARE * moveCount : moveCount);
+            relaxation = relaxation.deriveRelaxation(restrictions, hosts.length);
+            baseMoveCount = PriceAveraging.refinePrices(
+                    relaxation, hosts, random, budget.createSlice((long) (STEP_SHARES[step] * work)));
+            readValues(relaxation);
+            baseMoveCount -= sumEmptiedValues(hosts);
+        }
+        return relaxation;
+    }
+
+    /** The bidding keeps the number of {@code hosts} of each cost, and exchanges them for the most valuable ones. */
+    private double sumEmptiedValues(int[] hosts) {
+        Multiset<Integer> costs = HashMultiset.create();
+        Arrays.stream(hosts).map(table::getCost).forEach(costs::add);
+        double sum = 0;
+        for (int host : table.rankHosts(values.length, this::getPriority)) {
+            sum += costs.remove(table.getCost(host)) ? 0 : values[host];
+        }
+        return sum;
+    }
+
+    private double getPriority(int host) {
+        return restrictions.isRequired(host) ? Double.POSITIVE_INFINITY : values[host] / table.getCost(host);
+    }
+
+    private void readValues(Relaxation relaxation) {
+        for (int host = 0; host < values.length; host++) {
+            values[host] = 0;
+            for (Column column : relaxation.getColumns(host)) {
+                double value = column.stayCount;
+                for (int item : column.items) {
+                    value += relaxation.getPrice(item);
+                }
+                values[host] = Math.max(values[host], value);
+            }
+        }
+    }
+
+    /** Returns, ascending, the listed hosts that stay on if {@code moveCount} moves empty those with the least value for their cost. */
+    public int[] selectHosts(double moveCount) {
+        int[] ranking = table.rankHosts(values.length, this::getPriority);
+        BitSet hosts = new BitSet();
+        Arrays.stream(ranking).forEach(hosts::set);
+        long objective = Arrays.stream(ranking).mapToLong(table::getCost).sum();
+        double estimate = baseMoveCount;
+        for (int index = ranking.length - 1; index > 0; index--) {
+            int host = ranking[index];
+            if (!restrictions.isRequired(host)
+                    && estimate + values[host] <= moveCount
+                    && objective - table.getCost(host) >= minObjective) {
+                hosts.clear(host);
+                estimate += values[host];
+                objective -= table.getCost(host);
+            }
+        }
+        return hosts.stream().toArray();
+    }
+}
