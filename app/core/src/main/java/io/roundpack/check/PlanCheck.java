@@ -3,7 +3,6 @@ package io.roundpack.check;
 import static io.roundpack.verifier.VerificationException.checkCondition;
 import static io.roundpack.verifier.VerificationException.checkValue;
 
-import java.util.OptionalInt;
 import com.google.protobuf.ByteString;
 import io.roundpack.formats.output.PlanCsv;
 import io.roundpack.migration.DeliveredPlan;
@@ -20,6 +19,7 @@ import io.roundpack.verifier.output.ScheduleAudit;
 import io.roundpack.verifier.output.UnplannedAudit;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Predicate;
 
 /** Applies the verifier's placement check and replay to the plans of a result. */

@@ -41,12 +41,12 @@ final class ResultJson {
         fields.put("lower_bound", result.getLowerBound());
         result.getCost().ifPresent(cost -> fields.put("cost", cost));
         result.getCostLowerBound().ifPresent(bound -> fields.put("cost_lower_bound", bound));
+        fields.put("gap", result.getGap());
         if (delivered.record().getStatesBoundWithinMaxMoves()) {
             result.getLowerBoundWithinMaxMoves().ifPresent(bound -> fields.put("lower_bound_within_max_moves", bound));
             result.getCostLowerBoundWithinMaxMoves()
                     .ifPresent(bound -> fields.put("cost_lower_bound_within_max_moves", bound));
         }
-        fields.put("gap", result.getGap());
         result.maxGap().ifPresent(maxGap -> fields.put("max_gap", maxGap));
         fields.put("proof_check", Ascii.toLowerCase(result.bound().status().name()));
         workload.describeHostSizes().ifPresent(text -> {

@@ -1,6 +1,5 @@
 package io.roundpack.planning;
 
-import io.roundpack.output.RunResult;
 import io.roundpack.formats.output.PlanCsv;
 import io.roundpack.migration.MoveLimits;
 import io.roundpack.migration.MovePolicy;
@@ -11,6 +10,7 @@ import io.roundpack.model.ObjectiveUnit;
 import io.roundpack.model.Plan;
 import io.roundpack.model.ScheduleLimits;
 import io.roundpack.model.Workload;
+import io.roundpack.output.RunResult;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -65,10 +65,11 @@ public final class MoveText {
         }
         int bound = Math.max(moves.objectiveBound().getAsInt(), result.bound().hostCount());
         ObjectiveUnit unit = plan.getWorkload().getObjectiveUnit();
-        return Optional.of("Every plan within --max-moves " + moves.limits().maxMoves().getAsInt()
-                + (unit.isCost() ? " costs at least " : " needs at least ") + unit.formatQuantity(bound)
-                + (unit.isCost() ? "" : " hosts") + qualifySize(List.of(plan))
-                + (bound == plan.getObjective() ? ", so this plan is optimal for that limit." : "."));
+        return Optional.of(
+                "Every plan within --max-moves " + moves.limits().maxMoves().getAsInt()
+                        + (unit.isCost() ? " costs at least " : " needs at least ") + unit.formatQuantity(bound)
+                        + (unit.isCost() ? "" : " hosts") + qualifySize(List.of(plan))
+                        + (bound == plan.getObjective() ? ", so this plan is optimal for that limit." : "."));
     }
 
     /** Says how to get the plan of {@code row} instead of {@code plan}, or why it was passed over. */

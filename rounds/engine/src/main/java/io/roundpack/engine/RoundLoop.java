@@ -3,7 +3,6 @@ package io.roundpack.engine;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
-import java.util.stream.Stream;
 import com.google.protobuf.ByteString;
 import io.roundpack.batch.JobResult;
 import io.roundpack.engine.RoundExecutor.RunningRound;
@@ -36,6 +35,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -228,10 +228,15 @@ public final class RoundLoop implements Closeable {
     private boolean isIncumbentExcluded() {
         return state.round() >= MIN_EXCLUDED_ROUND_COUNT
                 && log.getLastManifest().getCompleteTaskCount() > 0
-                && Stream.of(options.planning().objectiveTarget(), options.planning().secondObjectiveTarget())
+                && Stream.of(
+                                options.planning().objectiveTarget(),
+                                options.planning().secondObjectiveTarget())
                         .allMatch(target -> target.isEmpty() || state.decidesTarget(target))
                 && refinementRounds.isPresent()
-                && refinementRounds.get().refinement().excludesObjective(state.search().incumbent().objective());
+                && refinementRounds
+                        .get()
+                        .refinement()
+                        .excludesObjective(state.search().incumbent().objective());
     }
 
     private Optional<StopReason> findExhaustedLimit() {

@@ -29,6 +29,13 @@ record Effort(int itemCount, boolean limitsMoves, boolean hasCosts) {
     /** A larger fleet is too slow for the searches on the whole of it. */
     private static final int MIN_REGION_ITEM_COUNT = 20_000;
 
+    private static final double MAX_LIMIT_GAP_SHARE = 0.003;
+    private static final long BOX_WORK_PER_ITEM = 200_000;
+    private static final long MAX_BOX_WORK = 2_000_000_000;
+    private static final long LIMIT_PRICE_WORK_PER_ITEM = 400_000;
+    /** That of a part. The trees take all of it on hosts with four VMs, and a tenth of it on hosts with ten. */
+    private static final long LIMIT_PROOF_WORK = 3_500_000_000L;
+
     private static final long OPENING_WORK_PER_ITEM = 1_000_000;
     private static final long ROUND_WORK_PER_ITEM = 2_000_000;
     private static final long MAX_ROUND_WORK = 6_000_000_000L;
@@ -91,6 +98,11 @@ record Effort(int itemCount, boolean limitsMoves, boolean hasCosts) {
         return itemCount > MIN_REGION_ITEM_COUNT;
     }
 
+    /** Returns whether {@code hostCount} is within one host, which adds {@code hostStep}, or within a small share of {@code bound}. */
+    boolean isNearLimitBound(int hostCount, int bound, int hostStep) {
+        return hostCount - bound <= Math.max(hostStep, MAX_LIMIT_GAP_SHARE * bound);
+    }
+
     /** Returns whether the rounds pass on prices. */
     boolean usesRelaxation() {
         return canProveBound() && !usesShards();
@@ -111,6 +123,13 @@ record Effort(int itemCount, boolean limitsMoves, boolean hasCosts) {
     long computeTaskBudget(MigrationTask task, RoundLimits limits) {
         if (task.getMethod() == MigrationTask.Method.OPENING) {
             return computeOpeningBudget(limits.minBudget());
+        }
+        if (task.getMethod() == MigrationTask.Method.BOXES) {
+            return Longs.constrainToRange(BOX_WORK_PER_ITEM * itemCount, MIN_WORK, MAX_BOX_WORK);
+        } else if (task.getMethod() == MigrationTask.Method.LIMIT_PRICES) {
+            return LIMIT_PRICE_WORK_PER_ITEM * itemCount;
+        } else if (task.getMethod() == MigrationTask.Method.LIMIT_PROOF) {
+            return LIMIT_PROOF_WORK * Math.min(itemCount, 2 * ITEMS_PER_PROOF_PART) / (2 * ITEMS_PER_PROOF_PART);
         }
         long budget = task.getMethod() == MigrationTask.Method.PROOF && usesShards()
                 ? Math.max(MIN_SHARD_PROOF_WORK, SHARD_PROOF_WORK_PER_ITEM * itemCount)

@@ -195,8 +195,12 @@ final class Findings {
 
     void addCertificate(MoveCertificate certificate, int hostCount) {
         if (bounds.computeBound(certificate, hostCount) > computeBound(hostCount)) {
-            bounds = bounds.addCertificates(List.of(certificate));
+            addCertificate(certificate);
         }
+    }
+
+    void addCertificate(MoveCertificate certificate) {
+        bounds = bounds.addCertificates(List.of(certificate));
     }
 
     void addResult(MigrationResult result) {

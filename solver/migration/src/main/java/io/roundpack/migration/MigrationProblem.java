@@ -45,6 +45,8 @@ public final class MigrationProblem implements MigrationPhase {
 
     private static final long MIN_FALLBACK_BUDGET = WorkBudget.UNITS_PER_SECOND / 50;
 
+    private static final int MIN_SHARED_SLOT_COUNT = 8;
+
     private static final Set<MigrationTask.Method> FALLBACK_METHODS =
             Sets.immutableEnumSet(MigrationTask.Method.REPAIR, MigrationTask.Method.EXECUTABLE);
 
@@ -103,13 +105,15 @@ public final class MigrationProblem implements MigrationPhase {
         if (effort.usesShards() && !parsed.getShardSearch().getIsFinished()) {
             ShardSearch search = loadShardSearch(parsed, state.incumbent());
             TaskSelector selector = createSelector(parsed, state.incumbent(), 1);
-            List<HeuristicTask> tasks = new ArrayList<>(toHeuristics(selector.selectIncumbentOrder(), limits));
-            tasks.addAll(search.planPass(new RoundLimits(
-                    limits.round(),
-                    Math.max(1, limits.slotCount() - tasks.size()),
-                    limits.minBudget(),
-                    limits.suggestedBudget())));
-            tasks.addAll(toHeuristics(selector.selectShardProof(limits.slotCount() - tasks.size()), limits));
+            boolean hasMoveLimit = search.getRecord().hasMoveLimit();
+            List<HeuristicTask> tasks = new ArrayList<>(toHeuristics(selector.selectPassTasks(hasMoveLimit), limits));
+            // Among few slots, the other tasks take a turn instead of a slot.
+            int slotCount = limits.slotCount() - (limits.slotCount() >= MIN_SHARED_SLOT_COUNT ? tasks.size() : 0);
+            tasks.addAll(search.planPass(
+                    new RoundLimits(limits.round(), slotCount, limits.minBudget(), limits.suggestedBudget())));
+            if (!hasMoveLimit) {
+                tasks.addAll(toHeuristics(selector.selectShardProof(limits.slotCount() - tasks.size()), limits));
+            }
             return new RoundRequest(1, tasks, 0, 0);
         }
         // All passes of the shards together have one outcome.

@@ -99,6 +99,9 @@ final class ResultMerger {
         for (MigrationResult result : results) {
             findings.addResult(result);
             next.setWorkUnits(next.getWorkUnits() + result.getWorkUnits());
+            if (result.getTask().getMethod() == MigrationTask.Method.LIMIT_PRICES) {
+                next.setLimitRelaxation(result.getRelaxation());
+            }
         }
         joinProofs();
         if (!findings.getBounds().excludesHostCount(hostCount)
@@ -177,6 +180,11 @@ final class ResultMerger {
                                 .map(MigrationResult::getPartialLeaf)
                                 .toList()))
                         .build();
+                if (task.getMethod() == MigrationTask.Method.LIMIT_PROOF) {
+                    findings.addCertificate(certificate);
+                    next.clearLimitRelaxation();
+                    return;
+                }
                 findings.addCertificate(certificate, task.getHostCounts(0));
                 next.setProofEffort(Effort.adaptProofEffort(
                         task,
@@ -205,7 +213,9 @@ final class ResultMerger {
         List<RelaxationRecord> proved = new ArrayList<>();
         for (MigrationResult result : results) {
             List<RelaxationRecord> records = result.hasPartialLeaf() ? proved : searched;
-            if (result.getRelaxation().getHostCount() == hostCount && records.size() < MAX_MERGED_RELAXATION_COUNT) {
+            if (result.getRelaxation().getHostCount() == hostCount
+                    && result.getTask().getMethod() != MigrationTask.Method.LIMIT_PRICES
+                    && records.size() < MAX_MERGED_RELAXATION_COUNT) {
                 records.add(result.getRelaxation());
             }
         }

@@ -1,12 +1,15 @@
 package io.roundpack.migration;
 
 import com.google.common.primitives.Ints;
+import io.roundpack.migration.bound.ExactPricing;
+import io.roundpack.migration.boxes.BoxPricing;
 import io.roundpack.migration.columns.Draft;
 import io.roundpack.migration.columns.Drafts;
 import io.roundpack.migration.columns.HostModel;
 import io.roundpack.migration.columns.Relaxation;
 import io.roundpack.migration.columns.RelaxationRecords;
 import io.roundpack.migration.limit.LimitAuction;
+import io.roundpack.migration.limit.LimitPrices;
 import io.roundpack.migration.proto.MigrationResult;
 import io.roundpack.migration.proto.MigrationState;
 import io.roundpack.migration.proto.MigrationTask;
@@ -14,6 +17,7 @@ import io.roundpack.migration.proto.PlanRecord;
 import io.roundpack.migration.proto.RelaxationRecord;
 import io.roundpack.migration.search.BlockSearch;
 import io.roundpack.packing.node.SeededRandom;
+import io.roundpack.records.moves.MoveCertificate;
 import io.roundpack.search.WorkBudget;
 import java.util.List;
 import java.util.function.Supplier;
@@ -33,6 +37,10 @@ final class TaskRunner {
     private static final double FIRST_ROW_SHARE = 0.6;
     private static final double SHORT_AUCTION_SHARE = 0.4;
     private static final double LIMIT_SHARE = 0.35;
+    private static final double LIMIT_PRICE_SHARE = 0.15;
+    /** The share of the limit on moves that the margins of its proof may cost. */
+    private static final double LIMIT_MARGIN_SHARE = 0.005;
+
     private static final double COLUMN_SHARE = 0.3;
 
     /** In moves: a repair that is closer to its bound needs only a short auction. */
@@ -79,6 +87,9 @@ final class TaskRunner {
             case PROOF -> provePart(task, budget);
             case BRANCHING -> new ColumnSearch(findings, loadRelaxation(task.getHostCounts(0))).raiseBound(budget);
             case LIMIT -> searchWithinLimit(task.getHostCounts(0), task.getPartIndex(), budget);
+            case BOXES -> proveBoxBound(task.getHostCounts(0), budget);
+            case LIMIT_PRICES -> result.setRelaxation(RelaxationRecords.toRecord(computeLimitPrices(task, budget)));
+            case LIMIT_PROOF -> proveLimitPart(task, budget);
             case INCUMBENT -> findings.ensurePlan(minHostCount, budget);
             case SHARD, UNRECOGNIZED ->
                 throw new IllegalArgumentException("The method of task (" + task + ") is unknown.");
@@ -146,6 +157,30 @@ final class TaskRunner {
             findings.offerWithinLimit(Drafts.completeDraft(findings.fleet, draft), extra);
             budget.charge(extra.getUsed());
         }
+    }
+
+    private void proveBoxBound(int hostCount, WorkBudget budget) {
+        int moveLimit = findings.getPlans().goal().getMaxMoves();
+        findings.addCertificate(MoveCertificate.newBuilder()
+                .setPrices(new BoxPricing(findings.fleet, hostCount, moveLimit, findings.random, budget).computeLeaf())
+                .build());
+    }
+
+    /** Tasks with one round and budget derive the same prices. */
+    private Relaxation computeLimitPrices(MigrationTask task, WorkBudget budget) {
+        return new LimitPrices(model.get(), minHostCount)
+                .computeProofPrices(
+                        findings.getPlans().goal().getMaxMoves(), new SeededRandom(task.getRound()), budget);
+    }
+
+    private void proveLimitPart(MigrationTask task, WorkBudget budget) {
+        Relaxation relaxation = state.hasLimitRelaxation()
+                ? RelaxationRecords.toRelaxation(model.get(), state.getLimitRelaxation(), task.getHostCounts(0))
+                : computeLimitPrices(task, sliceBudget(budget, LIMIT_PRICE_SHARE));
+        relaxation.limitHostPrice(task.getMaxHostPrice());
+        double margin = LIMIT_MARGIN_SHARE * findings.getPlans().goal().getMaxMoves();
+        result.setPartialLeaf(new ExactPricing(relaxation, margin, budget)
+                .computePart(task.getPartIndex(), task.getPartCount(), budget));
     }
 
     /** Attends to the fewest hosts if they can be worth their price, and then to the plan to deliver. */

@@ -122,6 +122,7 @@ final class TaskSelector {
         List<MigrationTask> tasks =
                 new ArrayList<>(selectPlanTasks(Math.max(SEARCH_TASK_COUNT, taskCount - rowTasks.size())));
         tasks.addAll(rowTasks);
+        tasks.addAll(selectLimitProofs());
         if (round <= LAST_EXECUTABLE_ROUND || (hasSavedHosts() && effort.computeRemainingWork(state) > 0)) {
             selectExecutableSearch().ifPresent(task -> tasks.addAll(Collections.nCopies(EXECUTABLE_TASK_COUNT, task)));
         }
@@ -268,11 +269,47 @@ final class TaskSelector {
         return tasks;
     }
 
-    /** Returns the task that joins a region's first pass. The merge would otherwise order the moves to the incumbent itself, which takes seconds. */
-    List<MigrationTask> selectIncumbentOrder() {
-        return effort.isRegion() && plans.plans().isEmpty() && !bounds.excludesHostCount(minHostCount)
-                ? List.of(createTask(Method.INCUMBENT, minHostCount))
-                : List.of();
+    /** Returns the tasks on the whole fleet that join a pass of the shards, unless an earlier pass has had them. */
+    List<MigrationTask> selectPassTasks(boolean hasMoveLimit) {
+        List<MigrationTask> tasks = new ArrayList<>();
+        boolean isFirst = plans.plans().isEmpty();
+        if (isFirst && effort.isRegion() && !bounds.excludesHostCount(minHostCount)) {
+            // The merge would otherwise order the moves to the incumbent itself, which takes seconds.
+            tasks.add(createTask(Method.INCUMBENT, minHostCount));
+        }
+        if (isFirst || bounds.certificates().isEmpty()) {
+            tasks.add(createTask(Method.BOXES, minHostCount));
+        }
+        if (hasMoveLimit && fleet.getRecord().hasMaxMoves() && effort.canProveBound() && !state.hasLimitRelaxation()) {
+            tasks.add(createTask(Method.LIMIT_PRICES, minHostCount));
+        }
+        return tasks;
+    }
+
+    /** Returns the tasks of round 2 that raise the bound within the limit on moves, if the plan to deliver is far from it. */
+    private List<MigrationTask> selectLimitProofs() {
+        PlanRecord selected = plans.selectPlan();
+        int hostCount = selected.getHostCount();
+        if (round != 2 || !fleet.getRecord().hasMaxMoves() || !plans.isWithinLimit(selected)) {
+            return List.of();
+        }
+        int bound = Math.max(effort.usesShards() ? 0 : minHostCount, bounds.computeHostBound(hostCount));
+        if (effort.isNearLimitBound(hostCount, bound, fleet.getHosts().getHostStep())) {
+            return List.of();
+        }
+        List<MigrationTask> tasks = new ArrayList<>();
+        if (!effort.usesShards()) {
+            tasks.add(createTask(Method.BOXES, minHostCount));
+        }
+        float maxPrice = effort.computeCheapHostPrice(hostCount);
+        if (effort.usesShards()
+                ? state.hasLimitRelaxation() && state.getLimitRelaxation().getHostPrice() <= maxPrice
+                : effort.canProveBound()) {
+            tasks.addAll(createParts(
+                    createTask(Method.LIMIT_PROOF, hostCount - 1).toBuilder().setMaxHostPrice(maxPrice),
+                    effort.countProofParts()));
+        }
+        return tasks;
     }
 
     /** Returns the parts of a proof for the {@code freeSlotCount} slots that a pass of the shards leaves. */
@@ -312,6 +349,12 @@ final class TaskSelector {
             low += fleet.getHosts().getHostStep();
         }
         List<MigrationTask> tasks = new ArrayList<>();
+        if (low == high && plans.isWithinLimit(selected)) {
+            // Only one host count is left.
+            return round > LAST_LIMIT_AUCTION_ROUND || effort.usesShards()
+                    ? List.of()
+                    : List.of(createTask(Method.TRADE_OFF, high), createTask(Method.AUCTION, high));
+        }
         if (low < high && round <= LAST_LIMIT_AUCTION_ROUND && !effort.usesShards() && plans.isWithinLimit(selected)) {
             for (int attempt = 0; attempt < LIMIT_TASK_COUNT; attempt++) {
                 tasks.add(createTask(Method.LIMIT, low).toBuilder()

@@ -2,6 +2,7 @@ package io.roundpack.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -181,8 +182,10 @@ class MigrationProblemTest {
     @Test
     void largeFleetHasAPlanOnTheIncumbentsHostsAfterALostShardAndFewMovesAfterTheNextPass() throws Exception {
         Phase phase = new Phase(createFleet(5000, 700, 200));
-        List<HeuristicTask> shards = shortenTasks(phase.planRound(2));
-        assertThat(shards).hasSize(2).allMatch(HeuristicTask::isStandalone);
+        List<HeuristicTask> shards = shortenTasks(phase.planRound(2)).stream()
+                .filter(HeuristicTask::isStandalone)
+                .toList();
+        assertThat(shards).hasSize(2);
 
         phase.runRound(shards.subList(0, 1));
         assertThat(phase.parseState().getPlans(0).getHostCount()).isEqualTo(phase.incumbent.objective());
@@ -227,7 +230,7 @@ class MigrationProblemTest {
     void stalledShardsGoOnFromTheIncumbent() throws Exception {
         Phase phase = new Phase(createFleet(3000, 420, 200));
         for (int pass = 0; pass < 10 && !phase.parseState().getShardSearch().getIsFinished(); pass++) {
-            HeuristicTask task = phase.planRound(1).get(0);
+            HeuristicTask task = Iterables.getLast(phase.planRound(1));
             ShardTask input = ShardTask.parseFrom(task.input()).toBuilder()
                     .setPlannedWork(1)
                     .build();

@@ -1,13 +1,18 @@
 package io.roundpack.migration.bound;
 
 import com.google.common.math.LongMath;
+import com.google.common.primitives.Longs;
 import io.roundpack.migration.columns.Restrictions;
 import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.fleet.HostTable;
 import io.roundpack.records.moves.MoveBranching;
 import io.roundpack.records.moves.MoveCertificate;
 import io.roundpack.records.moves.MovePrices;
 import java.math.RoundingMode;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
 
 /** The arithmetic of a certificate. */
 final class Certificates {
@@ -41,6 +46,9 @@ final class Certificates {
         for (int item = 0; item < leaf.getItemPricesCount(); item++) {
             total = Math.addExact(total, leaf.getItemPrices(item));
         }
+        if (fleet.getInstance().getHostSupply().hasCosts()) {
+            return total - sumValuesWithinCost(fleet, restrictions, leaf, hostCount);
+        }
         int freeCount = Math.min(hostCount, fleet.getHosts().getMaxActiveCount());
         int newCount = fleet.getHosts().computeUnlimitedTypeLimit(hostCount);
         long[] values = new long[leaf.getHostValuesCount()];
@@ -65,5 +73,32 @@ final class Certificates {
             }
         }
         return total;
+    }
+
+    /** Returns at least the value of any hosts that cost {@code maxCost}: a fractional knapsack. */
+    private static long sumValuesWithinCost(Fleet fleet, Restrictions restrictions, MovePrices leaf, int maxCost) {
+        HostTable table = fleet.getHosts();
+        long sum = leaf.getNewHostValue() * Math.min(table.computeUnlimitedTypeLimit(maxCost), fleet.getItemCount());
+        long freeCost = maxCost;
+        List<Integer> optionalHosts = new ArrayList<>();
+        for (int host = 0; host < leaf.getHostValuesCount(); host++) {
+            if (restrictions.isExcluded(host)) {
+                continue;
+            } else if (restrictions.isRequired(host)) {
+                sum += leaf.getHostValues(host);
+                freeCost -= table.getCost(host);
+            } else {
+                optionalHosts.add(host);
+            }
+        }
+        optionalHosts.sort(
+                Comparator.comparingDouble(host -> -(double) leaf.getHostValues(host) / table.getCost(host)));
+        for (int host : optionalHosts) {
+            sum += leaf.getHostValues(host)
+                    * Longs.constrainToRange(freeCost, 0, table.getCost(host))
+                    / table.getCost(host);
+            freeCost -= table.getCost(host);
+        }
+        return sum;
     }
 }

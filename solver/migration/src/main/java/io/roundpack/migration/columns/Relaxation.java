@@ -136,6 +136,13 @@ public final class Relaxation {
         hostPrice *= scale;
     }
 
+    /** Sets the prices between 0 and {@code minPrice} to 0. */
+    public void dropLowPrices(double minPrice) {
+        replacePrices(Arrays.stream(prices)
+                .map(price -> price < minPrice ? Math.min(0, price) : price)
+                .toArray());
+    }
+
     /** Also rates the columns anew, and sets the price of a host to the value of the last one within the limit. */
     void replacePrices(double[] newPrices) {
         System.arraycopy(newPrices, 0, prices, 0, prices.length);

@@ -3,6 +3,7 @@ package io.roundpack.migration.limit;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.roundpack.migration.columns.Column;
+import io.roundpack.migration.columns.ColumnGeneration;
 import io.roundpack.migration.columns.HostModel;
 import io.roundpack.migration.columns.PriceAveraging;
 import io.roundpack.migration.columns.Relaxation;
@@ -25,6 +26,10 @@ public final class LimitPrices {
     private static final double[] STEP_SHARES = {0.2, 0.3, 0.5};
     /** Without prices, each item seems to find room at once, so the first step aims at this share of the moves. */
     private static final double FIRST_AIM_SHARE = 0.6;
+
+    private static final double AVERAGING_SHARE = 0.65;
+    /** In moves. Lower prices are mostly noise, and each hole would collect them. */
+    private static final double MIN_PROOF_PRICE = 0.08;
 
     private final HostModel model;
     private final Fleet fleet;
@@ -61,6 +66,15 @@ public final class LimitPrices {
             readValues(relaxation);
             baseMoveCount -= sumEmptiedValues(hosts);
         }
+        return relaxation;
+    }
+
+    /** As {@link #computePrices}, for a proof, which loses more by a pattern that the prices overrate than by a low price. */
+    public Relaxation computeProofPrices(int moveCount, SeededRandom random, WorkBudget budget) {
+        Relaxation relaxation =
+                computePrices(moveCount, random, budget.createSlice((long) (AVERAGING_SHARE * budget.getRemaining())));
+        ColumnGeneration.improveRelaxation(relaxation, random, budget);
+        relaxation.dropLowPrices(MIN_PROOF_PRICE);
         return relaxation;
     }
 

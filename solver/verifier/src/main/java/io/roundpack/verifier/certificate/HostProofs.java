@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 
-/** Proves the claims of docs/move-bound.md that need a count tree. */
+/** Proves the claims of docs/move-bound.md that need a search. */
 public final class HostProofs {
     private HostProofs() {}
 
@@ -26,6 +26,9 @@ public final class HostProofs {
      * @throws VerificationException if the producer gives no proof of a claim
      */
     public static long proveClaims(Instance instance, HostClaims claims, HostTreeProducer.Factory producers) {
+        if (claims.hasBoxPrices()) {
+            return BoxProofs.proveClaims(instance, claims);
+        }
         int[] items = IntStream.range(0, instance.getItemCount()).toArray();
         BitSet holdableItems = findHoldableItems(instance, claims.getHostType());
         TypeTable table = new TypeTable(instance, items)

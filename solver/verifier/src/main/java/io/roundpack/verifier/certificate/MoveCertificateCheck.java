@@ -5,7 +5,9 @@ import static io.roundpack.verifier.VerificationException.checkValue;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.Multiset;
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Ints;
@@ -32,12 +34,18 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** The arithmetic of the certificates of docs/move-bound.md. Their bounds hold if {@link HostProofs} proves the claims. */
 public final class MoveCertificateCheck {
     /** The trees of one task share their rows, which take longer to derive than a small tree takes to check. */
     private static final int CLAIMS_PER_TASK = 16;
+
+    /** With box prices, a claim or the price of an item takes microseconds. */
+    private static final int BOX_CLAIMS_PER_TASK = 1000;
+
+    private static final int BOX_ITEMS_PER_TASK = 10_000;
 
     private static final int ANY_ITEM = -1;
 
@@ -52,24 +60,29 @@ public final class MoveCertificateCheck {
 
     private final List<List<Leaf>> leavesByCertificate = new ArrayList<>();
     private final List<HostClaims> claims = new ArrayList<>();
+    /** Most callers need only the bounds. */
+    private final List<Supplier<List<HostClaims>>> boxClaims = new ArrayList<>();
 
     /** States whether {@code host} holds {@code item}, which may be {@link #ANY_ITEM}. Being {@code keep_on} counts as holding any. */
     private record Restriction(int host, int item, boolean holds) {}
+
+    private record PricedHost(long value, long cost) {}
 
     /**
      * The terms of a leaf's bound.
      *
      * @param slack S R plus the item prices, less the values of the required hosts
-     * @param optionalValues those of the other listed hosts that are not excluded, in descending order
+     * @param optionalHosts the other listed hosts that are not excluded, by descending value for their cost
      */
-    private record Leaf(long stayPrice, long slack, int requiredCount, List<Long> optionalValues, long newHostValue) {
-        /** Returns the bound for {@code hostCount} hosts that are used or required, of which {@code maxNewCount} may be new. */
+    private record Leaf(
+            long stayPrice, long slack, long requiredCost, List<PricedHost> optionalHosts, long newHostValue) {
+        /** Returns the bound for {@code hostCount} hosts that are used or required, of which {@code maxNewCount} may be new. Every cost is 1. */
         long computeBound(int hostCount, int maxNewCount) {
             long remainder = slack;
             int listedCount = 0;
             int newCount = 0;
-            for (int count = requiredCount; count < hostCount; count++) {
-                long listedValue = listedCount < optionalValues.size() ? optionalValues.get(listedCount) : 0;
+            for (long count = requiredCost; count < hostCount; count++) {
+                long listedValue = listedCount < optionalHosts.size() ? optionalHosts.get(listedCount).value : 0;
                 if (newCount < maxNewCount && newHostValue >= listedValue) {
                     remainder = Math.subtractExact(remainder, newHostValue);
                     newCount++;
@@ -78,6 +91,22 @@ public final class MoveCertificateCheck {
                     listedCount++;
                 }
             }
+            return divideRemainder(remainder);
+        }
+
+        /** Returns the bound for listed hosts that cost at most {@code maxCost}, and {@code newCount} new ones. */
+        long computeCostBound(long maxCost, int newCount) {
+            long remainder = Math.subtractExact(slack, Math.multiplyExact(newHostValue, newCount));
+            long freeCost = Math.max(0, maxCost - requiredCost);
+            for (PricedHost host : optionalHosts) {
+                long cost = Math.min(freeCost, host.cost);
+                remainder = Math.subtractExact(remainder, Math.multiplyExact(host.value, cost) / host.cost);
+                freeCost -= cost;
+            }
+            return divideRemainder(remainder);
+        }
+
+        private long divideRemainder(long remainder) {
             return LongMath.divide(Math.max(0, remainder), stayPrice, RoundingMode.CEILING);
         }
     }
@@ -137,14 +166,17 @@ public final class MoveCertificateCheck {
 
     private long computeBound(Leaf leaf, int objective) {
         HostSupply supply = workload.getInstance().getHostSupply();
-        return leaf.computeBound(
-                Math.min(supply.computeMaxHostCount(objective), maxCountedHostCount),
-                supply.computeAddedHostLimit(objective));
+        int maxNewCount = supply.computeAddedHostLimit(objective);
+        return supply.hasCosts()
+                ? leaf.computeCostBound(objective, Math.min(maxNewCount, itemCount))
+                : leaf.computeBound(Math.min(objective, maxCountedHostCount), maxNewCount);
     }
 
-    /** Returns the claims that need a count tree, divided into independent tasks. */
+    /** Returns the claims that need a search, divided into independent tasks. */
     public List<HostClaims> listClaims() {
-        return List.copyOf(claims);
+        List<HostClaims> allClaims = new ArrayList<>(claims);
+        boxClaims.forEach(supplier -> allClaims.addAll(supplier.get()));
+        return allClaims;
     }
 
     private List<Leaf> readNode(MoveCertificate node, List<Restriction> restrictions, String location) {
@@ -200,38 +232,97 @@ public final class MoveCertificateCheck {
         int[] hosts = IntStream.range(0, currentItems.size())
                 .filter(host -> !excluded.get(host))
                 .toArray();
-        addClaims(prices, restrictions, hosts, location);
+        if (prices.hasBoxPrices()) {
+            BoxProofs.checkBoxes(workload.getInstance(), prices.getBoxPrices());
+            // So no dual value overflows.
+            var unused = Math.addExact(
+                    Math.multiplyExact(prices.getStayPrice(), workload.getVms().size()),
+                    prices.getItemPricesList().stream().reduce(0L, Math::max));
+            boxClaims.add(() -> listBoxClaims(prices, restrictions, hosts, location));
+        } else {
+            addClaims(prices, restrictions, hosts, location);
+        }
 
         long runningCount = currentItems.stream().mapToLong(Multiset::size).sum();
         long slack = prices.getItemPricesList().stream()
                 .reduce(Math.multiplyExact(prices.getStayPrice(), runningCount), Math::addExact);
-        int requiredCount = 0;
-        List<Long> optionalValues = new ArrayList<>();
+        long requiredCost = 0;
+        List<PricedHost> optionalHosts = new ArrayList<>();
         for (int host : hosts) {
+            int cost = workload.getInstance().getHostSupply().getCost(workload.getTypeOfHost(host));
             if (required.get(host)) {
                 slack = Math.subtractExact(slack, prices.getHostValues(host));
-                requiredCount++;
+                requiredCost += cost;
             } else {
-                optionalValues.add(prices.getHostValues(host));
+                optionalHosts.add(new PricedHost(prices.getHostValues(host), cost));
             }
         }
-        optionalValues.sort(Comparator.reverseOrder());
-        Leaf leaf = new Leaf(prices.getStayPrice(), slack, requiredCount, optionalValues, newHostValue);
+        optionalHosts.sort((first, second) -> Long.compare(
+                Math.multiplyExact(second.value, first.cost), Math.multiplyExact(first.value, second.cost)));
+        Leaf leaf = new Leaf(prices.getStayPrice(), slack, requiredCost, optionalHosts, newHostValue);
         // If this does not overflow, no smaller host count does.
         var unused = computeBound(leaf, Integer.MAX_VALUE);
         return leaf;
     }
 
-    private void addClaims(MovePrices prices, List<Restriction> restrictions, int[] hosts, String location) {
-        // An item that is fixed to one host maps to it, and one that is fixed to several to no listed host.
+    /** An item that is fixed to one host maps to it, and one that is fixed to several to no listed host. */
+    private static Map<Integer, Integer> findFixedHosts(List<Restriction> restrictions) {
         Map<Integer, Integer> fixedHosts = new HashMap<>();
         restrictions.stream()
                 .filter(restriction -> restriction.holds && restriction.item != ANY_ITEM)
                 .forEach(fixed -> fixedHosts.merge(
                         fixed.item, fixed.host, (old, host) -> old.equals(host) ? host : Workload.NO_HOST));
-        long[] newHostDualValues = IntStream.range(0, itemCount)
+        return fixedHosts;
+    }
+
+    private long[] computeNewHostDualValues(MovePrices prices, Map<Integer, Integer> fixedHosts) {
+        return IntStream.range(0, itemCount)
                 .mapToLong(item -> fixedHosts.containsKey(item) ? 0 : Math.max(0, prices.getItemPrices(item)))
                 .toArray();
+    }
+
+    private List<HostClaims> listBoxClaims(
+            MovePrices prices, List<Restriction> restrictions, int[] hosts, String location) {
+        Map<Integer, Integer> fixedHosts = findFixedHosts(restrictions);
+        ListMultimap<Integer, Restriction> restrictionsByHost = Multimaps.index(restrictions, Restriction::host);
+        List<HostClaim> hostClaims = new ArrayList<>();
+        hostClaims.add(HostClaim.newBuilder()
+                .setHostType(HostSupply.UNLIMITED_TYPE)
+                .setValue(prices.getNewHostValue())
+                .build());
+        for (int host : hosts) {
+            int hostType = workload.getTypeOfHost(host);
+            Map<Integer, Long> dualValues = computeDualValues(prices, host, restrictionsByHost.get(host), fixedHosts);
+            dualValues
+                    .keySet()
+                    .removeIf(item -> !workload.getInstance().getHostSupply().acceptsItem(hostType, item));
+            hostClaims.add(HostClaim.newBuilder()
+                    .setHost(host)
+                    .setHostType(hostType)
+                    .setValue(prices.getHostValues(host))
+                    .putAllDualValues(dualValues)
+                    .build());
+        }
+        HostClaims leaf = HostClaims.newBuilder()
+                .setLocation(location)
+                .setBoxPrices(prices.getBoxPrices())
+                .build();
+        List<HostClaims> tasks = new ArrayList<>();
+        for (List<Long> part :
+                Lists.partition(Longs.asList(computeNewHostDualValues(prices, fixedHosts)), BOX_ITEMS_PER_TASK)) {
+            tasks.add(leaf.toBuilder()
+                    .setFirstItem(BOX_ITEMS_PER_TASK * tasks.size())
+                    .addAllNewHostDualValues(part)
+                    .build());
+        }
+        Lists.partition(hostClaims, BOX_CLAIMS_PER_TASK)
+                .forEach(part -> tasks.add(leaf.toBuilder().addAllClaims(part).build()));
+        return tasks;
+    }
+
+    private void addClaims(MovePrices prices, List<Restriction> restrictions, int[] hosts, String location) {
+        Map<Integer, Integer> fixedHosts = findFixedHosts(restrictions);
+        long[] newHostDualValues = computeNewHostDualValues(prices, fixedHosts);
         Map<Integer, Long> totalsByType = new HashMap<>();
         IntToLongFunction baseTotals = hostType -> totalsByType.computeIfAbsent(
                 hostType,

@@ -9,6 +9,7 @@ import com.google.protobuf.TextFormat;
 import io.roundpack.model.Host;
 import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
+import io.roundpack.records.moves.BoxPrices;
 import io.roundpack.records.moves.MoveCertificate;
 import io.roundpack.records.moves.MoveCertificates;
 import io.roundpack.records.moves.MovePrices;
@@ -24,7 +25,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -121,6 +124,10 @@ class MoveCertificateCheckTest {
             prices {stay_price:1 item_prices:[-MAX,-MAX,0,0] host_values:[2,2]}                    | overflow
             prices {stay_price:1 item_prices:[0,0,0,0] host_values:[MAX,MAX]}                      | overflow
             prices {stay_price:1 item_prices:[0,0,0,0] host_values:[2,2] new_host_value:MAX}       | overflow
+            prices {stay_price:1 item_prices:[0,0,0,0] host_values:[2,2] box_prices {boxes {sizes:0}}}          | a box must
+            prices {stay_price:1 item_prices:[0,0,0,0] host_values:[2,2] box_prices {boxes {sizes:-1}}}         | a box must
+            prices {stay_price:1 item_prices:[0,0,0,0] host_values:[2,2] box_prices {boxes {sizes:[1,1]}}}      | a box must
+            prices {stay_price:1 item_prices:[0,0,0,0] host_values:[2,2] box_prices {boxes {price:-1 sizes:1}}} | a box must
             """)
     void rejectsAMalformedCertificate(String text, String message) {
         assertThatThrownBy(() -> parseCertificates(LEAF, text))
@@ -206,6 +213,40 @@ class MoveCertificateCheckTest {
             }
         }
         assertThat(tightCount).isGreaterThan(hasMixedHosts ? 200 : 300);
+    }
+
+    /** The least true value of a host is one that the rule may or may not prove. One less is false. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noBoxesProveAFalseClaim(boolean hasMixedHosts) {
+        Random random = new Random(2);
+        int provedCount = 0;
+        for (int index = 0; index < 3000; index++) {
+            SmallFleets fleet = SmallFleets.generateFleet(random, hasMixedHosts);
+            MoveCertificate.Builder builder = fleet.generateCertificate(random).toBuilder();
+            BoxPrices.Builder boxes = BoxPrices.newBuilder();
+            for (int count = random.nextInt(3); count > 0; count--) {
+                boxes.addBoxesBuilder().setPrice(random.nextInt(3)).addSizes(1 + random.nextInt(6));
+            }
+            addBoxes(builder, boxes.build());
+            Function<MoveCertificate, @Nullable Throwable> prover = certificate -> catchThrowable(() ->
+                    proveClaims(fleet.workload(), readCertificate(fleet.workload(), certificate), EXHAUSTIVE_TREES));
+            provedCount += prover.apply(builder.build()) == null ? 1 : 0;
+            SmallFleets.lowerValue(builder.build(), random)
+                    .ifPresent(forged -> assertThat(prover.apply(forged))
+                            .as("%s", forged)
+                            .isInstanceOf(VerificationException.class));
+        }
+        assertThat(provedCount).isGreaterThan(50);
+    }
+
+    private static void addBoxes(MoveCertificate.Builder node, BoxPrices boxes) {
+        if (node.hasPrices()) {
+            node.getPricesBuilder().setBoxPrices(boxes);
+        } else {
+            addBoxes(node.getBranchingBuilder().getIfTrueBuilder(), boxes);
+            addBoxes(node.getBranchingBuilder().getIfFalseBuilder(), boxes);
+        }
     }
 
     private static void checkObjectiveBounds(Workload workload, MoveCertificate certificate, int[] minMoveCounts) {
