@@ -21,3 +21,8 @@ although the API does not show how the scheduler is configured.
 
 It has an allocation, but no host yet, so its host looks empty after it is disabled. The allocations of Placement are therefore compared with the servers. A live migration also holds an allocation on
 each side, under two ids, and reading the services one after the other made those look foreign. Recent migrations are exempt for that reason.
+
+## A host above its capacity
+
+We expected a plan to relieve it, and raised a reservation to test that. Nova rejected all eleven attempts: a migration first writes an allocation of its own on the source, which Placement refuses there.
+Such a host is therefore left as it is. No mock would have shown this.

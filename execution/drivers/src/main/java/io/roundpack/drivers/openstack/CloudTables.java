@@ -128,7 +128,7 @@ final class CloudTables {
                 && rows.isEmpty()
                 && listForeignAllocations(compute).isEmpty()) {
             return "off";
-        } else if (!service.isUp()) {
+        } else if (!service.isUp() || compute.provider().isOverCapacity()) {
             return "disconnected";
         } else if (service.isEnabled()) {
             return "on";

@@ -65,6 +65,15 @@ record Provider(Map<String, Inventory> inventories, Set<String> traits, Map<Stri
                 inventory.required("max_unit").asLong());
     }
 
+    /** Placement then refuses every new allocation, also the one with which a migration leaves the host. */
+    boolean isOverCapacity() {
+        return inventories.entrySet().stream()
+                .anyMatch(entry -> allocations.values().stream()
+                                .mapToLong(amounts -> amounts.getOrDefault(entry.getKey(), 0L))
+                                .sum()
+                        > entry.getValue().computeCapacity());
+    }
+
     Inventory getInventory(ResourceClass resource) {
         return inventories.getOrDefault(resource.name(), Inventory.NONE);
     }

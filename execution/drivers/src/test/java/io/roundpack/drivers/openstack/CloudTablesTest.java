@@ -119,6 +119,24 @@ class CloudTablesTest {
     }
 
     @Test
+    void hostAboveItsCapacityIsLeftAlone() throws IOException {
+        Workload workload = readWorkload(
+                List.of(
+                        createCompute(createService("a"), Map.of()),
+                        createCompute(
+                                createService("full"),
+                                Map.of("stuck", Map.of("VCPU", 8L), "leaked", Map.of("VCPU", 57L)))),
+                List.of(
+                        createServer("free", "a", "ACTIVE", 1, Map.of()),
+                        createServer("stuck", "full", "ACTIVE", 8, Map.of())),
+                List.of());
+
+        assertThat(workload.getVms()).extracting(Vm::name).containsExactly("free");
+        assertThat(workload.getHosts().get(workload.findHostIndex("full")).state())
+                .isEqualTo(Host.State.UNAVAILABLE);
+    }
+
+    @Test
     void capacitiesEqualThoseOfPlacementAndNoTargetIsOneThatNovaRejects() throws IOException {
         int acceptedCount = 0;
         int refusedCount = 0;
