@@ -629,7 +629,7 @@ class ResultRetentionTest extends ApiTestBase {
             assertThat(run.solve(round -> {}).stop().reason()).isEqualTo(StopReason.OPTIMAL);
         }
         Map<Path, String> tables = hashOutput(".*\\.(csv|html)|root-prices\\.json");
-        assertThat(tables).hasSize(6);
+        assertThat(tables).hasSize(7);
 
         for (Path table : List.copyOf(tables.keySet())) {
             byte[] content = Files.readAllBytes(table);
