@@ -183,3 +183,8 @@ A worker's time per work unit, relative to the median, at p1, p10, p90 and p99: 
   "fault or duplicate" are duplicates that started late and still won.
 - **The moves had two rounds,** so the delivered plan is that of round 3, and the other 39 rounds of the host search gained nothing.
 - **A fifth of the time is serial:** 11 s before round 1, 33 s in the driver and 21 s after the last round.
+
+## The leader in the first 20 s
+
+The question for a smaller cluster, of 320 worker cores: how many nights per second does a leader of 8 cores start, and which of a warm-up, a larger initial heap and
+another compiler setting raises that? One machine cannot offer 200 nights per second, which take about 40 cores of clients and 300 of workers.

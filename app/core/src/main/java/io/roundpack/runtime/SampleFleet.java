@@ -21,8 +21,12 @@ final class SampleFleet {
     private static final int RESOURCE_COUNT = 5;
     private static final long CAPACITY = 100_000;
     // The lengths are coprime, so that the combinations vary.
-    private static final List<Integer> MAX_VMS_PER_HOST = List.of(26, 17, 60, 40);
-    private static final List<Integer> MEASURED_RESOURCE_COUNTS = List.of(3, 0, 1);
+    private static final List<Integer> MAX_VMS_PER_HOST = List.of(26, 17, 60, 40, 12, 90, 32);
+    private static final List<Integer> MEASURED_RESOURCE_COUNTS = List.of(3, 0, 1, 4, 2);
+    private static final int GROUP_PERIOD = 11;
+
+    /** Leaves room for the drift. */
+    private static final long MAX_DEMAND = CAPACITY * 9 / 10;
 
     private static final double NEW_VM_SHARE = 0.02;
     /** One VM in this many grows after it was placed. */
@@ -44,7 +48,7 @@ final class SampleFleet {
                 vmCount,
                 MAX_VMS_PER_HOST.get(seed % MAX_VMS_PER_HOST.size()),
                 MEASURED_RESOURCE_COUNTS.get(seed % MEASURED_RESOURCE_COUNTS.size()),
-                /* hasGroups= */ seed % 5 < 2,
+                /* hasGroups= */ seed % GROUP_PERIOD % 2 == 0,
                 new SeededRandom(seed));
         Workload workload = createWorkload(vms);
         RootTypes types = new RootTypes(workload.getInstance());
@@ -92,10 +96,12 @@ final class SampleFleet {
 
     private static List<Long> createDemands(int maxVmsPerHost, int measuredResourceCount, SeededRandom random) {
         long size = CAPACITY / maxVmsPerHost << random.nextInt(4);
+        // Some catalogues are exact, and others have noise.
+        double catalogueSpread = maxVmsPerHost % 4 == 0 ? 0 : 0.01;
         List<Long> demands = new ArrayList<>(List.of(size));
         for (int resource = 1; resource < RESOURCE_COUNT; resource++) {
-            double spread = resource < RESOURCE_COUNT - measuredResourceCount ? 0.01 : 1;
-            demands.add((long) (size * (1 + spread * (1.8 * random.nextDouble() - 1))));
+            double spread = resource < RESOURCE_COUNT - measuredResourceCount ? catalogueSpread : 1;
+            demands.add(Math.min(MAX_DEMAND, (long) (size * (1 + spread * (1.8 * random.nextDouble() - 1)))));
         }
         return demands;
     }

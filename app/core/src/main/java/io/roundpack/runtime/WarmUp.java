@@ -50,10 +50,6 @@ public final class WarmUp {
     /** Enough for the JIT compiler to compile what runs once for each VM. */
     private static final int MEDIUM_VM_COUNT = 400;
 
-    private static final int NIGHT_COUNT = 6;
-    private static final int NIGHT_VM_COUNT = 200;
-    private static final long NIGHT_BUDGET = 100_000_000;
-
     private static final int SMALL_VMS_PER_HOST = 80;
     private static final int LARGE_VMS_PER_HOST = 15;
 
@@ -114,12 +110,13 @@ public final class WarmUp {
 
     /** Solves sample nights with their moves on the returned thread, which ends early if it is interrupted. */
     static Thread startNights() {
-        return startThread("nights", WarmUp::solveNights);
+        return startThread("nights", NightWarmUp::warmUpWorker);
     }
 
-    private static void solveNights() throws IOException, InterruptedException {
-        for (int seed = 0; seed < NIGHT_COUNT; seed++) {
-            solveWorkload(SampleFleet.createNight(NIGHT_VM_COUNT, seed), NIGHT_BUDGET, 1);
+    /** Compiles the driver of a master, unless that would take the cores from its first runs. */
+    public static void startDriver() {
+        if (HAS_SPARE_CORES) {
+            startThread("driver", NightWarmUp::warmUpDriver);
         }
     }
 

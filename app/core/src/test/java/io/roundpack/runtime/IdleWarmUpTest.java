@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.roundpack.batch.TaskFunction;
 import io.roundpack.model.Workload;
+import java.io.IOException;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -37,6 +38,16 @@ class IdleWarmUpTest {
             Workload night = SampleFleet.createNight(200, seed);
 
             assertThat(night.hasCurrentHosts()).isTrue();
+        }
+    }
+
+    @Test
+    void aRepeatedNightReusesTheResultsOfItsJobs() throws IOException, InterruptedException {
+        for (int seed = 0; seed < 4; seed++) {
+            int jobCount = NightWarmUp.solveNight(seed, 1_000_000, 3, 1);
+
+            assertThat(jobCount).isBetween(1, 3);
+            assertThat(NightWarmUp.solveNight(seed, 1_000_000, 3, 3)).isEqualTo(jobCount);
         }
     }
 }

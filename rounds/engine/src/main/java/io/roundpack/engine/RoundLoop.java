@@ -323,8 +323,7 @@ public final class RoundLoop implements Closeable {
 
     private DriverStep planRefinementStep(RefinementRounds rounds, boolean replacesSearchRound) throws IOException {
         RefinementRecord previous = log.getLastManifest().getRefinement();
-        writer.awaitWrite();
-        ByteString content = CommitLog.readRefinement(environment.store(), log.getLastManifest());
+        ByteString content = log.readLastRefinement();
         if (restartsRefinement) {
             restartsRefinement = false;
             state = executor.commitRoundWithoutTasks(rounds.createEmptyRound(

@@ -137,6 +137,18 @@ public final class CommitLog {
         return lastManifest;
     }
 
+    /** As {@link #readRefinement} for {@link #getLastManifest}, whose commit may not be written yet. */
+    public ByteString readLastRefinement() throws IOException {
+        BlobReference reference = lastManifest.getRefinement().getContent();
+        for (Blob blob : lastBlobs) {
+            if (Blobs.createReference(blob).equals(reference)) {
+                return blob.content();
+            }
+        }
+        // An earlier commit has added it, and each commit is written before the next one starts.
+        return readRefinement(store, lastManifest);
+    }
+
     /** Returns whether a build of another code version committed the last round. */
     public boolean needsUpgrade() throws IOException {
         return !isEmpty()
