@@ -110,14 +110,7 @@ public final class WarmUp {
 
     /** Solves sample nights with their moves on the returned thread, which ends early if it is interrupted. */
     static Thread startNights() {
-        return startThread("nights", NightWarmUp::warmUpWorker);
-    }
-
-    /** Compiles the driver of a master, unless that would take the cores from its first runs. */
-    public static void startDriver() {
-        if (HAS_SPARE_CORES) {
-            startThread("driver", NightWarmUp::warmUpDriver);
-        }
+        return startThread("nights", NightWarmUp::solveNights);
     }
 
     /** Loads the driver and the task code. */

@@ -42,12 +42,9 @@ class IdleWarmUpTest {
     }
 
     @Test
-    void aRepeatedNightReusesTheResultsOfItsJobs() throws IOException, InterruptedException {
+    void aSampleNightRunsOnlyTheRequestedRounds() throws IOException, InterruptedException {
         for (int seed = 0; seed < 4; seed++) {
-            int jobCount = NightWarmUp.solveNight(seed, 1_000_000, 3, 1);
-
-            assertThat(jobCount).isBetween(1, 3);
-            assertThat(NightWarmUp.solveNight(seed, 1_000_000, 3, 3)).isEqualTo(jobCount);
+            assertThat(NightWarmUp.solveNight(seed, 1_000_000, 1).readReports(0)).hasSize(2);
         }
     }
 }

@@ -11,7 +11,6 @@ import io.roundpack.model.BadInputException;
 import io.roundpack.rpc.Credentials;
 import io.roundpack.runtime.DriverTrialMain;
 import io.roundpack.runtime.TaskCode;
-import io.roundpack.runtime.WarmUp;
 import io.roundpack.service.master.MasterNode;
 import io.roundpack.service.master.RunPolicy;
 import io.roundpack.store.replicated.Quorum;
@@ -134,7 +133,6 @@ public final class MasterCommand implements Callable<Integer> {
                         Optional.ofNullable(retention), Runtime.getRuntime().maxMemory(), trialCommand));
         NodeLifecycle lifecycle = new NodeLifecycle();
         try (MasterNode unused = MasterNode.start(options, readCredentials(), function, metrics.startEndpoint())) {
-            WarmUp.startDriver();
             Console.printLine("Master listening on " + options.bindAddress());
             lifecycle.awaitStopRequest();
         }
