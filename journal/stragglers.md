@@ -69,3 +69,25 @@ Three runs with rounds of 1, 4 and 16 s share 400 simulated workers. Shares of t
 
 We expected preemption to matter more. The remaining difference is the time between rounds, in which a run with short
 rounds has no tasks. Preemption stays because it bounds the wait of a new run behind tasks that take minutes.
+
+## Duplicates on a saturated cluster
+
+The [midnight on 492 workers](time-breakdown.md) had no fault, and still discarded 10,700 of its 128,000 worker-seconds while tasks waited for slots. Many duplicates started in the
+same tick as their originals. A worker's speed is its time per work unit in its last few seconds, and a unit costs 1.2 ns in one kind of task and 3 ns in another. So a worker that had just
+searched a bound tree looked slow, and its next task ran twice.
+
+We replayed the logged jobs of that midnight and of the region on the simulated cluster, with each task's measured cost. Machine speeds were drawn with the spread measured in the region:
+14% between machines, and 13% between the tasks of one. With the old rule, the replay is close to the measurement, whose p90 was 33 s with another order of the runs. One seed:
+
+| Rule | Midnight: p90, mean | Discarded | Region: its jobs | Discarded |
+|---|---|---|---|---|
+| Before | 28.3 s, 12.1 s | 14,200 s | 188 s | 290 s |
+| No duplicates | 23.1, 10.4 | 100 | 192 | 0 |
+| **A factor of 3 while no slot is idle** | 23.2, 10.5 | 1,100 | 187 | 230 |
+| That, and speeds over 10 s instead of 3 | 23.3, 10.5 | 800 | 188 | 200 |
+| That factor, and a duplicate is judged by the fastest idle worker | 23.2, 10.4 | 5,100 | 188 | 680 |
+| All three, and speed samples relative to the job's other tasks | 23.4, 10.5 | 2,800 | 182 | 360 |
+| All three, and a factor of 0.8 while slots are idle | 23.2, 10.5 | 11,900 | 181 | 3,500 |
+
+We had expected earlier duplicates to shorten the region's rounds, which last twice their median task. They gain 4% at most, because the machine that is slowest in a round is mostly not
+the one that was slow before, and a duplicate that starts when the first slot is free ends at 1.4 times the median at best. Only several tasks for each slot remove that wait.

@@ -38,6 +38,30 @@ class SchedulingPolicyTest {
     }
 
     @Test
+    void aSaturatedClusterDuplicatesOnlyTheTasksOfAVerySlowWorker() {
+        assertThat(countDuplicatesOfSmallJobs(3)).isZero();
+        assertThat(countDuplicatesOfSmallJobs(50)).isPositive();
+    }
+
+    /** Counts them in the first half of 100 jobs, while the others wait for slots. */
+    private static long countDuplicatesOfSmallJobs(double slowdown) {
+        SimulatedCluster cluster = createCluster(ECHO, DEFAULT, 10);
+        cluster.getWorkers().forEach(worker -> worker.setSlowdown(1.5));
+        cluster.getWorkers().get(0).setSlowdown(slowdown);
+        List<JobResult> results = new ArrayList<>();
+        for (int index = 0; index < 100; index++) {
+            cluster.submitJob(ECHO.createJob("owner-" + index, 1, 2, ONE_HOUR), results::add);
+        }
+        while (results.size() < 50) {
+            cluster.advanceTime(Duration.ofSeconds(1));
+        }
+        return results.stream()
+                .flatMap(result -> result.attempts().stream())
+                .filter(Attempt::speculative)
+                .count();
+    }
+
+    @Test
     void theTasksOfASilentWorkerRunAgainWithinFiveSeconds() {
         EchoFunction function = new EchoFunction("echo-1", Duration.ofMinutes(1), 0, input -> false);
         SimulatedCluster cluster = createCluster(function, DEFAULT, 2);

@@ -18,6 +18,12 @@ final class TaskSelector {
      */
     private static final double MIN_BACKUP_SPEEDUP = 0.25;
 
+    /**
+     * Replaces both while no slot is idle. A duplicate then delays another task, and a worker's speed varies by up to this
+     * factor with the kinds of task that it has run.
+     */
+    private static final double MIN_SATURATED_SPEEDUP = 3;
+
     private static final double MIN_SPECULATION_GAIN_NANOS = 1e8;
 
     /** Bounds the cost of backups, and of wrong predictions while other tasks wait for slots. */
@@ -35,6 +41,8 @@ final class TaskSelector {
     private final List<TaskState> stragglers = new ArrayList<>();
 
     private double slotShare = 1;
+    /** Whether no slot was idle when {@link #stragglers} was computed. */
+    private boolean saturated;
 
     private double totalRunNanos;
     private double totalPredictedNanos;
@@ -110,6 +118,7 @@ final class TaskSelector {
             return;
         }
         long nowNanos = context.getNowNanos();
+        saturated = !group.hasIdleWorker();
         for (AttemptState attempt : attempts.active) {
             TaskState task = attempt.task;
             if (task.activeAttempts.get(0) == attempt && shouldDuplicate(task, group.getMedianSlowdown(), nowNanos)) {
@@ -123,11 +132,17 @@ final class TaskSelector {
         if (task.activeAttempts.isEmpty() || task.activeAttempts.size() >= AttemptPolicy.MAX_ACTIVE_ATTEMPTS_PER_TASK) {
             return false;
         }
-        double minSpeedup = needsBackup(task) ? MIN_BACKUP_SPEEDUP : AttemptPolicy.MIN_SPECULATION_SPEEDUP;
-        double duplicateNanos = minSpeedup * predictRunNanos(task, slowdown) + MIN_SPECULATION_GAIN_NANOS;
+        double duplicateNanos = selectMinSpeedup(task) * predictRunNanos(task, slowdown) + MIN_SPECULATION_GAIN_NANOS;
         // A running combination is not runnable while one of its inputs is being recomputed.
         return predictRemainingNanos(task, nowNanos) > Math.max(duplicateNanos, predictQueueDrainNanos())
                 && task.isRunnable();
+    }
+
+    private double selectMinSpeedup(TaskState task) {
+        if (saturated) {
+            return MIN_SATURATED_SPEEDUP;
+        }
+        return needsBackup(task) ? MIN_BACKUP_SPEEDUP : AttemptPolicy.MIN_SPECULATION_SPEEDUP;
     }
 
     private boolean needsBackup(TaskState task) {
