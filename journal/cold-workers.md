@@ -45,6 +45,22 @@ on 32 idle cores. Three alternating runs of 036453c6 and 70e9d66a; the latter al
 
 Each worker process spends 10 to 15 CPU seconds on it while it is idle.
 
+## A longer warm-up
+
+At the [next midnight](time-breakdown.md), the compiler still had 36% of the workers' cores in the first seconds. The compilation log showed why: six sevenths of the warm-up's work were rounds
+for moves, while a burst begins with openings, and half of the later compilations repeated a method whose code had been discarded.
+
+`NightWarmUp` runs only round 1 of two nights in three, has more shapes, and continues for up to 48 nights or until the compiler is idle. These are the CPU seconds for three samples of 20 recorded
+tasks of rounds 1 and 2 (seed 6102), in a new JVM on one core of a busy machine, after the warm-up has ended:
+
+| Warm-up | Its cost | All threads | Beside the task's thread |
+|---|---|---|---|
+| Six whole nights | 16 | 17.7, 21.5, 32.4 | 3.9, 3.2, 5.9 |
+| 18 of the new nights | 21 | 15.7, 18.5, 27.7 | 2.5, 1.9, 4.0 |
+| **48 of them** | 37 | 15.0, 18.5, 27.5 | 1.5, 0.7, 3.0 |
+
+On the first sample, no warm-up costs 1.8 times as much as the old one, and so does the baseline compiler alone. Code without uncommon traps is not compiled again, but stays 15% slower.
+
 ## The client
 
 A client of 140 such nights used 67 CPU seconds: 35 in the JIT compiler, 14 in checking the bounds on moves, and 10 in everything else that a night needs, which is 70 ms each.

@@ -188,3 +188,19 @@ A worker's time per work unit, relative to the median, at p1, p10, p90 and p99: 
 
 The question for a smaller cluster, of 320 worker cores: how many nights per second does a leader of 8 cores start, and which of a warm-up, a larger initial heap and
 another compiler setting raises that? One machine cannot offer 200 nights per second, which take about 40 cores of clients and 300 of workers.
+
+Each trial submitted the 200 nights of seed 6102 ten times within 10 s, from five clients, with the new [order of runs](run-order.md). All processes were 32 s old. The CPU seconds are the leader's
+in the first 12 s, of 96. Each row is one trial, and the hypervisor withheld up to half of one machine's time, so the rows differ more by that than by their settings.
+
+| Masters | Runs started after 12 s | p50 | Drivers | For each run | Optimizing compiler | Collector | Idle |
+|---|---|---|---|---|---|---|---|
+| Unchanged | 1,439 | 7.6 s | 16.4 | 11.4 ms | 20.6 | 2.4 | 30 |
+| Drivers warmed up on sample nights, for 45 CPU seconds | 1,719 | 5.0 s | 19.4 | 11.3 ms | 14.1 | 2.4 | 22 |
+| That and `-Xms8g`, two trials | 1,262; 1,927 | 8.5 s; 3.8 s | 14.0; 20.5 | 11.1; 10.6 ms | 22.1; 15.9 | 3.6; 7.6 | 26; 18 |
+| Only the baseline compiler, and `-Xms8g` | 1,554 | 6.0 s | 16.3 | 10.5 ms | 0 | 4.0 | 37 |
+
+None is kept, and the commit "Remove the driver's warm-up" deletes the warm-up. We had blamed cold code for the drivers' time, but it is the same with the baseline compiler alone. In a profile, 30% of it and 64% of the
+collector's are first touches of heap pages, which cost more in these virtual machines, so a larger heap makes it worse. The rest is flat: decoding the problem three times 21%, round 0 18%, and combining the LP
+solutions of round 1 17%. In every trial the leader had idle cores and the clients had hardly any, so they set the rate.
+
+One change came from the same log. A round for moves waited for the previous commit, only to read its plans back from the store. It now takes them from memory, and starts during that commit, as a round of the search does.

@@ -48,7 +48,8 @@ final class NightWarmUp {
                 solveNight(batch * NIGHTS_PER_BATCH + index, TASK_BUDGET, roundCount);
             }
             long compilationMillis = compiler.getTotalCompilationTime() - startMillis;
-            if ((double) compilationMillis < MIN_COMPILATION_SHARE * (double) stopwatch.elapsed().toMillis()) {
+            if ((double) compilationMillis
+                    < MIN_COMPILATION_SHARE * (double) stopwatch.elapsed().toMillis()) {
                 return;
             }
         }

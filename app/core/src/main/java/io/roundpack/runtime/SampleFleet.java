@@ -95,7 +95,7 @@ final class SampleFleet {
     }
 
     private static List<Long> createDemands(int maxVmsPerHost, int measuredResourceCount, SeededRandom random) {
-        long size = CAPACITY / maxVmsPerHost << random.nextInt(4);
+        long size = (CAPACITY / maxVmsPerHost) << random.nextInt(4);
         // Some catalogues are exact, and others have noise.
         double catalogueSpread = maxVmsPerHost % 4 == 0 ? 0 : 0.01;
         List<Long> demands = new ArrayList<>(List.of(size));

@@ -44,7 +44,8 @@ class IdleWarmUpTest {
     @Test
     void aSampleNightRunsOnlyTheRequestedRounds() throws IOException, InterruptedException {
         for (int seed = 0; seed < 4; seed++) {
-            assertThat(NightWarmUp.solveNight(seed, 1_000_000, 1).readReports(0)).hasSize(2);
+            assertThat(NightWarmUp.solveNight(seed, 1_000_000, 1).readReports(0))
+                    .hasSize(2);
         }
     }
 }

@@ -90,6 +90,25 @@ class RefinementTest {
     }
 
     @Test
+    void eachJobStartsBeforeTheLastCommitIsWritten() throws Exception {
+        TestRun sequential = createRun(100);
+        sequential.runUntilOptimal();
+        TestRun run = createRun(100);
+        InProcessBackend backend = new InProcessBackend(run.function, SLOT_COUNT, InProcessBackend.Faults.NONE);
+        DriverEnvironment environment = new DriverEnvironment(
+                "test", run.store, backend::getWorkerCount, run.function, backend.getTicker(), write -> {});
+
+        try (RoundLoop loop = new RoundLoop(environment, run.options, RunLimits.NONE, report -> {})) {
+            for (int round = 0; loop.planStep() instanceof DriverStep.RunJob step; round++) {
+                assertThat(run.store.countCommits()).isEqualTo(round);
+                loop.finishRound(backend.runJob(step.job()));
+            }
+        }
+
+        assertThat(run.readDigests()).hasSizeGreaterThan(ROUND_COUNT).isEqualTo(sequential.readDigests());
+    }
+
+    @Test
     void followUpThatSettlesTheRefinementNeedsNoFurtherJob() throws Exception {
         TestRun run = createRunWithFollowUp(1);
 
