@@ -117,7 +117,8 @@ final class LocalMasters {
                 });
             } catch (BadInputException e) {
                 StateHome.writeLocalMasters(previousAddressByName);
-                processes.stopNodes(name -> !nodes.containsKey(name));
+                // One that an interrupted command has stored may already vote.
+                processes.stopNodes(name -> !nodes.containsKey(name) && !previousAddressByName.containsKey(name));
                 throw e;
             }
             StateHome.writeLocalMasters(addressByName);
