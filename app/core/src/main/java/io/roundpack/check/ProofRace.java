@@ -1,9 +1,12 @@
 package io.roundpack.check;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.grpc.Deadline;
+import io.roundpack.service.client.DeadlineSemaphore;
 import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.ledger.ProofChecker.ProofCounts;
 import io.roundpack.verifier.proto.ProofTask;
@@ -37,6 +40,15 @@ final class ProofRace {
     /** The checks of this process. They share its cores, so each takes longer without being larger. */
     private static final AtomicInteger RUNNING_COUNT = new AtomicInteger();
 
+    /** Leaves half of the cores to the other steps of a busy client, and to the compiler. See journal/client-path.md. */
+    private static final DeadlineSemaphore PERMITS =
+            new DeadlineSemaphore(Math.max(1, Runtime.getRuntime().availableProcessors() / 2));
+
+    /** A check's work grows with the square of its items. So does its longest wait for a permit: 5 s at 1,000 items. */
+    private static final double WAIT_MILLIS_PER_SQUARED_ITEM = 0.005;
+
+    private static final int TIME_LIMIT_DIVISOR = 4;
+
     private ProofRace() {}
 
     /**
@@ -52,7 +64,7 @@ final class ProofRace {
         int runningCount = RUNNING_COUNT.incrementAndGet();
         try {
             CompletionService<ProofCounts> checks = new ExecutorCompletionService<>(executor);
-            Future<ProofCounts> firstThread = checks.submit(() -> tasks.checkInProcess(ownTasks, 1));
+            Future<ProofCounts> firstThread = checks.submit(() -> checkWithPermit(tasks, ownTasks, jobTimeLimit));
             if (checks.poll(JOB_DELAY.toNanos() * runningCount, NANOSECONDS) != null) {
                 return awaitCounts(firstThread);
             }
@@ -74,6 +86,20 @@ final class ProofRace {
         } finally {
             RUNNING_COUNT.decrementAndGet();
             executor.shutdownNow();
+        }
+    }
+
+    /** Smaller checks get their permits first. One that has waited for its time goes ahead without. */
+    private static ProofCounts checkWithPermit(ProofTasks tasks, Iterator<ProofTask> ownTasks, Duration timeLimit)
+            throws InterruptedException {
+        double waitMillis = WAIT_MILLIS_PER_SQUARED_ITEM * Math.pow(tasks.getItemCount(), 2);
+        Deadline dueTime =
+                Deadline.after(Math.min((long) waitMillis, timeLimit.toMillis() / TIME_LIMIT_DIVISOR), MILLISECONDS);
+        boolean hasPermit = PERMITS.tryAcquire(1, dueTime, () -> dueTime);
+        try {
+            return tasks.checkInProcess(ownTasks, 1);
+        } finally {
+            PERMITS.release(hasPermit ? 1 : 0);
         }
     }
 

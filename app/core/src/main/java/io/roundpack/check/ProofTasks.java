@@ -80,6 +80,10 @@ public final class ProofTasks {
         return ProofRace.checkTasks(this, threadCount, runner, timeLimit);
     }
 
+    int getItemCount() {
+        return run.rules().getInstance().getItemCount();
+    }
+
     Iterator<ProofTask> iterateTasks() {
         return Iterators.filter(
                 run.iterateProofTasks(),

@@ -61,6 +61,9 @@ final class FairDispatcher {
         boolean isServedWhole;
 
         double weight;
+        /** The active and the queued attempts at the last tick. */
+        int demand;
+
         double slotShare;
         /** The time since the owner last had its share, weighted by the fraction that was missing. */
         double deficitNanos;
@@ -89,7 +92,7 @@ final class FairDispatcher {
         }
 
         int countMissingSlots(int minShare) {
-            return Math.max(0, Math.min(countDemand(), Math.max(minShare, (int) slotShare)) - countAttempts());
+            return Math.max(0, Math.min(demand, Math.max(minShare, (int) slotShare)) - countAttempts());
         }
 
         boolean hasCandidates() {
@@ -165,8 +168,14 @@ final class FairDispatcher {
         return owners.values().stream().mapToInt(Owner::countAttempts).sum();
     }
 
-    int countDemand() {
-        return owners.values().stream().mapToInt(Owner::countDemand).sum();
+    /** Counts the demand of each owner for this tick's {@link #enforceShares}, and returns the total. */
+    int updateDemand() {
+        int total = 0;
+        for (Owner owner : owners.values()) {
+            owner.demand = owner.countDemand();
+            total += owner.demand;
+        }
+        return total;
     }
 
     List<AttemptState> listAttempts() {
@@ -267,7 +276,7 @@ final class FairDispatcher {
     private void passLateOwner(List<Owner> waitingOwners) {
         long nowNanos = context.getNowNanos();
         Owner next = owners.values().stream()
-                .filter(owner -> owner.countAttempts() == 0 && owner.countDemand() > 0)
+                .filter(owner -> owner.countAttempts() == 0 && owner.demand > 0)
                 .min(Comparator.comparing(owner -> owner.dueTime.advanceTo(nowNanos)))
                 .orElse(null);
         if (next == null
@@ -294,7 +303,7 @@ final class FairDispatcher {
 
     private void computeShares(double teamSlotCount) {
         List<Owner> sortedOwners = new ArrayList<>(owners.values());
-        sortedOwners.sort(Comparator.comparingDouble(owner -> owner.countDemand() / owner.weight));
+        sortedOwners.sort(Comparator.comparingDouble(owner -> owner.demand / owner.weight));
         double remainingSlotCount = teamSlotCount;
         double remainingWeight =
                 sortedOwners.stream().mapToDouble(owner -> owner.weight).sum();
@@ -302,7 +311,7 @@ final class FairDispatcher {
         for (Owner owner : sortedOwners) {
             owner.slotShare = remainingSlotCount * owner.weight / Math.max(owner.weight, remainingWeight);
             owner.jobs.forEach(job -> job.selector.setSlotShare(owner.slotShare));
-            remainingSlotCount -= Math.min(owner.countDemand(), owner.slotShare);
+            remainingSlotCount -= Math.min(owner.demand, owner.slotShare);
             remainingWeight -= owner.weight;
         }
     }

@@ -19,6 +19,7 @@ final class TeamDispatcher {
 
     private static final class Team {
         final FairDispatcher owners;
+        int demand;
         double slotShare;
         /** The time since the team last had its share, or last preempted. */
         long waitNanos;
@@ -81,15 +82,15 @@ final class TeamDispatcher {
     /** Recomputes the shares, and preempts for the teams and the owners that have been below theirs for too long. */
     void enforceShares() {
         List<Team> sortedTeams = new ArrayList<>(teams.values());
-        sortedTeams.sort(Comparator.comparingInt(team -> team.owners.countDemand()));
+        sortedTeams.forEach(team -> team.demand = team.owners.updateDemand());
+        sortedTeams.sort(Comparator.comparingInt(team -> team.demand));
         double remainingSlotCount = group.getAvailableSlotCount();
         int claimedCount = 0;
         for (int index = 0; index < sortedTeams.size(); index++) {
             Team team = sortedTeams.get(index);
-            int demand = team.owners.countDemand();
             team.slotShare = remainingSlotCount / (sortedTeams.size() - index);
-            remainingSlotCount -= Math.min(demand, team.slotShare);
-            int missingCount = Math.min(demand, (int) team.slotShare) - team.owners.countAttempts();
+            remainingSlotCount -= Math.min(team.demand, team.slotShare);
+            int missingCount = Math.min(team.demand, (int) team.slotShare) - team.owners.countAttempts();
             team.waitNanos = missingCount > 0 ? team.waitNanos + Scheduler.TICK_INTERVAL.toNanos() : 0;
             if (team.waitNanos >= PREEMPTION_DELAY_NANOS) {
                 team.waitNanos = 0;
