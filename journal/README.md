@@ -53,6 +53,7 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [Dividing the discount of a pricing tree](discount-shares.md)
 - [A bound for regions from item classes](class-bound.md)
 - [A bound for regions from the waste of outliers](waste-bound.md)
+- [The serial ends of a large run](large-run-ends.md)
 - [Count trees](count-tree.md)
 - [A count tree that is a function of its certificate](count-tree-replay.md)
 - [A packing tree that closes gaps](pool-tree.md)

@@ -13,6 +13,7 @@ import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.proto.RunFile;
 import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.records.packing.SolverParameters;
+import io.roundpack.runtime.ParallelSteps;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.service.proto.RunDefinition;
 import io.roundpack.service.proto.RunMetadata;
@@ -24,6 +25,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.HexFormat;
 import java.util.Locale;
 import java.util.OptionalInt;
+import java.util.function.Supplier;
 
 /** Builds the content of run.pb. */
 final class RunFiles {
@@ -46,6 +48,8 @@ final class RunFiles {
 
     static RunDefinition createDefinition(
             String runId, Workload workload, SolveOptions options, int workerCount, Duration launchCost) {
+        Supplier<ByteString> attachment =
+                ParallelSteps.startStep(workload, () -> ByteString.copyFrom(InstanceJson.formatWorkload(workload)));
         ProblemRecord problem =
                 MigrationRecords.createProblemRecord(
                                 workload, options.moveLimits, options.maxHosts, options.sharesLimits)
@@ -81,7 +85,7 @@ final class RunFiles {
                 .setRunId(runId)
                 .setSpec(new RunOptions(problem.toByteString(), options.seed, workerCount, planning)
                         .toSpec(TaskCode.getVersion()))
-                .setAttachment(ByteString.copyFrom(InstanceJson.formatWorkload(workload)))
+                .setAttachment(attachment.get())
                 .build();
     }
 

@@ -11,6 +11,7 @@ import io.roundpack.model.BadInputException;
 import io.roundpack.model.HostAction;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Workload;
+import io.roundpack.runtime.ParallelSteps;
 import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.output.MigrationReplay;
 import io.roundpack.verifier.output.MoveBoundCheck;
@@ -28,8 +29,10 @@ public final class PlanCheck {
 
     /** Applies {@link #checkFiles} and {@link #checkTradeOffs}, but replays the delivered plan only once. */
     public static void checkPlans(DeliveredPlan delivered, ByteString content) {
-        checkFiles(delivered);
-        checkTradeOffs(delivered, content, row -> !row.delivered());
+        ParallelSteps.runSteps(
+                delivered.plan().getWorkload(),
+                () -> checkFiles(delivered),
+                () -> checkTradeOffs(delivered, content, row -> !row.delivered()));
     }
 
     /**
@@ -46,19 +49,10 @@ public final class PlanCheck {
                             ? Optional.of(PlanCsv.formatRestarts(plan))
                             : Optional.empty(),
                     plan.getWorkload());
-            PlacementAudit.checkPlan(parsed);
-            delivered
-                    .moves()
-                    .ifPresent(moves -> checkValue(
-                            "headroom_moves",
-                            moves.headroomMoveCount(),
-                            MigrationReplay.replayMigrations(
-                                    parsed.withMigrations(PlanCsv.parseMigrations(PlanCsv.formatMigrations(plan))),
-                                    moves.limits().maxParallelMoves())));
-            delivered
-                    .moves()
-                    .ifPresent(moves ->
-                            ScheduleAudit.checkStepSizes(plan, moves.limits().schedule()));
+            ParallelSteps.runSteps(
+                    plan.getWorkload(),
+                    () -> PlacementAudit.checkPlan(parsed),
+                    () -> delivered.moves().ifPresent(moves -> checkMoves(plan, parsed, moves)));
             if (!plan.getWorkload().getUnplannedVms().isEmpty()) {
                 checkValue(
                         "vms_to_relocate",
@@ -71,6 +65,17 @@ public final class PlanCheck {
         } catch (BadInputException e) {
             throw new VerificationException(e, "the plan");
         }
+    }
+
+    /** @param parsed the placement that a reader gets from the files of {@code plan} */
+    private static void checkMoves(Plan plan, Plan parsed, MoveSummary moves) {
+        checkValue(
+                "headroom_moves",
+                moves.headroomMoveCount(),
+                MigrationReplay.replayMigrations(
+                        parsed.withMigrations(PlanCsv.parseMigrations(PlanCsv.formatMigrations(plan))),
+                        moves.limits().maxParallelMoves()));
+        ScheduleAudit.checkStepSizes(plan, moves.limits().schedule());
     }
 
     /**

@@ -21,7 +21,7 @@ public final class ClaimLimits {
     public static RunDefinition.Builder setFields(
             RunDefinition.Builder definition, ProblemRecord problem, Workload workload) {
         MigrationRecord migration = PackingRecords.parseMessage(MigrationRecord.parser(), problem.getMigration());
-        boolean movesLimited = limitsMoves(problem);
+        boolean movesLimited = limitsMoves(migration);
         if (ExactDemands.isRounded(workload)) {
             definition.setBoundLimit(ArithmeticBound.computeBound(workload));
         }
@@ -34,7 +34,10 @@ public final class ClaimLimits {
 
     /** Returns whether {@code problem} has a limit or a price of moves. */
     static boolean limitsMoves(ProblemRecord problem) {
-        MigrationRecord migration = PackingRecords.parseMessage(MigrationRecord.parser(), problem.getMigration());
+        return limitsMoves(PackingRecords.parseMessage(MigrationRecord.parser(), problem.getMigration()));
+    }
+
+    private static boolean limitsMoves(MigrationRecord migration) {
         return migration.hasMaxMoves()
                 || migration.getSchedule().hasWindowSeconds()
                 || migration.getGoal().hasHostPrice();

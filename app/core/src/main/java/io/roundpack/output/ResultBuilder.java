@@ -18,10 +18,12 @@ import io.roundpack.output.proto.BoundRecord;
 import io.roundpack.output.proto.ResultRecord;
 import io.roundpack.planning.MigrationPhase;
 import io.roundpack.records.packing.ProblemRecord;
+import io.roundpack.runtime.ParallelSteps;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.service.proto.RunDefinition;
 import io.roundpack.store.BlobId;
 import io.roundpack.verifier.VerificationException;
+import io.roundpack.verifier.ledger.AuditedRun;
 import io.roundpack.verifier.output.ArithmeticBound;
 import io.roundpack.verifier.output.AuditedOutput;
 import java.io.IOException;
@@ -31,6 +33,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** Derives the next result of a locked directory from its rounds and its current result. It writes no file. */
 public final class ResultBuilder {
@@ -397,9 +400,21 @@ public final class ResultBuilder {
 
     private CheckedPlan checkPlan(int round, ByteString plans, OptionalInt hostCount) throws IOException {
         try {
-            AuditedOutput.checkInstance(workload, directory.getRoundLog().getAuditedRun());
-            DeliveredPlan delivered = createDecoder(round).decodePlan(plans, hostCount);
-            PlanCheck.checkPlans(delivered, plans);
+            AuditedRun run = directory.getRoundLog().getAuditedRun();
+            Supplier<AuditedRun> instanceCheck = ParallelSteps.startStep(workload, () -> {
+                AuditedOutput.checkInstance(workload, run);
+                return run;
+            });
+            DeliveredPlan delivered;
+            try {
+                delivered = createDecoder(round).decodePlan(plans, hostCount);
+                // The plan keeps this analysis for its files.
+                var unused = ParallelSteps.startStep(workload, delivered.plan()::getHostFailures);
+                PlanCheck.checkPlans(delivered, plans);
+            } finally {
+                // Another instance would be the cause of any other failure.
+                var unused = instanceCheck.get();
+            }
             return new CheckedPlan(delivered, plans);
         } catch (VerificationException | BadInputException e) {
             // An earlier release may have published this plan, and its files cannot be replaced by a verified result.

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.roundpack.engine.CommittedRun;
+import io.roundpack.engine.RoundReport;
 import io.roundpack.formats.hosts.NextHostsCsv;
 import io.roundpack.formats.output.FleetFiles;
 import io.roundpack.formats.output.PlanCsv;
@@ -17,16 +18,20 @@ import io.roundpack.records.ledger.NodeCertificate;
 import io.roundpack.report.AppliedReport;
 import io.roundpack.report.ReportHtml;
 import io.roundpack.report.RunReport;
+import io.roundpack.runtime.ParallelSteps;
 import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.FileTransaction;
 import io.roundpack.verifier.certificate.RootPrices;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Renders a result as the files of its directory. A file that already has its content is not written. */
@@ -96,14 +101,18 @@ public final class ResultFiles {
         Path path = directory.getPath();
         RunResult result = delivered.result();
         Plan plan = result.plan();
+        NodeCertificate rootCertificate = new CommittedRun(directory.getStore())
+                .readRootCertificate(result.lastRound().round());
+        Supplier<byte[]> report = startReport(result, rootCertificate);
+        Supplier<byte[]> rootPrices = ParallelSteps.startStep(
+                plan.getWorkload(),
+                () -> RootPrices.formatCertificate(plan.getWorkload().getInstance(), rootCertificate));
+        Supplier<Optional<byte[]>> schedule = ParallelSteps.startStep(
+                plan.getWorkload(),
+                () -> result.moves().map(moves -> ScheduleCsv.formatSchedule(moves.getSchedule(plan))));
         Map<String, byte[]> tables = formatTables(plan);
         for (Map.Entry<String, byte[]> table : tables.entrySet()) {
             transaction.stageFile(path.resolve(table.getKey()), table.getValue());
-        }
-        if (result.moves().isPresent()) {
-            transaction.stageFile(
-                    path.resolve(ScheduleCsv.FILE_NAME),
-                    ScheduleCsv.formatSchedule(result.moves().get().getSchedule(plan)));
         }
         // A fleet has one such file for all its clusters.
         if (plan.getWorkload().hasCurrentHosts()
@@ -111,11 +120,11 @@ public final class ResultFiles {
             NextHostsFile.stageFile(
                     transaction, path, List.of(plan), hasSamePlan(delivered.record()) || holdsTables(path, tables));
         }
-        NodeCertificate rootCertificate = new CommittedRun(directory.getStore())
-                .readRootCertificate(result.lastRound().round());
-        transaction.stageFile(
-                path.resolve(RootPrices.FILE_NAME),
-                RootPrices.formatCertificate(plan.getWorkload().getInstance(), rootCertificate));
+        if (schedule.get().isPresent()) {
+            transaction.stageFile(
+                    path.resolve(ScheduleCsv.FILE_NAME), schedule.get().orElseThrow());
+        }
+        transaction.stageFile(path.resolve(RootPrices.FILE_NAME), rootPrices.get());
         Map<String, Object> fields = ResultJson.describeResult(
                 delivered,
                 directory.getRunFile().getDefinition(),
@@ -130,9 +139,7 @@ public final class ResultFiles {
                 path,
                 isNew,
                 () -> AppliedReport.addStoredResult(
-                        formatReport(result, rootCertificate),
-                        path,
-                        Set.of(DeliveredResult.computeId(delivered.record()))));
+                        report.get(), path, Set.of(DeliveredResult.computeId(delivered.record()))));
         return new FleetFiles.ClusterFiles(fields, tables);
     }
 
@@ -171,19 +178,27 @@ public final class ResultFiles {
         return tables;
     }
 
-    private byte[] formatReport(RunResult result, NodeCertificate rootCertificate) throws IOException {
-        return reportFormatter.formatReport(RunReports.createReport(
-                directory.getRunFile().getDefinition().getRunId(),
-                result.stop().formatReason(),
-                result.getOutcome(),
-                result.plan(),
-                result.moves(),
-                result.bound(),
-                PlanRisks.listRisks(result),
-                directory
-                        .getRoundLog()
-                        .getReports()
-                        .subList(0, result.lastRound().round() + 1),
-                rootCertificate));
+    private Supplier<byte[]> startReport(RunResult result, NodeCertificate rootCertificate) {
+        String runId = directory.getRunFile().getDefinition().getRunId();
+        List<RoundReport> rounds = directory
+                .getRoundLog()
+                .getReports()
+                .subList(0, result.lastRound().round() + 1);
+        return ParallelSteps.startStep(result.plan().getWorkload(), () -> {
+            try {
+                return reportFormatter.formatReport(RunReports.createReport(
+                        runId,
+                        result.stop().formatReason(),
+                        result.getOutcome(),
+                        result.plan(),
+                        result.moves(),
+                        result.bound(),
+                        PlanRisks.listRisks(result),
+                        rounds,
+                        rootCertificate));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
     }
 }

@@ -47,11 +47,8 @@ public final class Instance {
         }
         this.capacities = capacities.clone();
         this.demands = Arrays.stream(demands).map(long[]::clone).toArray(long[][]::new);
-        this.conflictGroups = Arrays.stream(conflictGroups)
-                .map(groups -> groups.length < 2
-                        ? groups.clone()
-                        : Arrays.stream(groups).sorted().distinct().toArray())
-                .toArray(int[][]::new);
+        this.conflictGroups =
+                Arrays.stream(conflictGroups).map(Instance::sortDistinctIds).toArray(int[][]::new);
         for (int item = 0; item < demands.length; item++) {
             validateItem(item);
         }
@@ -68,6 +65,19 @@ public final class Instance {
         groupIndex = instance.groupIndex;
         hostSupply = instance.hostSupply;
         this.failureRules = failureRules;
+    }
+
+    /** {@code IntStream.distinct} would box every id. */
+    private static int[] sortDistinctIds(int[] ids) {
+        int[] sorted = ids.clone();
+        Arrays.sort(sorted);
+        int count = 0;
+        for (int id : sorted) {
+            if (count == 0 || sorted[count - 1] != id) {
+                sorted[count++] = id;
+            }
+        }
+        return count == sorted.length ? sorted : Arrays.copyOf(sorted, count);
     }
 
     public Instance withFailureRules(FailureRules rules) {

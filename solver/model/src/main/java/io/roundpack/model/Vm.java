@@ -1,6 +1,7 @@
 package io.roundpack.model;
 
 import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.primitives.ImmutableLongArray;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,7 +41,7 @@ public record Vm(
         requiredLabels = ImmutableSortedSet.copyOf(requiredLabels);
         allowedHosts = ImmutableSortedSet.copyOf(allowedHosts);
         exactDemands = exactDemands.stream().map(Resource::normalizeQuantity).toList();
-        demands = List.copyOf(demands);
+        demands = ImmutableLongArray.copyOf(demands).asList();
         antiAffinityGroups = List.copyOf(antiAffinityGroups);
         for (long demand : demands) {
             if (demand < 0) {

@@ -443,6 +443,9 @@ public final class Workload {
     }
 
     private int findMostCommonHost(List<Vm> members) {
+        if (members.size() == 1) {
+            return findHostIndex(members.get(0).currentHost());
+        }
         Multiset<Integer> indexes = LinkedHashMultiset.create();
         for (Vm vm : members) {
             if (vm.currentHost() != null) {

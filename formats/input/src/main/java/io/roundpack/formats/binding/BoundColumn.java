@@ -83,8 +83,9 @@ public record BoundColumn(
     /** Reads the column of a resource. The samples of a time series report a common error once. */
     public List<Cell> readDemandCells(Table table) {
         List<Cell> cells = readCells(table);
-        return isSample()
-                ? cells.stream().map(cell -> cell.withErrorGroup(field.name())).toList()
-                : cells;
+        if (isSample()) {
+            cells.replaceAll(cell -> cell.withErrorGroup(field.name()));
+        }
+        return cells;
     }
 }

@@ -168,7 +168,7 @@ public record HostCapacities(String name, String hostOption, List<BigDecimal> ca
             BigDecimal maxTotal = BigDecimal.ZERO;
             for (Workload workload : workloads) {
                 capacity = capacity.min(workload.getResources().get(dimension).hostCapacity());
-                maxTotal = maxTotal.max(resource.toQuantity(Workload.sumDemands(workload.getVms(), dimension)));
+                maxTotal = maxTotal.max(workload.computeTotalDemand(dimension));
                 for (Vm vm : workload.getVms()) {
                     maxDemand = Math.max(maxDemand, vm.demands().get(dimension));
                 }

@@ -55,6 +55,7 @@ record CsvRows(String text, char delimiter) implements RowSource {
                 .setIgnoreSurroundingSpaces(true)
                 .get();
         int rowNumber = 1;
+        RecentFields recentFields = new RecentFields(text.length());
         try (CSVParser parser = CSVParser.parse(text, format)) {
             for (CSVRecord record : parser) {
                 List<String> fields = new ArrayList<>(record.size());
@@ -67,7 +68,7 @@ record CsvRows(String text, char delimiter) implements RowSource {
                                         + " Remove those, or the line break if the text is one value.");
                     }
                     String field = CharMatcher.whitespace().trimFrom(value);
-                    fields.add(field);
+                    fields.add(recentFields.intern(field));
                     isEmpty &= field.isEmpty();
                 }
                 if (!isEmpty && !visitor.test(new Row(rowNumber, fields))) {
@@ -80,6 +81,25 @@ record CsvRows(String text, char delimiter) implements RowSource {
                     "row " + rowNumber + ": a quoted field is malformed or truncated: "
                             + Throwables.getRootCause(e).getMessage(),
                     e);
+        }
+    }
+
+    /** Lets equal fields share one string. Most cells of a large table repeat another, and a full map would cost more than it saves. */
+    private static final class RecentFields {
+        private static final int MAX_SLOT_COUNT = 1 << 16;
+
+        private final String[] slots;
+
+        RecentFields(int textLength) {
+            slots = new String[Math.min(MAX_SLOT_COUNT, Integer.highestOneBit(textLength / 64 + 1))];
+        }
+
+        String intern(String field) {
+            int slot = field.hashCode() & (slots.length - 1);
+            if (!field.equals(slots[slot])) {
+                slots[slot] = field;
+            }
+            return slots[slot];
         }
     }
 

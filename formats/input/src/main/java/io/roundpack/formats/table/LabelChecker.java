@@ -44,6 +44,10 @@ public final class LabelChecker {
 
     private static final Pattern WORD_SEPARATOR = Pattern.compile("(?<=\\p{L})-(?=[\\p{L}\\d])|(?<=\\d)-(?=\\p{L})");
 
+    private static final CharMatcher ASCII_LETTERS =
+            CharMatcher.inRange('a', 'z').or(CharMatcher.inRange('A', 'Z'));
+    private static final CharMatcher PLAIN_CHARACTERS =
+            ASCII_LETTERS.or(CharMatcher.anyOf("0123456789-")).precomputed();
     private static final CharMatcher QUOTES = CharMatcher.anyOf("\"'").or(CharMatcher.inRange('\u2018', '\u201F'));
     private static final CharMatcher DASHES =
             CharMatcher.inRange('\u2010', '\u2015').or(CharMatcher.is('\u2212'));
@@ -79,11 +83,11 @@ public final class LabelChecker {
 
     /** Returns whether {@code text} replaces a value that the export failed to compute or to convert. */
     public static boolean isFailure(String text) {
-        return SPREADSHEET_ERROR.matcher(text).matches() || isTypeName(text);
+        return !isPlain(text) && (SPREADSHEET_ERROR.matcher(text).matches() || isTypeName(text));
     }
 
     static boolean isTypeName(String text) {
-        return TYPE_NAME.matcher(text).matches();
+        return !isPlain(text) && TYPE_NAME.matcher(text).matches();
     }
 
     /** Returns whether {@code text} stands for a value that may exist, unlike a placeholder such as none. */
@@ -103,6 +107,9 @@ public final class LabelChecker {
 
     /** Returns the same text for the spellings that a reader takes for one name. */
     public static String computeKey(String label) {
+        if (isPlain(label)) {
+            return label.toLowerCase(Locale.ROOT);
+        }
         String visible = INVISIBLE_CHARACTERS
                 .matcher(ESCAPED_LINE_BREAK.matcher(label).replaceAll(""))
                 .replaceAll("");
@@ -112,6 +119,11 @@ public final class LabelChecker {
         return FORMATTED_INTEGER
                 .matcher(CharMatcher.is('.').trimTrailingFrom(QUOTES.trimFrom(key)))
                 .replaceFirst("$1");
+    }
+
+    /** Returns whether {@code label} is like most names, such as web-12, which no rule for special characters or numbers affects. */
+    private static boolean isPlain(String label) {
+        return !label.isEmpty() && ASCII_LETTERS.matches(label.charAt(0)) && PLAIN_CHARACTERS.matchesAllOf(label);
     }
 
     /** As {@link #computeKey}, but also the same for "sql-ha", "sql_ha" and "sqlha". A separator between two numbers remains. */
@@ -168,7 +180,7 @@ public final class LabelChecker {
     }
 
     private String checkNewLabel(Cell cell, String label) {
-        if (TYPE_NAME.matcher(label).matches() && !options.literalValues().contains(label)) {
+        if (isTypeName(label) && !options.literalValues().contains(label)) {
             throw createUnknownError(cell.withText(label));
         }
         if (DITTO.matcher(label).matches() && !options.literalValues().contains(label)) {

@@ -27,8 +27,9 @@ public record LabelReader(ReadOptions options, InputErrors errors) {
             Splitter.on(LIST_SEPARATORS).trimResults().omitEmptyStrings();
 
     /** These may separate names, or be part of one. */
-    private static final Splitter WORD_SPLITTER =
-            Splitter.on(CharMatcher.whitespace().or(CharMatcher.anyOf("/+&:"))).omitEmptyStrings();
+    private static final CharMatcher WORD_SEPARATORS = CharMatcher.whitespace().or(CharMatcher.anyOf("/+&:"));
+
+    private static final Splitter WORD_SPLITTER = Splitter.on(WORD_SEPARATORS).omitEmptyStrings();
 
     /** The name that a plan gives to an added host. */
     private static final Pattern NEW_HOST = Pattern.compile("new-\\d+");
@@ -74,6 +75,9 @@ public record LabelReader(ReadOptions options, InputErrors errors) {
 
     /** A name is probably a list if all its words are other groups. If only one row has it, it restricts nothing, so one such word suffices. */
     private void checkOtherSeparators(List<Cell> cells, List<List<String>> groups) {
+        if (cells.stream().allMatch(cell -> WORD_SEPARATORS.matchesNoneOf(cell.text()))) {
+            return;
+        }
         Multiset<String> counts = HashMultiset.create(Iterables.concat(groups));
         for (int index = 0; index < cells.size(); index++) {
             for (String group : groups.get(index)) {

@@ -2,6 +2,7 @@ package io.roundpack.formats.vms;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import io.roundpack.formats.binding.BoundColumn;
 import io.roundpack.formats.table.Cell;
 import io.roundpack.formats.table.InputErrors;
@@ -58,16 +59,16 @@ public record ResourceColumn(
         }
         Resource resource = unscaled.withScale(scale);
         BigDecimal factor = new BigDecimal(scale);
-        List<Long> demands = new ArrayList<>(quantities.size());
-        for (BigDecimal quantity : quantities) {
-            BigDecimal demand = quantity.multiply(factor).setScale(0, RoundingMode.CEILING);
+        long[] demands = new long[quantities.size()];
+        for (int index = 0; index < demands.length; index++) {
+            BigDecimal demand = quantities.get(index).multiply(factor).setScale(0, RoundingMode.CEILING);
             // Any other demand is checked against the hosts of its cluster.
             if (demand.compareTo(MAX_DEMAND) > 0) {
-                errors.addError(CapacityPolicy.createOversizeError(cells.get(demands.size()), unscaled));
+                errors.addError(CapacityPolicy.createOversizeError(cells.get(index), unscaled));
             }
-            demands.add(demand.longValue());
+            demands[index] = demand.longValue();
         }
-        return new ResourceColumn(resource, demands, isRounded, cells, parser, source);
+        return new ResourceColumn(resource, Longs.asList(demands), isRounded, cells, parser, source);
     }
 
     ResourceColumn withResource(Resource newResource) {

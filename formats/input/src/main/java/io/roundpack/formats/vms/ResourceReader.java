@@ -5,6 +5,7 @@ import static io.roundpack.model.Names.normalizeName;
 import static io.roundpack.model.ShellArguments.formatArgument;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Lists;
 import io.roundpack.formats.binding.Binding;
 import io.roundpack.formats.binding.BoundColumn;
 import io.roundpack.formats.binding.Declarations;
@@ -64,10 +65,9 @@ public final class ResourceReader {
         List<Cell> textCells = selectTextCells(cells.stream());
         ContainerLists lists = ContainerLists.classifyFile(textCells, table.getDelimiter(), options);
         DecimalMark mark = selectDecimalMark(textCells, table.getDelimiter(), lists);
-        List<List<Cell>> allCells =
-                boundColumns.stream().map(column -> column.readCells(allRows)).toList();
+        List<List<Cell>> allCells = Lists.transform(boundColumns, column -> column.readCells(allRows));
         DecimalMark shownMark = NumberParser.inferDecimalMark(textCells, RowSource.NO_DELIMITER);
-        if (shownMark == null) {
+        if (shownMark == null && !allRows.getRows().equals(table.getRows())) {
             shownMark = NumberParser.inferDecimalMark(selectTextCells(allCells.stream()), RowSource.NO_DELIMITER);
         }
         // Only the delimiter suggests the mark, or an option that may be meant for the hosts file.

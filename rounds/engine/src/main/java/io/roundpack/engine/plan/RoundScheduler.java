@@ -32,6 +32,8 @@ import java.util.Random;
 public final class RoundScheduler {
     /** Dispatching a task costs a few milliseconds. */
     private static final long MIN_TASK_BUDGET = WorkBudget.UNITS_PER_SECOND / 10;
+    /** Each task of a bound tree first builds the tables of its definition. */
+    private static final long MIN_BUDGET_PER_TREE_BYTE = 800;
     /** A task loses its warm starts and its last, unfinished node, so it should hold several nodes. */
     private static final long MIN_MAIN_NODES_PER_TASK = 4;
 
@@ -230,8 +232,11 @@ public final class RoundScheduler {
     }
 
     private List<Long> planBoundTreeBudgets(List<LiveTree> trees, int slotCount) {
+        long minTaskBudget = Math.max(
+                MIN_TASK_BUDGET,
+                MIN_BUDGET_PER_TREE_BYTE * trees.get(0).tree().definition().size());
         if (request.heuristics().stream().allMatch(heuristic -> heuristic.budget() < request.budget())) {
-            return divideBudget(request.budget(), slotCount, MIN_TASK_BUDGET, Integer.MAX_VALUE);
+            return divideBudget(request.budget(), slotCount, minTaskBudget, Integer.MAX_VALUE);
         }
         LiveTree first = trees.get(0);
         if (trees.size() == 1
@@ -241,7 +246,7 @@ public final class RoundScheduler {
             return Collections.nCopies(slotCount, Math.min(options.budgetLimit(), request.budget()));
         }
         long slotBudget = Math.min(options.budgetLimit(), (long) (BUDGET_FACTOR_BESIDE_HEURISTICS * request.budget()));
-        return divideBudget(slotBudget, slotCount, MIN_TASK_BUDGET, Integer.MAX_VALUE);
+        return divideBudget(slotBudget, slotCount, minTaskBudget, Integer.MAX_VALUE);
     }
 
     private List<Long> divideBudget(long slotBudget, int slotCount, long minTaskBudget, int maxWaveCount) {

@@ -26,6 +26,9 @@ final class ProofShards {
 
     private static final Duration SHARD_TIME = Duration.ofMillis(500);
 
+    /** Each shard carries the certificate and builds its tables, so those of a region's certificate are longer. */
+    private static final int CERTIFICATE_BYTES_PER_SHARD_TIME = 400_000;
+
     /** The solver's work unit is about a nanosecond, and the verifier searches at about half its speed. */
     private static final int NANOS_PER_WORK_UNIT = 2;
 
@@ -44,8 +47,10 @@ final class ProofShards {
     /** Each shard of a count tree gets consecutive paths, because the producer repeats only the ancestors that they do not share. */
     static Iterator<ProofTask> iterateShards(StoredBound bound) {
         NodeCertificate certificate = bound.certificate();
-        int maxShardCount = (int) Longs.constrainToRange(
-                bound.estimatedNodeCount() / getShardNodeCount(certificate.getCertificate()), 1, MAX_SHARD_COUNT);
+        long shardNodeCount = getShardNodeCount(certificate.getCertificate())
+                * (1 + certificate.getCertificate().size() / CERTIFICATE_BYTES_PER_SHARD_TIME);
+        int maxShardCount =
+                (int) Longs.constrainToRange(bound.estimatedNodeCount() / shardNodeCount, 1, MAX_SHARD_COUNT);
         int treeCount = PackingRules.countCountTrees(certificate.getCertificate());
         TreeShape shape = TreeShape.createCountTreeShape(treeCount);
         List<List<Step>> paths =

@@ -45,22 +45,31 @@ final class HostRules {
         physicalDimensions = workload.listPhysicalDimensions();
         workload.getHosts().forEach(host -> hostsByName.put(host.name(), host));
         Map<String, List<BigDecimal>> agentDemands = sumAgentDemands();
-        Map<List<Resource>, List<Resource>> distinctSizes = new HashMap<>();
+        Map<List<List<BigDecimal>>, List<Resource>> resourcesBySize = new HashMap<>();
         for (Host host : workload.getHosts()) {
-            List<Resource> resources = new ArrayList<>();
-            for (Resource resource : workload.getResources()) {
-                int dimension = resources.size();
-                List<BigDecimal> demands = agentDemands.get(host.name());
-                Resource sized = host.capacities().isEmpty()
-                        ? resource
-                        : resource.withHostCapacity(host.capacities().get(dimension));
-                resources.add(
-                        hasPlannedSize
-                                ? sized
-                                : sized.withAgentDemand(demands == null ? BigDecimal.ZERO : demands.get(dimension)));
-            }
-            resourcesByHost.put(host.name(), distinctSizes.computeIfAbsent(resources, List::copyOf));
+            List<BigDecimal> demands = agentDemands.getOrDefault(host.name(), List.of());
+            resourcesByHost.put(
+                    host.name(),
+                    resourcesBySize.computeIfAbsent(
+                            List.of(host.capacities(), demands),
+                            unused -> listResources(host.capacities(), demands, hasPlannedSize)));
         }
+    }
+
+    /** Each of {@code capacities} and {@code agentDemands} is empty, or has a value for each resource. */
+    private List<Resource> listResources(
+            List<BigDecimal> capacities, List<BigDecimal> agentDemands, boolean hasPlannedSize) {
+        List<Resource> resources = new ArrayList<>();
+        for (Resource resource : workload.getResources()) {
+            int dimension = resources.size();
+            Resource sized = capacities.isEmpty() ? resource : resource.withHostCapacity(capacities.get(dimension));
+            resources.add(
+                    hasPlannedSize
+                            ? sized
+                            : sized.withAgentDemand(
+                                    agentDemands.isEmpty() ? BigDecimal.ZERO : agentDemands.get(dimension)));
+        }
+        return List.copyOf(resources);
     }
 
     /** A host that is off may start the agents of any host that is on. A host without agents has no entry. */
@@ -120,7 +129,7 @@ final class HostRules {
      */
     Needs getNeeds(Vm vm) {
         String currentHost = vm.currentHost();
-        if (currentHost == null && workload.hasIdenticalHosts()) {
+        if (physicalDimensions.isEmpty() || (currentHost == null && workload.hasIdenticalHosts())) {
             return new Needs(vm.requiredLabels(), vm.allowedHosts(), Map.of());
         }
         return new Needs(

@@ -17,6 +17,7 @@ import io.roundpack.model.Workload;
 import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.certificate.MoveCertificateCheck;
 import io.roundpack.verifier.proto.HostClaims;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.stream.Stream;
@@ -131,14 +132,14 @@ public final class MoveBoundCheck {
                 + 1
                 - findGreatestFrequency(vms.stream()
                         .flatMap(vm -> vm.antiAffinityGroups().stream().distinct()));
+        long[] demands = new long[vms.size()];
         for (int dimension = 0; dimension < capacities.length; dimension++) {
             int index = dimension;
             long residual = capacities[dimension];
             long fittingCount = 0;
-            for (long demand : vms.stream()
-                    .map(vm -> ExactDemands.getMinDemand(workload, vm, index))
-                    .sorted()
-                    .toList()) {
+            Arrays.setAll(demands, vmIndex -> ExactDemands.getMinDemand(workload, vms.get(vmIndex), index));
+            Arrays.sort(demands);
+            for (long demand : demands) {
                 fittingCount += demand <= residual ? 1 : 0;
                 residual -= demand <= residual ? demand : 0;
             }

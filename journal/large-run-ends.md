@@ -1,0 +1,1 @@
+# The serial ends of a large run
