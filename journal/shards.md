@@ -123,3 +123,19 @@ after the first gained a host. The night has three resources and identical hosts
 | 8 | 8,100 | 260 | 79 |
 
 So a shard has at most 20,000 items, which leaves the nights below a region as they were. Each row is one run on one input.
+
+## Many distinct lists of allowed hosts
+
+Such lists left a gap of 5% and more. The inputs here have the 49,741 VMs of half the hosts of `database-replicas`, whose total demand needs 11,418 hosts. In the first, 10% of the VMs have their own list of 21 hosts, which gives 14,494
+host types. In the second, 30% share 1,000 lists of 40 hosts, which gives 11,952. A shard then had about as many types as hosts, and a listed VM had one or two other hosts in it. Each row is one run, in work units.
+
+| Design | Slots | Own lists | Shared lists |
+|---|---|---|---|
+| Every host type in the shard's LP | 16 | 11,945 after 4 s | 11,888 after 14 s, still falling |
+| Restricted items stay on their hosts | 8 | 11,724 after 11 s, stalled | 12,008 after 11 s, stalled |
+| The same, and round 0 spreads them (chosen) | 6 | 11,620 after 7 s | 11,620 after 13 s |
+
+Pins alone were worse than before on the shared lists. First fit places the restricted items first, and so packs them with each other, in combinations that no later round could undo. One pinned item on a host hardly constrains it.
+Spreading makes round 0 about 75 hosts worse. The last two rows pinned in every task; 15% of the tasks do not, so that a restricted item can still move, and that share was not tuned.
+
+One opening task of the class bound took 19 s for its 3 s of work on the first input, and proved nothing. Both bounds now treat many types of one size as identical hosts. The waste bound proves 11,587 on the second input with 4 slots in 12 s.

@@ -130,7 +130,9 @@ record RunDeadlines(Deadline search, Deadline cutoff, Deadline result, Duration 
                 .sum();
         return Longs.max(
                         vmMillis,
-                        Math.min(MAX_RESERVE_MILLIS, entryCount * coldVmCount / vmCount / ENTRIES_PER_RESERVE_MILLISECOND),
+                        Math.min(
+                                MAX_RESERVE_MILLIS,
+                                entryCount * coldVmCount / vmCount / ENTRIES_PER_RESERVE_MILLISECOND),
                         entryCount / ENTRIES_PER_OPTIMIZED_MILLISECOND)
                 + coldVmCount / VMS_PER_REPLAY_MILLISECOND
                 + estimateTargetTestCount(workload) / TARGET_TESTS_PER_MILLISECOND;

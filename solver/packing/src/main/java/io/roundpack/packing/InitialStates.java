@@ -1,10 +1,12 @@
 package io.roundpack.packing;
 
 import com.google.common.primitives.Ints;
+import io.roundpack.model.HostSupply;
 import io.roundpack.model.Instance;
 import io.roundpack.packing.hosts.HostCountSearch;
 import io.roundpack.packing.hosts.PriceCuts;
 import io.roundpack.packing.local.FirstFitDecreasing;
+import io.roundpack.packing.local.RestrictionSpreader;
 import io.roundpack.packing.node.ConflictGroupBound;
 import io.roundpack.packing.node.HostCut;
 import io.roundpack.packing.node.Incumbent;
@@ -12,6 +14,8 @@ import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.node.RootTypes;
 import io.roundpack.packing.node.VolumeBound;
+import io.roundpack.packing.region.ShardTasks;
+import io.roundpack.packing.strategy.PlanningContext;
 import io.roundpack.records.packing.BoundCertificate;
 import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.search.WorkBudget;
@@ -25,6 +29,10 @@ final class InitialStates {
     static List<Pattern> createPlacement(ProblemRecord record, RootTypes rootTypes) {
         PackingNode root = rootTypes.getNode();
         List<Pattern> fresh = FirstFitDecreasing.packItems(root);
+        if (PlanningContext.isRegion(root, record.getParameters()) && ShardTasks.mayPinItems(record)) {
+            List<Pattern> spread = FirstFitDecreasing.repairPatterns(root, RestrictionSpreader.spreadItems(root));
+            fresh = spread.stream().anyMatch(host -> host.getHostType() == HostSupply.UNLIMITED_TYPE) ? fresh : spread;
+        }
         if (record.getCurrentHostsCount() == 0) {
             return fresh;
         }

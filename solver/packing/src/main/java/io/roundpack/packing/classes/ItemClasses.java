@@ -1,6 +1,8 @@
 package io.roundpack.packing.classes;
 
+import com.google.common.primitives.ImmutableLongArray;
 import com.google.common.primitives.Ints;
+import io.roundpack.model.HostSupply;
 import io.roundpack.model.Instance;
 import io.roundpack.packing.bound.CertificateTrees;
 import io.roundpack.packing.node.PackingNode;
@@ -13,6 +15,9 @@ import java.util.stream.IntStream;
 
 /** A partition of the items, and the node without conflicts that has one type for each of its classes. Immutable. */
 public final class ItemClasses {
+    /** More host types of one size are relaxed to identical hosts, because no LP or tree could price each. */
+    private static final int MAX_PRICED_HOST_TYPE_COUNT = 64;
+
     private static final int ITEM_WORK = 200;
     private static final int DEMAND_WORK = 15;
 
@@ -31,7 +36,9 @@ public final class ItemClasses {
         Arrays.fill(conflictGroups, new int[0]);
         RootTypes types = new RootTypes(
                 new Instance(instance.copyCapacities(), demands, conflictGroups, instance.getHostSupply()));
-        node = types.getNode();
+        node = hasOneHostSize(instance) && instance.getHostSupply().getTypeCount() > MAX_PRICED_HOST_TYPE_COUNT
+                ? types.getNode().withIdenticalHosts()
+                : types.getNode();
         classByItem = IntStream.range(0, labels.length).map(types::getType).toArray();
         budget.charge((ITEM_WORK + (long) DEMAND_WORK * instance.getDimensionCount()) * labels.length);
     }
@@ -42,6 +49,15 @@ public final class ItemClasses {
         PackingNode node = roundDown(instance, Ints.toArray(certificate.getItemClassesList()), budget).node;
         CertificateTrees.Searcher searcher = CertificateTrees.createSearcher(node, certificate);
         return (subtree, subtreeBudget, counterexamples) -> searcher.search(subtree, subtreeBudget, pattern -> {});
+    }
+
+    /** Returns whether the host types differ only in their counts and in the items that they accept. */
+    public static boolean hasOneHostSize(Instance instance) {
+        HostSupply supply = instance.getHostSupply();
+        ImmutableLongArray capacities = ImmutableLongArray.copyOf(instance.copyCapacities());
+        return !supply.hasCosts()
+                && supply.getExistingTypes().stream()
+                        .allMatch(type -> type.capacities().equals(capacities));
     }
 
     /** Returns the classes of the items with equal demands, which relax only the conflicts. */

@@ -142,7 +142,7 @@ public final class FirstFitDecreasing {
         return types;
     }
 
-    private static double computeSize(PackingNode node, int type) {
+    static double computeSize(PackingNode node, int type) {
         double size = 0;
         for (int dimension = 0; dimension < node.getDimensionCount(); dimension++) {
             size += node.getRelativeDemand(type, dimension);

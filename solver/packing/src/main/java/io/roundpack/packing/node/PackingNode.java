@@ -253,6 +253,11 @@ public final class PackingNode {
         return new PackingNode(capacities, demands, counts, conflicts, newHosts, admittingHostTypes);
     }
 
+    /** Returns the relaxation with any number of hosts of the full capacities, which accept every type. */
+    public PackingNode withIdenticalHosts() {
+        return new PackingNode(capacities, demands, counts, conflicts);
+    }
+
     /**
      * Returns the node whose identical hosts are the envelope of {@code hostTypes}, as docs/host-types.md defines it. A type
      * that none of them admits has no count and no demands.

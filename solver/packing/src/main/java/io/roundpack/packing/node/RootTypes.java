@@ -57,11 +57,10 @@ public final class RootTypes {
     private BitSet[] findAdmittingHostTypes(AvailableHosts hosts, long[][] demands) {
         HostSupply supply = hosts.getSupply();
         BitSet[] accepting = new BitSet[supply.getRestrictionCount()];
-        Arrays.setAll(
-                accepting,
-                restriction -> IntStream.range(0, supply.getTypeCount())
-                        .filter(hostType -> supply.isTypeAllowed(restriction, hostType))
-                        .collect(BitSet::new, BitSet::set, BitSet::or));
+        for (int restriction = 0; restriction < accepting.length; restriction++) {
+            accepting[restriction] = supply.findAllowedTypes(restriction);
+            accepting[restriction].set(HostSupply.UNLIMITED_TYPE);
+        }
         BitSet[] admitting = new BitSet[supply.getTypeCount() == 1 ? 0 : demands.length];
         long[] minCapacities = IntStream.range(0, demands[0].length)
                 .mapToLong(dimension -> IntStream.range(0, supply.getTypeCount())

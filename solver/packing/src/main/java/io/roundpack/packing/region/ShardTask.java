@@ -15,7 +15,10 @@ import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -24,14 +27,18 @@ public final class ShardTask {
     /** For decoding and encoding. */
     private static final long WORK_PER_DEMAND = 400;
 
+    /** The other tasks of a {@link PinnedShard} may move its restricted items. */
+    private static final double PINNED_TASK_SHARE = 0.85;
+
     private final ShardInput input;
     private final Instance instance;
-    private final RootTypes types;
+
+    /** A shard's hosts, with the item ids and host types of its input's placement. */
+    private record Result(List<PricedHost> hosts, double estimate) {}
 
     private ShardTask(ShardInput input) {
         this.input = input;
         instance = PackingRecords.toInstance(input.getProblem());
-        types = new RootTypes(instance);
     }
 
     /** Implements {@link io.roundpack.search.StandaloneFunction} for a serialized {@link ShardInput}. */
@@ -43,12 +50,10 @@ public final class ShardTask {
 
     private ShardOutput solveShard(SeededRandom random, WorkBudget budget) {
         budget.charge(WORK_PER_DEMAND * instance.getItemCount() * instance.getDimensionCount());
-        ShardSearch search = new ShardSearch(types.getNode(), decodePatterns(), random);
-        search.searchPlacement(decodePrices(), budget);
-        List<Pattern> patterns = search.getHosts();
-        int[] hostByItem = types.assignItems(patterns);
-        Placement placement =
-                new Placement(hostByItem, host -> patterns.get(host).getHostType());
+        Result result = PinnedShard.isSuitable(input) && random.nextDouble() < PINNED_TASK_SHARE
+                ? searchPinnedShard(random, budget)
+                : searchPlacement(random, budget);
+        Placement placement = toPlacement(result.hosts);
         // The driver checks the merged placement too, but a failure there would stop the run instead of one task.
         placement.findViolation(instance).ifPresent(violation -> {
             throw new IllegalStateException(
@@ -56,15 +61,49 @@ public final class ShardTask {
         });
         return ShardOutput.newBuilder()
                 .setIndex(input.getIndex())
-                .setPlacement(PricedHost.toRecord(encodeHosts(search, hostByItem)))
+                .setPlacement(PricedHost.toRecord(result.hosts))
                 .setObjective(placement.computeObjective(instance))
-                .setEstimate(search.getEstimate())
+                .setEstimate(result.estimate)
                 .setWork(budget.getUsed())
                 .setRoundWork(input.getRoundWork())
                 .build();
     }
 
-    private List<Pattern> decodePatterns() {
+    private Result searchPlacement(SeededRandom random, WorkBudget budget) {
+        RootTypes types = new RootTypes(instance);
+        ShardSearch search = new ShardSearch(types.getNode(), decodePatterns(types), random);
+        search.searchPlacement(decodePrices(types), budget);
+        return new Result(encodeHosts(types, search), search.getEstimate());
+    }
+
+    /** The reduced shard may count a pinned host for one that must stay on, so its result can be worse than the input. */
+    private Result searchPinnedShard(SeededRandom random, WorkBudget budget) {
+        PinnedShard pinned = new PinnedShard(input);
+        Result reduced = new ShardTask(pinned.createReducedInput()).searchPlacement(random, budget);
+        List<PricedHost> hosts = pinned.expandHosts(reduced.hosts);
+        List<PricedHost> start = PricedHost.fromRecord(input.getPlacement());
+        return toPlacement(hosts).computeObjective(instance)
+                        <= toPlacement(start).computeObjective(instance)
+                ? new Result(hosts, reduced.estimate)
+                : searchPlacement(random, budget);
+    }
+
+    private Placement toPlacement(List<PricedHost> hosts) {
+        Map<Integer, Integer> hostByItemId = new HashMap<>();
+        for (int host = 0; host < hosts.size(); host++) {
+            for (int itemId : hosts.get(host).items().toArray()) {
+                hostByItemId.put(itemId, host);
+            }
+        }
+        return new Placement(
+                input.getPlacement().getItemsList().stream()
+                        .mapToInt(hostByItemId::get)
+                        .toArray(),
+                host -> Collections.binarySearch(
+                        input.getHostTypesList(), hosts.get(host).type()));
+    }
+
+    private List<Pattern> decodePatterns(RootTypes types) {
         PricedPlacementRecord placement = input.getPlacement();
         int[] hostTypes = Ints.toArray(input.getHostTypesList());
         List<Pattern> patterns = new ArrayList<>();
@@ -79,7 +118,7 @@ public final class ShardTask {
     }
 
     /** Returns the mean price of the items of each type, or no prices if a host has none. */
-    private double[] decodePrices() {
+    private double[] decodePrices(RootTypes types) {
         PricedPlacementRecord placement = input.getPlacement();
         if (placement.getWastesList().contains(PricedHost.UNPRICED)) {
             return new double[0];
@@ -94,8 +133,9 @@ public final class ShardTask {
         return prices;
     }
 
-    private List<PricedHost> encodeHosts(ShardSearch search, int[] hostByItem) {
+    private List<PricedHost> encodeHosts(RootTypes types, ShardSearch search) {
         List<Pattern> patterns = search.getHosts();
+        int[] hostByItem = types.assignItems(patterns);
         List<ImmutableIntArray.Builder> itemsByHost = Stream.generate(ImmutableIntArray::builder)
                 .limit(patterns.size())
                 .toList();

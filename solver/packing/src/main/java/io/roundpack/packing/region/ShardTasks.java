@@ -110,6 +110,11 @@ public final class ShardTasks implements TaskKind {
         }
     }
 
+    /** Returns whether the shards of {@code problem} will mostly keep its restricted items on their hosts. */
+    public static boolean mayPinItems(ProblemRecord problem) {
+        return PinnedShard.isSuitable(problem);
+    }
+
     /** Returns whether a region's bound has no work left, and its shards have long gained nothing. */
     public static boolean isStalled(SearchHints hints) {
         return hints.getRegion().getIdleRoundCount() >= MAX_IDLE_ROUND_COUNT;

@@ -1,6 +1,5 @@
 package io.roundpack.packing.waste;
 
-import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Longs;
 import io.roundpack.packing.bound.DividedRepair;
 import io.roundpack.packing.classes.ClassBoundTasks;
@@ -27,16 +26,16 @@ final class WasteBoundPlan {
     private static final long TASK_WORK_PER_TYPE = 10_000;
     private static final long MAX_TASK_WORK = 3 * WorkBudget.UNITS_PER_SECOND;
 
-    /** Of one LP task in all the rounds before a repair. */
+    /** Of one LP task in all the rounds before the first repair. Each later one waits for that much more. */
     private static final long LP_WORK_PER_OUTLIER = 550_000;
 
-    /** In hosts. Each repair divides it by the factor, which makes its work about twice as large. */
+    /** In hosts. Dividing it by the factor makes the work of a repair about twice as large. */
     private static final double FIRST_DISCOUNT_PER_WORK = 6e-9;
 
     private static final double DISCOUNT_FACTOR = 3;
     private static final double MIN_DISCOUNT_PER_WORK = 1e-10;
 
-    /** Another repair follows with smaller discounts only while the last one took less, for each slot of the run. */
+    /** From the third repair on, the discounts fall only while the last one took less, for each slot of the run. */
     private static final long MAX_REPAIR_WORK_PER_SLOT = WorkBudget.UNITS_PER_SECOND;
 
     private static final long MAX_REFINED_REPAIR_WORK = 30 * WorkBudget.UNITS_PER_SECOND;
@@ -52,7 +51,7 @@ final class WasteBoundPlan {
     private static final int MAX_OPEN_NODE_COUNT = 10_000;
     private static final int MAX_FAILED_REPAIR_COUNT = 2;
 
-    /** The LP estimate must exceed the bound by this share of it. */
+    /** A smaller gain, relative to the bound, is not worth another repair. */
     private static final double MIN_GAIN_SHARE = 0.0001;
 
     private final PlanningContext context;
@@ -79,14 +78,25 @@ final class WasteBoundPlan {
         if (!state.hasLp() || state.hasRepair()) {
             return true;
         }
+        return isRelevantGain(state.getLp().getObjective(), claimedBound)
+                && state.getFailedRepairCount() < MAX_FAILED_REPAIR_COUNT
+                && state.getRepairWork() <= MAX_REPAIR_WORK;
+    }
+
+    static boolean isRelevantGain(double newBound, int claimedBound) {
+        return newBound > (1 + MIN_GAIN_SHARE) * claimedBound;
+    }
+
+    private double selectDiscountPerWork() {
+        if (state.getRepairCount() == 0) {
+            return FIRST_DISCOUNT_PER_WORK;
+        }
         long maxRepairWork = Math.min(
                 MAX_REFINED_REPAIR_WORK,
                 MAX_REPAIR_WORK_PER_SLOT * context.limits().slotCount());
-        // The first repair is always followed by one with its counterexamples in the LP.
-        return state.getLp().getObjective() > (1 + MIN_GAIN_SHARE) * claimedBound
-                && state.getFailedRepairCount() < MAX_FAILED_REPAIR_COUNT
-                && (state.getRepairCount() <= 1 || state.getRepairWork() <= maxRepairWork)
-                && state.getRepairWork() <= MAX_REPAIR_WORK;
+        return state.getRepairCount() == 1 || state.getRepairWork() <= maxRepairWork
+                ? Math.max(MIN_DISCOUNT_PER_WORK, state.getDiscountPerWork() / DISCOUNT_FACTOR)
+                : state.getDiscountPerWork();
     }
 
     long getMinBudget() {
@@ -98,7 +108,8 @@ final class WasteBoundPlan {
     }
 
     void addTasks(int slotCount, RoundDraft round) {
-        if (!state.hasRepair() && state.getLp().getWork() < LP_WORK_PER_OUTLIER * outlierCount) {
+        if (!state.hasRepair()
+                && state.getLp().getWork() < LP_WORK_PER_OUTLIER * outlierCount * (1 + state.getRepairCount())) {
             addTasks(WasteBoundInput.newBuilder(), Math.min(slotCount, MAX_LP_TASK_COUNT), round);
             return;
         }
@@ -108,9 +119,7 @@ final class WasteBoundPlan {
                 MAX_PART_COUNT,
                 state.hasRepair() ? state.getRepair().getRepair().getOpenNodesCount() : Long.MAX_VALUE,
                 1 + (long) (repairWork / (MAX_BUDGET_SHARE * round.getMaxTaskBudget())));
-        double discountPerWork = Doubles.max(
-                MIN_DISCOUNT_PER_WORK,
-                FIRST_DISCOUNT_PER_WORK / StrictMath.pow(DISCOUNT_FACTOR, state.getRepairCount()));
+        double discountPerWork = selectDiscountPerWork();
         for (int index = 0; index < partCount; index++) {
             addTasks(
                     WasteBoundInput.newBuilder()

@@ -38,9 +38,7 @@ public final class WasteBoundTasks implements TaskKind {
 
     private static final int COLUMNS_PER_OUTLIER = 12;
 
-    private final PackingNode root;
-
-    /** The driver plans the first round without the classes. */
+    /** 0 if the hosts differ in size or cost. The driver plans the first round without the classes. */
     private final Supplier<Integer> rootOutlierCount;
 
     /** Without conflicts, the work of the LP and of the trees does not depend on the groups. */
@@ -50,10 +48,10 @@ public final class WasteBoundTasks implements TaskKind {
 
     /** {@code root} is that of {@code instance}. */
     public WasteBoundTasks(Instance instance, PackingNode root) {
-        this.root = root;
-        rootOutlierCount = Suppliers.memoize(() -> new Outliers(root).types.length);
+        rootOutlierCount =
+                Suppliers.memoize(() -> ItemClasses.hasOneHostSize(instance) ? new Outliers(root).types.length : 0);
         classes = Suppliers.memoize(() -> ItemClasses.createExact(instance));
-        outliers = Suppliers.memoize(() -> new Outliers(classes.get().node));
+        outliers = Suppliers.memoize(() -> new Outliers(classes.get().node.withIdenticalHosts()));
     }
 
     @Override
@@ -63,7 +61,7 @@ public final class WasteBoundTasks implements TaskKind {
 
     /** Returns whether further tasks may raise the bound. */
     public boolean hasWork(PlanningContext context) {
-        return !root.hasHostTypes() && createPlan(context).hasWork();
+        return createPlan(context).hasWork();
     }
 
     private WasteBoundPlan createPlan(PlanningContext context) {
@@ -96,7 +94,7 @@ public final class WasteBoundTasks implements TaskKind {
                 .getWasteBoundBuilder()
                 .getLpBuilder()
                 .setWarmStart(WarmStartRecords.toRecord(solution.limitColumns(countColumns())))
-                .setObjective(solution.computeObjective(classes.get().node))
+                .setObjective(solution.computeObjective(outliers.get().node))
                 .setWeight(1)
                 .setWork(work);
     }
@@ -114,7 +112,7 @@ public final class WasteBoundTasks implements TaskKind {
         int partCount = input.getRepair().getCount();
         List<Pattern> columns = new ArrayList<>();
         return ClassRepairRecord.newBuilder()
-                .setRepair(new DividedRepair(classes.get().node, repair, partCount, columns::add)
+                .setRepair(new DividedRepair(outliers.get().node, repair, partCount, columns::add)
                         .repairPart(input.getRepair().getIndex(), budget))
                 .setPartCount(partCount)
                 .setCompletePartCount(1)
@@ -124,7 +122,7 @@ public final class WasteBoundTasks implements TaskKind {
     }
 
     @Override
-    public void combineSummaries(PackingNode unused, List<TaskSummary> summaries, TaskSummary.Builder combined) {
+    public void combineSummaries(PackingNode root, List<TaskSummary> summaries, TaskSummary.Builder combined) {
         List<WasteBoundRecord> results =
                 summaries.stream().map(TaskSummary::getWasteBound).toList();
         List<WasteLpRecord> lps = results.stream()
@@ -180,10 +178,11 @@ public final class WasteBoundTasks implements TaskKind {
                 .setWork(state.getRepair().getRepair().getWork()
                         + result.getRepair().getWork())
                 .build();
+        int claimedBound = ClassBoundTasks.getClaimedBound(conclusion.state.lowerBound(), conclusion.hints);
         Optional<BoundCertificate> certificate = OutlierTrees.createCertificate(
-                classes.get().node,
+                outliers.get().node,
                 repair,
-                ClassBoundTasks.getClaimedBound(conclusion.state.lowerBound(), conclusion.hints),
+                claimedBound,
                 conclusion.state.incumbent().objective());
         // Prices only fall, so a repair that no longer promises a higher bound ends at once.
         boolean isViable = certificate.isPresent() && !WasteBoundPlan.isTooLarge(repair);
@@ -200,10 +199,13 @@ public final class WasteBoundTasks implements TaskKind {
                                     .addAllItemClasses(classes.get().listClasses()))
                             .setWork((double) repair.getWork()));
         }
+        boolean hasGained =
+                isViable && WasteBoundPlan.isRelevantGain(certificate.get().getBound(), claimedBound);
         state.clearRepair()
                 .setRepairCount(state.getRepairCount() + 1)
-                .setRepairWork(Math.max(state.getRepairWork(), repair.getWork()))
-                .setFailedRepairCount(isViable ? 0 : state.getFailedRepairCount() + 1)
+                .setRepairWork(repair.getWork())
+                .setDiscountPerWork(repair.getDiscountPerWork())
+                .setFailedRepairCount(hasGained ? 0 : state.getFailedRepairCount() + 1)
                 .getLpBuilder()
                 .clearWork();
     }

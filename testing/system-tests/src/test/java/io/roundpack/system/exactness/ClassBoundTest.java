@@ -135,8 +135,13 @@ class ClassBoundTest {
                 IntStream.range(0, 40)
                         .mapToObj(host -> "host" + host + "," + (hasHostTypes && host < 10 ? 130 : 100) + "\n")
                         .collect(Collectors.joining("", "name,cpu\n", "")));
+
+        assertCheckersAcceptBound(vms, hosts, hasHostTypes ? 25 : 30, directory);
+    }
+
+    private static void assertCheckersAcceptBound(Path vms, Path hosts, int optimum, Path directory)
+            throws IOException {
         Path output = directory.resolve("run");
-        int optimum = hasHostTypes ? 25 : 30;
         try (ProcessHarness harness = new ProcessHarness(directory)) {
             harness.runCommand(
                     "solve",
@@ -149,6 +154,24 @@ class ClassBoundTest {
             assertThat(harness.startStandaloneChecker(output).expectExit(0).readStdout())
                     .contains("At least " + optimum + " hosts are needed");
         }
+    }
+
+    /** Most of the 100 hosts are types of their own, and no host holds three of the 150 VMs. */
+    @Test
+    void bothCheckersAcceptABoundThatIgnoresManyListsOfAllowedHosts(@TempDir Path directory) throws IOException {
+        Path vms = Files.writeString(
+                directory.resolve("vms.csv"),
+                IntStream.range(0, 150)
+                        .mapToObj(vm -> "vm" + vm + "," + (35 + vm / 100.0) + ","
+                                + (vm < 70 ? "host" + vm + ";host" + (vm + 1) : "") + "\n")
+                        .collect(Collectors.joining("", "name,cpu,allowed_hosts\n", "")));
+        Path hosts = Files.writeString(
+                directory.resolve("hosts.csv"),
+                IntStream.range(0, 100)
+                        .mapToObj(host -> "host" + host + ",100\n")
+                        .collect(Collectors.joining("", "name,cpu\n", "")));
+
+        assertCheckersAcceptBound(vms, hosts, 75, directory);
     }
 
     /**

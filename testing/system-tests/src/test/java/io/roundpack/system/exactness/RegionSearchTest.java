@@ -2,6 +2,8 @@ package io.roundpack.system.exactness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.ImmutableIntArray;
+import com.google.common.primitives.ImmutableLongArray;
 import io.roundpack.engine.RoundReport;
 import io.roundpack.engine.RunLimits;
 import io.roundpack.engine.RunOptions;
@@ -9,6 +11,8 @@ import io.roundpack.engine.SearchTaskFunction;
 import io.roundpack.engine.plan.PlanningOptions;
 import io.roundpack.engine.testing.InProcessBackend;
 import io.roundpack.engine.testing.InProcessBackend.Faults;
+import io.roundpack.model.HostSupply;
+import io.roundpack.model.HostType;
 import io.roundpack.model.Instance;
 import io.roundpack.model.PackingRecords;
 import io.roundpack.packing.classes.ClassBoundTasks;
@@ -17,6 +21,7 @@ import io.roundpack.runtime.TaskCode;
 import io.roundpack.store.InMemoryRunStore;
 import io.roundpack.verifier.ledger.LedgerAudit;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
@@ -61,6 +66,23 @@ class RegionSearchTest {
         assertThat(rounds.get(1).incumbentObjective()).isLessThan(rounds.get(0).incumbentObjective());
         assertThat(rounds.get(rounds.size() - 1).incumbentObjective())
                 .isLessThan(rounds.get(1).incumbentObjective());
+    }
+
+    @Test
+    void shardsSaveHostsWhereEveryHostIsATypeOfItsOwn() throws Exception {
+        int improvedCount = 0;
+        for (int seed = 0; seed < 12; seed++) {
+            List<RoundReport> rounds = runRounds(
+                    createInstanceWithAllowedHosts(new Random(seed)),
+                    configureRegion(150),
+                    20_000_000,
+                    new InMemoryRunStore(),
+                    2,
+                    Faults.NONE);
+
+            improvedCount += rounds.get(2).incumbentObjective() < rounds.get(0).incumbentObjective() ? 1 : 0;
+        }
+        assertThat(improvedCount).isGreaterThan(9);
     }
 
     @Test
@@ -118,6 +140,34 @@ class RegionSearchTest {
 
     private static SolverParameters.Builder configureRegion(int shardItemCount) {
         return SolverParameters.newBuilder().setMinRegionItemCount(1).setMinShardItemCount(shardItemCount);
+    }
+
+    /** The hosts have two sizes, and every tenth stays on. Every fifth item has its own list of about 12 hosts. */
+    private static Instance createInstanceWithAllowedHosts(Random random) {
+        Instance measured = createMeasuredInstance();
+        int itemCount = measured.getItemCount();
+        int hostCount = 150;
+        List<HostType> types = IntStream.range(0, hostCount)
+                .mapToObj(host -> new HostType(
+                        ImmutableLongArray.of(CAPACITY, CAPACITY, host % 3 == 0 ? CAPACITY - 100 : CAPACITY),
+                        random.nextInt(10) == 0 ? 1 : 0,
+                        1))
+                .toList();
+        List<BitSet> restrictions = IntStream.range(0, itemCount / 5)
+                .mapToObj(index -> random.ints(12, 1, hostCount + 1).collect(BitSet::new, BitSet::set, BitSet::or))
+                .toList();
+        return new Instance(
+                measured.copyCapacities(),
+                IntStream.range(0, itemCount).mapToObj(measured::copyDemands).toArray(long[][]::new),
+                IntStream.range(0, itemCount)
+                        .mapToObj(measured::copyConflictGroups)
+                        .toArray(int[][]::new),
+                new HostSupply(
+                        types,
+                        restrictions,
+                        ImmutableIntArray.copyOf(
+                                IntStream.range(0, itemCount).map(item -> item % 5 == 0 ? 1 + item / 5 : 0)),
+                        0));
     }
 
     /** Every fourth item is in a conflict group of five. */
