@@ -106,7 +106,7 @@ final class ResultMerger {
         joinProofs();
         if (!findings.getBounds().excludesHostCount(hostCount)
                 || findings.getPlans().plans().isEmpty()) {
-            findings.ensurePlan(hostCount, budget);
+            findings.ensurePlan(hostCount, new WorkBudget(ORDERING_BUDGET));
         }
         next.setShardSearch(record);
         if (record.hasMoveLimit()) {

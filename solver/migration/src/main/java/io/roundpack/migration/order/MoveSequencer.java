@@ -51,6 +51,7 @@ final class MoveSequencer {
     /** The final hosts, then the others that are on, and then the temporary ones. */
     private final List<Integer> stagingHosts;
 
+    private final int finalHostCount;
     private final int permanentHostCount;
     private final List<Transfer> transfers = new ArrayList<>();
     /** A host is added each time that a VM leaves it. */
@@ -102,8 +103,10 @@ final class MoveSequencer {
         pendingUnits.forEach(unit -> unitsByTarget
                 .computeIfAbsent(unit.target, unused -> new ArrayList<>())
                 .add(unit));
+        int[] finalHosts = fleet.getHosts().listActiveHosts(hostByItem);
+        finalHostCount = finalHosts.length;
         stagingHosts = new ArrayList<>(IntStream.concat(
-                        Arrays.stream(fleet.getHosts().listActiveHosts(hostByItem)),
+                        Arrays.stream(finalHosts),
                         IntStream.range(0, fleet.getHosts().getListedCount()).filter(fleet.getHosts()::isPoweredOn))
                 .distinct()
                 .boxed()
@@ -219,6 +222,12 @@ final class MoveSequencer {
         if (tryStaging(candidates, sampleStagingHosts(hostLimit), changedHosts)) {
             return;
         }
+        // Other samples cost far less than the searches below, which read all units and hosts.
+        for (int attempt = 0; attempt < permanentHostCount / (2 * hostLimit); attempt++) {
+            if (tryStaging(rankUnits(sampleUnits(MIN_CANDIDATE_COUNT)), sampleStagingHosts(hostLimit), changedHosts)) {
+                return;
+            }
+        }
         int listedCount = fleet.getHosts().getListedCount();
         Set<Integer> knownHosts = Set.copyOf(stagingHosts);
         List<Integer> offHosts = IntStream.range(0, listedCount)
@@ -284,15 +293,21 @@ final class MoveSequencer {
         return false;
     }
 
-    /** Returns up to {@code limit} consecutive permanent hosts, the last permanent ones, and the temporary ones. */
+    /** Returns up to {@code limit} consecutive final hosts, as many of those that end empty, and the temporary ones. */
     private List<Integer> sampleStagingHosts(int limit) {
         if (permanentHostCount <= 2 * limit) {
             return stagingHosts;
         }
-        int start = random.nextInt(permanentHostCount - 2 * limit);
-        List<Integer> hosts = new ArrayList<>(stagingHosts.subList(start, start + limit));
-        hosts.addAll(stagingHosts.subList(permanentHostCount - limit, stagingHosts.size()));
+        List<Integer> hosts = new ArrayList<>(sampleRange(0, finalHostCount, limit));
+        // Staged units fill any fixed range of them.
+        hosts.addAll(sampleRange(finalHostCount, permanentHostCount, limit));
+        hosts.addAll(stagingHosts.subList(permanentHostCount, stagingHosts.size()));
         return hosts;
+    }
+
+    private List<Integer> sampleRange(int start, int end, int limit) {
+        int first = start + random.nextInt(Math.max(0, end - start - limit) + 1);
+        return stagingHosts.subList(first, Math.min(end, first + limit));
     }
 
     /** Simulates the moves that become possible once {@code unit} has left its hosts. */

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import io.roundpack.migration.fleet.Fleet;
 import io.roundpack.migration.fleet.RunningVm;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -34,6 +35,11 @@ final class PendingTransfers {
 
     private final long[] seconds;
 
+    /** By host, the changes to its VMs and its pending transfers. */
+    private final int[] changeCounts;
+    /** By transfer, that count of its target when it last failed to fit, or -1. */
+    private final int[] blockedChangeCounts;
+
     private final BitSet finished = new BitSet();
 
     PendingTransfers(Fleet fleet, List<Transfer> sequence) {
@@ -43,6 +49,12 @@ final class PendingTransfers {
         previousTransfers = new int[sequence.size()];
         sources = new int[sequence.size()][];
         seconds = new long[sequence.size()];
+        changeCounts = new int
+                [Math.max(
+                        fleet.getHosts().getListedCount(),
+                        sequence.stream().mapToInt(Transfer::targetHost).max().orElse(0) + 1)];
+        blockedChangeCounts = new int[sequence.size()];
+        Arrays.fill(blockedChangeCounts, -1);
         MoveTimes times = new MoveTimes(fleet.getRecord());
         int shareCount = fleet.getRecord().getMaxParallelMoves();
         int[] laterHosts = hostByVm.clone();
@@ -108,9 +120,14 @@ final class PendingTransfers {
     /** Returns whether a transfer fits beside those that run, and leaves the pending ones valid. */
     boolean canStart(int index) {
         Transfer transfer = sequence.get(index);
-        return !awaitsOwnUnit(index)
-                && loads.canReceive(transfer.targetHost(), transfer.vms(), transfer.usesHeadroom())
-                && canOvertake(index);
+        int changeCount = changeCounts[transfer.targetHost()];
+        if (blockedChangeCounts[index] == changeCount || awaitsOwnUnit(index)) {
+            return false;
+        }
+        boolean canStart =
+                loads.canReceive(transfer.targetHost(), transfer.vms(), transfer.usesHeadroom()) && canOvertake(index);
+        blockedChangeCounts[index] = canStart ? -1 : changeCount;
+        return canStart;
     }
 
     private boolean awaitsOwnUnit(int index) {
@@ -189,7 +206,9 @@ final class PendingTransfers {
             }
             loads.addVm(vm, target);
             getPending(hostByVm[vm.index]).remove(index);
+            changeCounts[hostByVm[vm.index]]++;
         }
+        changeCounts[target]++;
         getPending(target).remove(index);
         return headroomCount;
     }
@@ -198,6 +217,7 @@ final class PendingTransfers {
         Transfer transfer = sequence.get(index);
         for (RunningVm vm : transfer.vms()) {
             loads.removeVm(vm, hostByVm[vm.index]);
+            changeCounts[hostByVm[vm.index]]++;
             hostByVm[vm.index] = transfer.targetHost();
         }
         finished.set(index);
