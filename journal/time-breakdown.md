@@ -203,4 +203,4 @@ None is kept, and the commit "Remove the driver's warm-up" deletes the warm-up. 
 collector's are first touches of heap pages, which cost more in these virtual machines, so a larger heap makes it worse. The rest is flat: decoding the problem three times 21%, round 0 18%, and combining the LP
 solutions of round 1 17%. In every trial the leader had idle cores and the clients had hardly any, so they set the rate.
 
-One change came from the same log. A round for moves waited for the previous commit, only to read its plans back from the store. It now takes them from memory, and starts during that commit, as a round of the search does.
+Two changes came from it. A round that proves the optimum no longer combines its LP solutions, which nothing read. And a round for moves waited for the previous commit, only to read its plans back from the store. It now takes them from memory, and starts during that commit, as a round of the search does.

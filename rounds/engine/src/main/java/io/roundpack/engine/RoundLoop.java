@@ -318,7 +318,7 @@ public final class RoundLoop implements Closeable {
 
     private MergedRound mergeSearchRound(RoundSchedule schedule, JobResult result) {
         return new RoundMerger(problem, checker, options.planning(), state, schedule)
-                .mergeResults(selectResults(result), result.combineSummaries(problem::combineSummaries));
+                .mergeResults(selectResults(result), () -> result.combineSummaries(problem::combineSummaries));
     }
 
     private DriverStep planRefinementStep(RefinementRounds rounds, boolean replacesSearchRound) throws IOException {

@@ -147,9 +147,10 @@ public final class RoundMerger {
      * Returns the next round. The inputs of a task without a result stay open.
      *
      * @param results by task index
+     * @param summary combines the summaries of the tasks. It is not called in a round that proves the optimum
      * @throws IllegalStateException if a result does not cover the inputs of its task
      */
-    public MergedRound mergeResults(List<Optional<ByteString>> results, ByteString summary) {
+    public MergedRound mergeResults(List<Optional<ByteString>> results, Supplier<ByteString> summary) {
         checkState(
                 results.size() == schedule.tasks().size(),
                 "The job returned %s results for %s tasks.",
@@ -197,7 +198,7 @@ public final class RoundMerger {
         }
     }
 
-    private RoundState concludeRound(Frontier searchedFrontier, ByteString summary) {
+    private RoundState concludeRound(Frontier searchedFrontier, Supplier<ByteString> summary) {
         int objective = incumbent.objective();
         int round = previous.round() + 1;
         ProofUpdate proof = new ProofUpdate(round, previous.proof(), searchedFrontier, ledger);
@@ -223,7 +224,7 @@ public final class RoundMerger {
         RoundConclusion conclusion = new RoundConclusion(ByteString.EMPTY, List.of(), List.of());
         if (lowerBound < objective) {
             SearchState merged = new SearchState(incumbent, lowerBound, hints);
-            conclusion = problem.concludeRound(merged, proof.summarizeFrontier(), summary);
+            conclusion = problem.concludeRound(merged, proof.summarizeFrontier(), summary.get());
             estimates = Optional.of(conclusion.estimates());
         }
         checkState(
