@@ -19,6 +19,9 @@ import java.util.function.ToIntFunction;
 public final class AppliedReport {
     private static final String START_MARKER = "<!--verdict-->";
     private static final String END_MARKER = "<!--/verdict-->";
+    private static final String UNFINISHED_VERDICT = """
+            <p class="verdict caution"><strong>Being applied.</strong> apply is running, or was killed. If it was killed, hosts may
+            still be disabled, so run it again. The rest of this page describes the plan as it was before apply.</p>""";
 
     record Page(
             String style,
@@ -43,10 +46,23 @@ public final class AppliedReport {
 
     /** Adds {@code result} to the report of {@code directory}, if it has one. The caller must hold the directory's lock. */
     public static void updateFile(Path directory, ApplyResult result) throws IOException {
+        updateVerdict(directory, renderVerdict(result));
+    }
+
+    /** As {@link #updateFile}, for an execution that has no result yet. */
+    public static void markUnfinished(Path directory) throws IOException {
+        updateVerdict(directory, UNFINISHED_VERDICT);
+    }
+
+    private static void updateVerdict(Path directory, String verdict) throws IOException {
         Path file = directory.resolve(ReportHtml.FILE_NAME);
         if (Files.exists(file)) {
-            AtomicFiles.updateFile(file, replaceVerdict(Files.readAllBytes(file), result));
+            AtomicFiles.updateFile(file, replaceVerdict(Files.readAllBytes(file), verdict));
         }
+    }
+
+    private static String renderVerdict(ApplyResult result) throws IOException {
+        return new String(Templates.renderPage("applied", createPage(result)), UTF_8);
     }
 
     /** Returns {@code page} with the result of {@code apply} in {@code directory}, if that was bound to {@code resultIds}. */
@@ -54,18 +70,17 @@ public final class AppliedReport {
         Optional<ApplyResult> result = ApplyResult.readResult(directory)
                 .filter(stored -> stored.clusters().stream()
                         .allMatch(cluster -> cluster.resultId().isEmpty() || resultIds.contains(cluster.resultId())));
-        return result.isEmpty() ? page : replaceVerdict(page, result.get());
+        return result.isEmpty() ? page : replaceVerdict(page, renderVerdict(result.get()));
     }
 
     /** The report of a release up to 0.7.0 has no markers, and stays as it is. */
-    static byte[] replaceVerdict(byte[] page, ApplyResult result) throws IOException {
+    private static byte[] replaceVerdict(byte[] page, String verdict) {
         String text = new String(page, UTF_8);
         int start = text.indexOf(START_MARKER);
         int end = text.indexOf(END_MARKER);
         if (start < 0 || end < start) {
             return page;
         }
-        String verdict = new String(Templates.renderPage("applied", createPage(result)), UTF_8);
         return (text.substring(0, start + START_MARKER.length()) + verdict + text.substring(end)).getBytes(UTF_8);
     }
 

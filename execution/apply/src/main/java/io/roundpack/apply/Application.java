@@ -25,6 +25,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 
 /** The execution of the plan in an output directory. See docs/apply.md. */
 public final class Application implements Closeable {
@@ -36,6 +38,9 @@ public final class Application implements Closeable {
     private final EventLoop loop;
     private final Instant startTime;
     private final List<DirectoryLock> locks = new ArrayList<>();
+    /** By the id of its result, the directory of each executable cluster, if {@link #directory} holds several. */
+    private final Map<String, Path> clusterDirectories;
+
     private boolean hasStarted;
 
     private Application(Path directory, PlatformDriver driver, ApplyOptions options, Closer resources)
@@ -52,6 +57,7 @@ public final class Application implements Closeable {
             acquireLocks(runDirectories, driver, options.lockDirectory);
         }
         results = BoundResults.readResults(directory);
+        clusterDirectories = FleetIndex.holdsFleet(directory) ? results.directoriesById() : Map.of();
         List<ApplyEvent> events = Journal.readEvents(getJournalFile());
         startTime = events.isEmpty() ? Instant.now() : events.get(0).time();
         Replanner replanner = new Replanner(getStateDirectory().resolve("plans"), options);
@@ -70,7 +76,7 @@ public final class Application implements Closeable {
         Path scratchDirectory = Files.createTempDirectory("roundpack-apply-");
         resources.register(() -> MoreFiles.deleteRecursively(scratchDirectory, RecursiveDeleteOption.ALLOW_INSECURE));
         Platform platform = new DriverPlatform(
-                driver, results.inputOptions(), scratchDirectory, options.selectTimeout(Duration.ZERO));
+                driver, results.inventoryOptions(), scratchDirectory, options.selectTimeout(Duration.ZERO));
         loop = new EventLoop(
                 clusters,
                 isDryRun ? new DryRunPlatform(platform, results.usesIds()) : platform,
@@ -132,6 +138,15 @@ public final class Application implements Closeable {
             return createResult();
         }
         AtomicFiles.createDirectories(getStateDirectory());
+        Optional<ApplyResult> finalResult = loop.hasEnded() ? ApplyResult.readResult(directory) : Optional.empty();
+        if (!loop.hasEnded()) {
+            // After a kill, no file may describe the state before this execution.
+            Files.deleteIfExists(ApplyResult.getFile(directory));
+            AppliedReport.markUnfinished(directory);
+            for (Path clusterDirectory : clusterDirectories.values()) {
+                AppliedReport.markUnfinished(clusterDirectory);
+            }
+        }
         try (Journal journal = new Journal(getJournalFile())) {
             loop.runClusters(
                     events -> {
@@ -143,11 +158,25 @@ public final class Application implements Closeable {
                     },
                     listener);
         }
-        ApplyResult result = createResult();
+        ApplyResult newResult = createResult();
+        ApplyResult result = finalResult
+                .filter(stored -> stored.clusters().equals(newResult.clusters()))
+                .orElse(newResult);
+        writeResult(result);
+        return result;
+    }
+
+    private void writeResult(ApplyResult result) throws IOException {
+        for (ApplyResult.Cluster cluster : result.clusters()) {
+            Path clusterDirectory = clusterDirectories.get(cluster.resultId());
+            if (clusterDirectory != null) {
+                AppliedReport.updateFile(
+                        clusterDirectory, new ApplyResult(result.startTime(), result.endTime(), List.of(cluster)));
+            }
+        }
+        AppliedReport.updateFile(directory, result);
         AtomicFiles.writeFile(
                 ApplyResult.getFile(directory), result.formatDocument().getBytes(UTF_8));
-        AppliedReport.updateFile(directory, result);
-        return result;
     }
 
     private ApplyResult createResult() {

@@ -30,7 +30,7 @@ public final class ApplyOptions {
         return this;
     }
 
-    /** Sets the time from now within which each move must be estimated to end. It replaces that of the run and of the journal. */
+    /** Sets the time from now within which each move must be estimated to end. It replaces that of the run. A journal that has the same duration keeps its end. */
     @CanIgnoreReturnValue
     public ApplyOptions setWindow(Duration window) {
         this.window = Optional.of(requirePositive("window", window));

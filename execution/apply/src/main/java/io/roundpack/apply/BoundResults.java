@@ -3,6 +3,7 @@ package io.roundpack.apply;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.roundpack.api.FleetResult;
+import io.roundpack.formats.hosts.HostLabelKeys;
 import io.roundpack.formats.output.ApplyResult;
 import io.roundpack.formats.output.FleetIndex;
 import io.roundpack.model.BadInputException;
@@ -11,12 +12,15 @@ import io.roundpack.model.Outcome;
 import io.roundpack.model.Plan;
 import io.roundpack.model.SiteLimits;
 import io.roundpack.model.Workload;
+import io.roundpack.model.schema.InputSchema;
 import io.roundpack.output.RunResult;
 import io.roundpack.output.VerifiedResult;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.Stream;
@@ -24,20 +28,26 @@ import java.util.stream.Stream;
 /**
  * The verified results of an output directory, divided into those that may be executed and the others.
  *
+ * @param directoriesById the directory of each executable result
+ * @param inventoryOptions those with which an inventory is read
  * @param usesIds whether the input has the column id
  * @param maxMoves the limit on the moves of all clusters
  */
 record BoundResults(
         List<VerifiedResult> executableResults,
+        Map<String, Path> directoriesById,
         List<ApplyResult.Cluster> refusals,
-        InputOptions inputOptions,
+        InputOptions inventoryOptions,
         boolean usesIds,
         OptionalInt maxMoves) {
 
     static BoundResults readResults(Path directory) throws IOException {
         List<VerifiedResult> results = new ArrayList<>();
+        Map<String, Path> directoriesById = new HashMap<>();
         for (Path runDirectory : FleetIndex.findRunDirectories(directory)) {
-            results.add(VerifiedResult.readResult(runDirectory));
+            VerifiedResult result = VerifiedResult.readResult(runDirectory);
+            results.add(result);
+            directoriesById.put(result.id(), runDirectory);
         }
         List<RunResult> runResults =
                 results.stream().map(VerifiedResult::result).toList();
@@ -74,8 +84,23 @@ record BoundResults(
                                     ClusterExecution.getClusterName(result), result.id(), reason)),
                             () -> executableResults.add(result));
         }
+        refusals.forEach(refusal -> directoriesById.remove(refusal.resultId()));
         return new BoundResults(
-                executableResults, refusals, workloads.get(0).getSource().options(), usesIds, maxMoves);
+                executableResults, directoriesById, refusals, createInventoryOptions(workloads), usesIds, maxMoves);
+    }
+
+    /** The run has settled each label key of its hosts, also if the platform lists no VM that requires it any more. */
+    private static InputOptions createInventoryOptions(List<Workload> workloads) {
+        InputOptions options = workloads.get(0).getSource().options();
+        InputSchema.Builder schema = options.reading().schema().toBuilder();
+        workloads.stream()
+                .flatMap(workload -> workload.getHosts().stream())
+                .flatMap(host -> host.labels().stream())
+                .map(HostLabelKeys::getKey)
+                .distinct()
+                .forEach(schema::ignoreLabel);
+        return options.withReading(
+                options.reading().toBuilder().setSchema(schema.build()).build());
     }
 
     private static Optional<String> checkOutcome(RunResult result) {

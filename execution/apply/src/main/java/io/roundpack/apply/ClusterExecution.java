@@ -21,10 +21,12 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Takes one cluster from its plan to its end. It decides and records, and leaves all calls and waits to the {@link EventLoop}. */
@@ -50,6 +52,9 @@ final class ClusterExecution {
     private final History history = new History();
     private final Map<Action, Attempt> attempts = new LinkedHashMap<>();
     private final List<ApplyEvent> newEvents = new ArrayList<>();
+    /** Those that {@link #undoDisabling} has enabled. */
+    private final Set<String> restoredHosts = new HashSet<>();
+
     private final int plannedMoveCount;
     private final boolean startsAfterWindow;
 
@@ -89,11 +94,23 @@ final class ClusterExecution {
         } else {
             context.options
                     .window
-                    .or(() -> getLimits().schedule().window().filter(window -> history.windowEnd.isEmpty()))
-                    .ifPresent(window ->
-                            addEvent(Kind.WINDOW_SET, Instant.now().plus(window).toString()));
+                    .or(() -> history.window)
+                    .or(() -> getLimits().schedule().window())
+                    .filter(window -> !history.window.equals(Optional.of(window)))
+                    .ifPresent(this::startWindow);
         }
         startsAfterWindow = getRemainingTime().filter(Duration::isNegative).isPresent() && !events.isEmpty();
+    }
+
+    private void startWindow(Duration window) {
+        Instant time = Instant.now();
+        addEvent(new ApplyEvent(
+                time,
+                name,
+                Kind.WINDOW_SET,
+                ApplyEvent.NO_INDEX,
+                null,
+                time.plus(window).toString()));
     }
 
     static String getClusterName(VerifiedResult result) {
@@ -183,12 +200,18 @@ final class ClusterExecution {
      */
     void advance(Platform.Inventory inventory, Instant time, boolean isCancelled) {
         ClusterState newState = new ClusterState(merger.mergeInventory(inventory.workloads()), context.usesIds);
-        if (state == null) {
+        StateReview review = new StateReview(newState, history, queue);
+        if (state == null && history.isCompared) {
+            // This process may have the options of another platform, on which not even an enable is safe.
+            Optional<String> mismatch = review.findVmMismatch(merger.getStoredRows());
+            if (mismatch.isPresent()) {
+                stop(mismatch.get());
+                return;
+            }
             forgetEnabledHosts(newState);
         }
         state = newState;
         phase = Phase.EXECUTING;
-        StateReview review = new StateReview(newState, history, queue);
         if (!history.isCompared) {
             Optional<String> mismatch = review.findMismatch(plan, merger.getStoredRows());
             if (mismatch.isPresent()) {
@@ -275,7 +298,7 @@ final class ClusterExecution {
             // No event, so that the next apply continues the same plan.
             stop("apply was stopped. Run it again to continue.");
         } else if (startsAfterWindow) {
-            end("The window has ended. Pass --window to continue.");
+            end("The window has ended. Pass a --window of another duration to continue.");
         } else if (problems.stream().noneMatch(Problem::needsNewPlan) || context.options.isDryRun) {
             end("");
         } else if (getRemainingTime()
@@ -338,6 +361,25 @@ final class ClusterExecution {
         end("No further plan was found: " + failure.getMessage());
     }
 
+    /**
+     * Enables the disabled hosts after a refused inventory, each only once. The reader takes them for hosts in maintenance, and so
+     * refuses a VM that has arrived there and cannot leave.
+     */
+    void undoDisabling() {
+        for (String host : List.copyOf(history.hostsToEnable)) {
+            if (!isChanging(host) && restoredHosts.add(host)) {
+                enableHost(host);
+            }
+        }
+    }
+
+    private void enableHost(String host) {
+        HostChange change = new HostChange(HostChange.Kind.ENABLE, host);
+        if (!history.isAbandoned(change) && !isChanging(host)) {
+            addActionEvent(Kind.STARTED, ApplyEvent.NO_INDEX, change, "");
+        }
+    }
+
     /** Stops the execution. The started actions stay in the journal for the next apply. */
     void abandonInventory(String reason) {
         dispatcher = null;
@@ -350,12 +392,7 @@ final class ClusterExecution {
         if (inventoryFailure == null || phase == Phase.ENDED) {
             return;
         }
-        for (String host : List.copyOf(history.hostsToEnable)) {
-            HostChange change = new HostChange(HostChange.Kind.ENABLE, host);
-            if (!history.isAbandoned(change) && !isChanging(host)) {
-                addActionEvent(Kind.STARTED, ApplyEvent.NO_INDEX, change, "");
-            }
-        }
+        List.copyOf(history.hostsToEnable).forEach(this::enableHost);
         if (attempts.values().stream().noneMatch(Attempt::isCalling)) {
             problems = new ArrayList<>();
             attempts.keySet()
@@ -385,7 +422,7 @@ final class ClusterExecution {
     }
 
     private Status getStatus() {
-        return problems.isEmpty() ? Status.ALL : history.hasChangedPlatform() ? Status.PART : Status.NONE;
+        return problems.isEmpty() ? Status.ALL : history.mayHaveChangedPlatform() ? Status.PART : Status.NONE;
     }
 
     ApplyResult.Cluster createResult() {

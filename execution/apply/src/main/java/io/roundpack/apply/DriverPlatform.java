@@ -15,7 +15,7 @@ import java.util.Set;
 /**
  * The real platform.
  *
- * @param inputOptions those that the run stores
+ * @param inputOptions those of the run
  * @param scratchDirectory gets a new directory for each inventory, because the program of a killed apply may still write to its own
  */
 record DriverPlatform(

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -46,7 +47,7 @@ final class EventLoop {
     private final ExecutorService executor = Executors.newCachedThreadPool(
             new ThreadFactoryBuilder().setDaemon(true).setNameFormat("apply-%d").build());
     private final Map<ClusterExecution, Integer> inventoryFailureCounts = new HashMap<>();
-    private volatile boolean isCancelled;
+    private final CountDownLatch cancellation = new CountDownLatch(1);
 
     /** How many further moves may start on the last inventory, and until which {@link System#nanoTime}. */
     private int reuseCount;
@@ -68,9 +69,13 @@ final class EventLoop {
     }
 
     void cancel() {
-        isCancelled = true;
+        cancellation.countDown();
         replanner.cancel();
         messages.add(() -> {});
+    }
+
+    private boolean isCancelled() {
+        return cancellation.getCount() == 0;
     }
 
     /** Returns once every cluster has ended. An exception leaves the running actions to the next apply, as a kill does. */
@@ -94,7 +99,7 @@ final class EventLoop {
         }
     }
 
-    private boolean hasEnded() {
+    boolean hasEnded() {
         return clusters.stream().allMatch(cluster -> cluster.getPhase() == Phase.ENDED);
     }
 
@@ -103,7 +108,7 @@ final class EventLoop {
      * read, and at most doubles the age that an inventory has anyway.
      */
     private boolean reuseInventory() {
-        if (reuseCount <= 0 || System.nanoTime() - reuseEndNanos > 0 || isCancelled) {
+        if (reuseCount <= 0 || System.nanoTime() - reuseEndNanos > 0 || isCancelled()) {
             return false;
         }
         int startedCount =
@@ -123,7 +128,7 @@ final class EventLoop {
                 Platform.Inventory inventory = platform.readInventory();
                 for (ClusterExecution cluster : activeClusters) {
                     try {
-                        cluster.advance(inventory, time, isCancelled);
+                        cluster.advance(inventory, time, isCancelled());
                         inventoryFailureCounts.remove(cluster);
                     } catch (BadInputException e) {
                         recordFailure(List.of(cluster), e, listener);
@@ -148,13 +153,17 @@ final class EventLoop {
         String message = String.valueOf(failure.getMessage());
         boolean isRepeated = false;
         for (ClusterExecution cluster : failedClusters) {
-            if (inventoryFailureCounts.merge(cluster, 1, Integer::sum) >= MAX_INVENTORY_ATTEMPTS
-                    || isCancelled
+            int failureCount = inventoryFailureCounts.merge(cluster, 1, Integer::sum);
+            if (failureCount >= MAX_INVENTORY_ATTEMPTS
+                    || isCancelled()
                     || (failure instanceof BadInputException && !cluster.hasBegun())) {
                 inventoryFailureCounts.remove(cluster);
                 cluster.abandonInventory(message);
             } else {
                 isRepeated = true;
+                if (failure instanceof BadInputException && failureCount > 1) {
+                    cluster.undoDisabling();
+                }
             }
         }
         if (isRepeated) {
@@ -182,7 +191,7 @@ final class EventLoop {
                         try {
                             Replanner.NumberedResult result =
                                     replanner.solveWorkload(workload, cluster.bound, remainingMoves, remainingTime);
-                            messages.add(() -> cluster.adoptPlan(result, isCancelled));
+                            messages.add(() -> cluster.adoptPlan(result, isCancelled()));
                         } catch (IOException | InterruptedException | RuntimeException | Error e) {
                             messages.add(() -> cluster.rejectPlan(e));
                         }
@@ -226,9 +235,15 @@ final class EventLoop {
 
     private void awaitMessages() throws InterruptedException {
         int failureCount = inventoryFailureCounts.values().stream().reduce(0, Math::max);
-        Runnable first = failureCount > 0 || clusters.stream().anyMatch(ClusterExecution::needsPolling)
-                ? messages.poll(pollInterval.toNanos() << failureCount, NANOSECONDS)
-                : messages.take();
+        if (failureCount > 0) {
+            // The returns of many moves must not use up the attempts within a short outage.
+            var unused = cancellation.await(pollInterval.toNanos() << failureCount, NANOSECONDS);
+        }
+        Runnable first = failureCount > 0
+                ? messages.poll()
+                : clusters.stream().anyMatch(ClusterExecution::needsPolling)
+                        ? messages.poll(pollInterval.toNanos(), NANOSECONDS)
+                        : messages.take();
         List<Runnable> received = new ArrayList<>();
         Optional.ofNullable(first).ifPresent(received::add);
         messages.drainTo(received);

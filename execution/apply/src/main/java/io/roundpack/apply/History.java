@@ -6,6 +6,7 @@ import io.roundpack.drivers.Action;
 import io.roundpack.drivers.Action.HostChange;
 import io.roundpack.drivers.Action.Migration;
 import io.roundpack.formats.output.ApplyResult.Status;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -44,6 +45,7 @@ final class History {
     final Set<HostChange> unknownChanges = new LinkedHashSet<>();
 
     Optional<String> resultId = Optional.empty();
+    Optional<Duration> window = Optional.empty();
     Optional<Instant> windowEnd = Optional.empty();
     boolean isCompared;
     boolean isComplete;
@@ -91,7 +93,10 @@ final class History {
     private void addPlanEvent(ApplyEvent event) {
         switch (event.kind()) {
             case BOUND -> resultId = Optional.of(event.detail());
-            case WINDOW_SET -> windowEnd = Optional.of(Instant.parse(event.detail()));
+            case WINDOW_SET -> {
+                windowEnd = Optional.of(Instant.parse(event.detail()));
+                window = windowEnd.map(end -> Duration.between(event.time(), end));
+            }
             case COMPARED -> isCompared = true;
             case PLANNED -> {
                 replanCount++;
@@ -234,8 +239,10 @@ final class History {
         return lastErrors.getOrDefault(change, "VMs keep arriving on it.");
     }
 
-    boolean hasChangedPlatform() {
+    boolean mayHaveChangedPlatform() {
         return completedMoveCount > 0
+                || !startedActions.isEmpty()
+                || !unknownActions.isEmpty()
                 || !poweredOnHosts.isEmpty()
                 || !poweredOffHosts.isEmpty()
                 || !leftDisabledHosts.isEmpty();

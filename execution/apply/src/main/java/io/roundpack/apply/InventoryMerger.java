@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
+import io.roundpack.formats.hosts.HostLabelKeys;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Host;
 import io.roundpack.model.HostAction;
@@ -150,10 +151,10 @@ final class InventoryMerger {
         }
         Host own = stored.getHosts().get(index);
         Set<String> labelKeys =
-                host.labels().stream().map(InventoryMerger::getLabelKey).collect(toSet());
+                host.labels().stream().map(HostLabelKeys::getKey).collect(toSet());
         Set<String> labels = new HashSet<>(host.labels());
         own.labels().stream()
-                .filter(label -> !labelKeys.contains(getLabelKey(label)))
+                .filter(label -> !labelKeys.contains(HostLabelKeys.getKey(label)))
                 .forEach(labels::add);
         Host merged = host.withKeepOn(host.keepOn() || own.keepOn())
                 .withLabels(labels)
@@ -178,9 +179,5 @@ final class InventoryMerger {
                                         .hostCapacity()))
                 .toList();
         return lowerCapacities.equals(capacities) ? merged : merged.withCapacities(lowerCapacities);
-    }
-
-    private static String getLabelKey(String label) {
-        return label.substring(0, label.indexOf('=') + 1);
     }
 }

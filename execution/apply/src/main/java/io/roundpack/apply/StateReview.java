@@ -28,6 +28,11 @@ record StateReview(ClusterState state, History history, MoveQueue queue) {
             return Optional.of(
                     "The plan has hosts that the cluster's inventory lacks: " + joinEntries(missingHosts) + ".");
         }
+        return findVmMismatch(storedRows);
+    }
+
+    /** The part of {@link #findMismatch} that still applies once hosts have been powered off. */
+    Optional<String> findVmMismatch(ListMultimap<String, VmRow> storedRows) {
         return storedRows.values().stream().anyMatch(row -> row.host != null)
                         && storedRows.keySet().stream()
                                 .allMatch(id -> state.listRows(id).isEmpty())

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import org.junit.jupiter.api.AfterEach;
@@ -107,7 +108,7 @@ class ApplicationTest {
                 .containsSubsequence("migrate web b a", "disable b", "power-off b")
                 .containsSubsequence("migrate db c a", "migrate template c a", "disable c", "power-off c");
 
-        assertThat(apply().clusters()).isEqualTo(result.clusters());
+        assertThat(apply()).isEqualTo(result);
         assertThat(platform.calls).hasSize(7);
     }
 
@@ -136,7 +137,7 @@ class ApplicationTest {
         platform.addVm("arrival", "a", 24);
         options.setMaxReplans(0);
 
-        assertThat(apply().getStatus()).isEqualTo(Status.NONE);
+        assertThat(apply().getStatus()).isEqualTo(Status.PART);
         assertThat(platform.calls).hasSize(1);
     }
 
@@ -153,6 +154,104 @@ class ApplicationTest {
 
         assertThat(platform.listHostsThatAreOff()).containsExactly("c");
         assertThat(platform.getHost("b").isEnabled).isTrue();
+    }
+
+    @Test
+    void aPinnedVmThatArrivesAsItsHostIsDisabledDoesNotStopTheCluster() throws IOException, InterruptedException {
+        solve();
+        platform.showsPins = true;
+        platform.beforeAction = action -> {
+            if (action.equals(new HostChange(HostChange.Kind.DISABLE, "b"))) {
+                platform.addVm("arrival", "b", 4).isPinned = true;
+            }
+        };
+
+        assertThat(listProblems(apply())).isEmpty();
+        assertThat(platform.listHostsThatAreOff()).containsExactly("c");
+        assertThat(platform.getHost("b").isEnabled).isTrue();
+    }
+
+    @Test
+    void theLastVmThatRequiresALabelMayLeave() throws IOException, InterruptedException {
+        platform.getHost("a").labels = "licence=db";
+        platform.getVm("db").requiredLabels = "licence=db";
+        solve();
+        platform.vms.remove("db");
+
+        assertThat(listProblems(apply())).isEmpty();
+    }
+
+    @Test
+    void returningMovesDoNotShortenTheBackoffOfAnUnusableInventory() throws IOException, InterruptedException {
+        Duration pollInterval = Duration.ofMillis(10);
+        platform.maxParallelMoves = 8;
+        for (int index = 0; index < 4; index++) {
+            platform.addVm("cache" + index, "b", 1);
+        }
+        solve(Nights.INPUT, new SolveOptions().setMaxParallelMoves(8));
+        List<Long> failureNanos = new ArrayList<>();
+        // The move of index N returns after N failed inventories.
+        platform.returnConditions = action -> platform.calls.indexOf(action) <= failureNanos.size();
+        platform.beforeInventory = () -> {
+            if (!platform.calls.isEmpty()) {
+                platform.getVm("base").memory = -1;
+                failureNanos.add(System.nanoTime());
+            }
+        };
+        options.setPollInterval(pollInterval);
+
+        ApplyResult result = apply();
+        assertThat(Duration.ofNanos(failureNanos.get(5) - failureNanos.get(0)))
+                .isGreaterThanOrEqualTo(pollInterval.multipliedBy(2 + 4 + 8 + 16 + 32));
+        // VMs have moved, although no inventory has confirmed it.
+        assertThat(result.getStatus()).isEqualTo(Status.PART);
+    }
+
+    @Test
+    void aKilledApplyLeavesNoResultAndNoReportThatIsSafeToRun() throws IOException, InterruptedException {
+        platform.hosts.values().forEach(host -> host.cluster = "first");
+        platform.addHost("d").cluster = "second";
+        platform.addVm("mail", "d", 4);
+        solve();
+        List<Path> reports = List.of(run.resolve("report.html"), run.resolve("clusters/1-first/report.html"));
+        options.setWindow(Duration.ofSeconds(1));
+        apply();
+
+        options.setWindow(Duration.ofHours(1));
+        killAfter(WEB_MOVE);
+        assertThat(ApplyResult.readResult(run)).isEmpty();
+        assertThat(reports).allSatisfy(file -> assertThat(file).content().contains("Being applied"));
+
+        apply();
+        assertThat(reports).allSatisfy(file -> assertThat(file).content().contains("<strong>Applied."));
+    }
+
+    @Test
+    void aKilledApplyDoesNotContinueOnAnotherPlatformWithTheSameHostNames() throws IOException, InterruptedException {
+        solve();
+        killAfter(WEB_MOVE);
+        SimulatedPlatform other = new SimulatedPlatform();
+        List.of("a", "b", "c").forEach(other::addHost);
+        other.addVm("stranger", "a", 4);
+
+        try (Application application = Application.open(run, other.connect(), options)) {
+            assertThat(listProblems(application.execute((event, endedCount, moveCount) -> {})))
+                    .contains("The inventory has none of the plan's VMs.");
+        }
+        assertThat(other.calls).isEmpty();
+        assertThat(apply().getStatus()).isEqualTo(Status.ALL);
+    }
+
+    @Test
+    void theSameWindowOptionDoesNotExtendTheWindow() throws IOException, InterruptedException {
+        solve();
+        options.setWindow(Duration.ofHours(1));
+        killAfter(WEB_MOVE);
+        apply();
+
+        assertThat(Journal.readEvents(run.resolve("apply").resolve(Journal.FILE_NAME)))
+                .filteredOn(event -> event.kind() == ApplyEvent.Kind.WINDOW_SET)
+                .hasSize(1);
     }
 
     @Test

@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 
 /** A platform that does whatever it is told, and records each action that breaks a rule. It shares no code with apply. */
@@ -42,6 +43,7 @@ final class SimulatedPlatform {
         final String name;
         String cluster = "";
         String domain;
+        String labels = "";
         int cpu = 16;
         int memory = 64;
         int disk = 1000;
@@ -66,7 +68,8 @@ final class SimulatedPlatform {
         String affinityGroup = "";
         String antiAffinityGroup = "";
         String spreadGroup = "";
-        /** Only the input of the run has the pin. */
+        String requiredLabels = "";
+        /** Unless {@link #showsPins}, only the input of the run has the pin. */
         boolean isPinned;
 
         SimVm(String id, String host, int memory) {
@@ -85,9 +88,11 @@ final class SimulatedPlatform {
 
     Function<Action, Fate> fates = action -> Fate.SUCCEED;
     ToIntFunction<Action> durations = action -> 0;
+    Predicate<Action> returnConditions = action -> true;
     Consumer<Action> beforeAction = action -> {};
     Runnable beforeInventory = () -> {};
     boolean showsRunningActions = true;
+    boolean showsPins;
     boolean listsAllMigrations;
     boolean controlsPower = true;
     int maxParallelMoves = 2;
@@ -119,7 +124,7 @@ final class SimulatedPlatform {
 
     synchronized void writeTables(Path directory, boolean showsPins) throws IOException {
         StringBuilder text = new StringBuilder(
-                "name,id,cpu,memory (GiB),disk,current_host,state,affinity_group,anti_affinity_group,spread_group,pinned\n");
+                "name,id,cpu,memory (GiB),disk,current_host,state,affinity_group,anti_affinity_group,spread_group,required_labels,pinned\n");
         for (SimVm vm : vms.values()) {
             appendRow(
                     text,
@@ -133,6 +138,7 @@ final class SimulatedPlatform {
                     vm.affinityGroup,
                     vm.antiAffinityGroup,
                     vm.spreadGroup,
+                    vm.requiredLabels,
                     showsPins && vm.isPinned);
         }
         hosts.values().stream()
@@ -149,17 +155,27 @@ final class SimulatedPlatform {
                         "",
                         "",
                         "",
+                        "",
                         false));
         Files.writeString(directory.resolve(PlatformDriver.VMS_FILE_NAME), text);
         text.setLength(0);
-        text.append("name,state,cpu,memory (GiB),disk,cluster,failure_domain,keep_on\n");
+        text.append("name,state,cpu,memory (GiB),disk,cluster,failure_domain,keep_on,labels\n");
         for (SimHost host : hosts.values()) {
             boolean countsAsOff = !controlsPower
                     && !host.isEnabled
                     && listOccupants(host.name).isEmpty();
             String state = !host.isOn || countsAsOff ? "off" : host.isEnabled ? "on" : "maintenance";
             appendRow(
-                    text, host.name, state, host.cpu, host.memory, host.disk, host.cluster, host.domain, host.keepsOn);
+                    text,
+                    host.name,
+                    state,
+                    host.cpu,
+                    host.memory,
+                    host.disk,
+                    host.cluster,
+                    host.domain,
+                    host.keepsOn,
+                    host.labels);
         }
         Files.writeString(directory.resolve(PlatformDriver.HOSTS_FILE_NAME), text);
     }
@@ -195,7 +211,7 @@ final class SimulatedPlatform {
                 synchronized (SimulatedPlatform.this) {
                     advanceTime();
                     beforeInventory.run();
-                    writeTables(directory, /* showsPins= */ false);
+                    writeTables(directory, showsPins);
                     return showsRunningActions ? new HashSet<>(running.keySet()) : Set.of();
                 }
             }
@@ -236,7 +252,7 @@ final class SimulatedPlatform {
 
     private synchronized boolean isRunningAfterTick(Action action) {
         advanceTime();
-        return running.containsKey(action);
+        return running.containsKey(action) || !returnConditions.test(action);
     }
 
     synchronized void finishActions() {

@@ -50,7 +50,7 @@ public final class ApplyCommand implements Callable<Integer> {
             names = "--window",
             paramLabel = "DURATION",
             description =
-                    "Start no move that would end later than this from now. Default: the run's --window, from the first apply.")
+                    "Start no move that would end later than this from the first apply with this value. Default: the run's --window.")
     private @Nullable Duration window;
 
     @Option(

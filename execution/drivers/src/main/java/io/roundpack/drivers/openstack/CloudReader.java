@@ -69,8 +69,7 @@ final class CloudReader {
     /** The groups follow the servers, so each server has its groups. The allocations follow too, so a newer server has its own. */
     private Cloud readParts() throws IOException, InterruptedException {
         Instant since = Instant.now().minus(RECENT_MIGRATION_AGE).truncatedTo(ChronoUnit.SECONDS);
-        Future<List<JsonNode>> hypervisors =
-                executor.submit(() -> client.listPages("/os-hypervisors/detail?", "hypervisors", "id"));
+        Future<List<JsonNode>> hypervisors = executor.submit(() -> listHypervisors(client));
         Future<JsonNode> aggregates = executor.submit(() -> client.get(Service.COMPUTE, "/os-aggregates"));
         Future<JsonNode> services = executor.submit(() -> client.get(Service.COMPUTE, ComputeService.PATH));
         List<Server> servers = call(() -> client.listPages("/servers/detail?all_tenants=1", "servers", "id")).stream()
@@ -85,6 +84,11 @@ final class CloudReader {
             movingConsumers.add(migration.required("uuid").asText());
             movingConsumers.add(migration.required("instance_uuid").asText());
         }
+        // The allocation of a resize or an evacuation is one of the server too, and no running migration accounts for
+        // it.
+        servers.stream()
+                .filter(server -> !server.taskState().isEmpty() && !server.isMigrating())
+                .forEach(server -> movingConsumers.remove(server.id()));
         Map<String, String> targets = new HashMap<>();
         for (Server server : servers.stream().filter(Server::isMigrating).toList()) {
             Optional<JsonNode> migration = call(() -> findLastMigration(client, server.id()));
@@ -96,6 +100,24 @@ final class CloudReader {
                     migration.map(found -> findTarget(found, server)).orElse(""));
         }
         return new Cloud(computes, servers, await(groups), targets, movingConsumers);
+    }
+
+    private static List<JsonNode> listHypervisors(ApiClient client) throws IOException, InterruptedException {
+        return client.listPages("/os-hypervisors/detail?", "hypervisors", "id");
+    }
+
+    /** Returns the servers and migrations that have an allocation on {@code host}. */
+    static Set<String> listConsumers(ApiClient client, String host) throws IOException, InterruptedException {
+        Set<String> consumers = new TreeSet<>();
+        for (JsonNode node : listHypervisors(client)) {
+            if (node.requiredAt("/service/host").asText().equals(host)) {
+                consumers.addAll(
+                        Provider.readProvider(client, node.required("id").asText())
+                                .allocations()
+                                .keySet());
+            }
+        }
+        return consumers;
     }
 
     /** Nova creates the record after it sets the server's state, so an ended one may be of an earlier move to the present host. */

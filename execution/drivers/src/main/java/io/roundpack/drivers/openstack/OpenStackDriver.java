@@ -1,5 +1,6 @@
 package io.roundpack.drivers.openstack;
 
+import static io.roundpack.model.BadInputException.joinEntries;
 import static io.roundpack.model.BadInputException.quoteText;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -15,15 +16,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 
 /** Reads a region from Nova and Placement, migrates its servers and disables its hosts. A program may power them. */
 public final class OpenStackDriver implements PlatformDriver {
     public static final String SCHEMA_FILE_NAME = "schema.yaml";
 
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
+    /** The poll intervals within which a scheduler that has selected a host before its disabling claims it. */
+    private static final int SCHEDULER_INTERVAL_COUNT = 15;
 
     private final ApiClient client;
     private final Poller poller;
@@ -102,10 +107,7 @@ public final class OpenStackDriver implements PlatformDriver {
     }
 
     private void changeHost(HostChange change, Duration timeout) throws IOException, InterruptedException {
-        ComputeService service = readService(change.host());
-        if (service.isDisabledByOperator()) {
-            throw new ActionFailedException("An operator has disabled host " + quoteText(change.host()) + ".");
-        }
+        ComputeService service = prepareChange(change);
         switch (change.kind()) {
             case DISABLE ->
                 disableService(
@@ -118,15 +120,50 @@ public final class OpenStackDriver implements PlatformDriver {
             }
             case POWER_OFF -> {
                 getPowerDriver().performAction(change, timeout);
-                disableService(service, ComputeService.UNUSED_REASON);
+                recordPowerState(service, ComputeService.UNUSED_REASON);
             }
             case POWER_ON -> {
                 getPowerDriver().performAction(change, timeout);
                 if (!poller.waitUntil(timeout, () -> readService(change.host()).isUp())) {
                     throw new IOException("The compute service of " + quoteText(change.host()) + " is still down.");
                 }
-                disableService(service, ComputeService.DISABLED_REASON);
+                recordPowerState(service, ComputeService.DISABLED_REASON);
             }
+        }
+    }
+
+    /** Returns the host's service if {@code change} may start. It only reads, so each failure is known to have changed nothing. */
+    private ComputeService prepareChange(HostChange change) throws ActionFailedException, InterruptedException {
+        try {
+            if (change.kind() == HostChange.Kind.POWER_OFF) {
+                TimeUnit.NANOSECONDS.sleep(poller.maxInterval()
+                        .multipliedBy(SCHEDULER_INTERVAL_COUNT)
+                        .toNanos());
+                Set<String> consumers = CloudReader.listConsumers(client, change.host());
+                if (!consumers.isEmpty()) {
+                    throw new IOException("Placement has allocations on host " + quoteText(change.host()) + " for "
+                            + joinEntries(List.copyOf(consumers)) + ".");
+                }
+            }
+            ComputeService service = readService(change.host());
+            if (service.isDisabledByOperator()) {
+                throw new IOException("An operator has disabled host " + quoteText(change.host()) + ".");
+            }
+            if (change.kind() == HostChange.Kind.POWER_OFF && service.isEnabled()) {
+                throw new IOException("An operator has enabled host " + quoteText(change.host()) + ".");
+            }
+            return service;
+        } catch (IOException e) {
+            throw new ActionFailedException(String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** The program has succeeded, so a rejection here must not pass for an action without effect, which would be repeated. */
+    private void recordPowerState(ComputeService service, String reason) throws IOException, InterruptedException {
+        try {
+            disableService(service, reason);
+        } catch (ActionFailedException e) {
+            throw new IOException("The program has succeeded, but Nova has not recorded it. " + e.getMessage(), e);
         }
     }
 

@@ -36,12 +36,14 @@ final class MockCloud implements AutoCloseable {
     }
 
     volatile MigrationMode migrationMode = MigrationMode.SUCCEED;
+    volatile boolean rejectsServiceUpdates;
 
     private final HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     private final Map<String, ObjectNode> servers = new TreeMap<>();
     private final Map<String, ObjectNode> services = new TreeMap<>();
     private final List<ObjectNode> migrations = new ArrayList<>();
     private final List<String> requests = new ArrayList<>();
+    private final Map<String, Map<String, Object>> allocationsByHost = new HashMap<>();
     private final Deque<Integer> failureStatuses = new ArrayDeque<>();
     private int tokenCount;
     private boolean isTokenValid;
@@ -83,6 +85,12 @@ final class MockCloud implements AutoCloseable {
 
     synchronized void disableHost(String host, String reason) {
         getEntry(services, host).put("status", "disabled").put("disabled_reason", reason);
+    }
+
+    /** As the scheduler does, it claims {@code host} while the server is still on its source. */
+    synchronized void startResize(String serverId, String host) {
+        getEntry(servers, serverId).put("status", "RESIZE").put("OS-EXT-STS:task_state", "resize_prep");
+        allocationsByHost.put(host, Map.of(serverId, Map.of("resources", Map.of("VCPU", 2))));
     }
 
     synchronized long countRequests(String prefix) {
@@ -158,7 +166,9 @@ final class MockCloud implements AutoCloseable {
             case "GET /os-migrations" -> createResponse("migrations", migrations);
             case "GET /os-services" -> createResponse("services", services.values());
             case "PUT /os-services/ID" ->
-                createResponse("service", getEntry(services, id).setAll((ObjectNode) body));
+                rejectsServiceUpdates
+                        ? new Response(409, Map.of())
+                        : createResponse("service", getEntry(services, id).setAll((ObjectNode) body));
             case "GET /os-aggregates" -> createResponse("aggregates", List.of());
             case "GET /os-server-groups" -> createResponse("server_groups", List.of());
             case "GET /os-hypervisors/detail" ->
@@ -176,7 +186,8 @@ final class MockCloud implements AutoCloseable {
                                         Map.of("host", host)))
                                 .toList());
             case "GET /resource_providers/ID/traits" -> createResponse("traits", List.of());
-            case "GET /resource_providers/ID/allocations" -> createResponse("allocations", Map.of());
+            case "GET /resource_providers/ID/allocations" ->
+                createResponse("allocations", allocationsByHost.getOrDefault(id, Map.of()));
             case "GET /resource_providers/ID/inventories" ->
                 createResponse(
                         "inventories",

@@ -61,6 +61,12 @@ class OpenStackDriverTest {
         return createDriver(createEnvironment(MockCloud.PASSWORD), Optional.empty());
     }
 
+    private OpenStackDriver createDriverWithProgram() throws Exception {
+        Path program = Files.writeString(directory.resolve("power"), "#!/bin/sh\necho \"$*\" >>\"$0.log\"\n");
+        Files.setPosixFilePermissions(program, PosixFilePermissions.fromString("rwx------"));
+        return createDriver(createEnvironment(MockCloud.PASSWORD), Optional.of(new CommandDriver(program)));
+    }
+
     private List<String> readTable(OpenStackDriver driver, String fileName) throws Exception {
         driver.writeInventory(directory, TIMEOUT);
         return Files.readAllLines(directory.resolve(fileName));
@@ -166,10 +172,7 @@ class OpenStackDriverTest {
 
     @Test
     void hostIsOffAfterTheProgramAndOnAfterItIsEnabled() throws Exception {
-        Path program = Files.writeString(directory.resolve("power"), "#!/bin/sh\necho \"$*\" >>\"$0.log\"\n");
-        Files.setPosixFilePermissions(program, PosixFilePermissions.fromString("rwx------"));
-        OpenStackDriver driver =
-                createDriver(createEnvironment(MockCloud.PASSWORD), Optional.of(new CommandDriver(program)));
+        OpenStackDriver driver = createDriverWithProgram();
 
         for (Map.Entry<HostChange.Kind, String> step : List.of(
                 Map.entry(HostChange.Kind.DISABLE, "maintenance"),
@@ -181,6 +184,52 @@ class OpenStackDriverTest {
             assertThat(readTable(driver, "hosts.csv").get(2)).startsWith("b,nova," + step.getValue() + ",");
         }
         assertThat(directory.resolve("power.log")).hasContent("power-off b\npower-on b");
+    }
+
+    @Test
+    void targetOfAResizeStaysOnAlthoughItsServerHasJustMigrated() throws Exception {
+        OpenStackDriver driver = createDriver();
+        driver.performAction(MOVE, TIMEOUT);
+        driver.performAction(new Action.Migration("vm0", "b", "a"), TIMEOUT);
+        cloud.startResize("vm0", "b");
+
+        assertThat(readTable(driver, "hosts.csv").get(2)).isEqualTo("b,nova,on,7.5,true,");
+    }
+
+    @Test
+    void hostThatTheSchedulerClaimsAfterItIsDisabledIsNotPoweredOff() throws Exception {
+        OpenStackDriver driver = createDriverWithProgram();
+        driver.performAction(new HostChange(HostChange.Kind.DISABLE, "b"), TIMEOUT);
+        cloud.startResize("vm0", "b");
+
+        assertThatThrownBy(() -> driver.performAction(new HostChange(HostChange.Kind.POWER_OFF, "b"), TIMEOUT))
+                .isInstanceOf(ActionFailedException.class)
+                .hasMessageContaining("vm0");
+        assertThat(directory.resolve("power.log")).doesNotExist();
+    }
+
+    @Test
+    void hostThatAnOperatorHasEnabledAgainIsNotPoweredOff() {
+        assertThatThrownBy(() -> createDriverWithProgram()
+                        .performAction(new HostChange(HostChange.Kind.POWER_OFF, "b"), TIMEOUT))
+                .isInstanceOf(ActionFailedException.class);
+        assertThat(directory.resolve("power.log")).doesNotExist();
+    }
+
+    @Test
+    void powerOffHasFailedOnlyIfTheProgramHasNotSucceeded() throws Exception {
+        OpenStackDriver driver = createDriverWithProgram();
+        HostChange change = new HostChange(HostChange.Kind.POWER_OFF, "b");
+        driver.performAction(new HostChange(HostChange.Kind.DISABLE, "b"), TIMEOUT);
+
+        cloud.failRequests(403);
+        assertThatThrownBy(() -> driver.performAction(change, TIMEOUT)).isInstanceOf(ActionFailedException.class);
+
+        cloud.rejectsServiceUpdates = true;
+        assertThatThrownBy(() -> driver.performAction(change, TIMEOUT))
+                .isInstanceOf(IOException.class)
+                .isNotInstanceOf(ActionFailedException.class);
+        assertThat(directory.resolve("power.log")).hasContent("power-off b");
     }
 
     @Test

@@ -61,7 +61,7 @@ public final class HostLabelKeys {
         return cell.column() + "=" + cell.text();
     }
 
-    private static String getKey(String label) {
+    public static String getKey(String label) {
         return Splitter.on('=').splitToList(label).get(0);
     }
 
