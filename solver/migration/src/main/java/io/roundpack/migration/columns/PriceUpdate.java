@@ -9,11 +9,11 @@ final class PriceUpdate {
     /** The most by which the scale changes in one step. */
     private static final double MAX_GROWTH = 0.03;
     /** The step toward the resources, in steps of one item. */
-    private static final double RESOURCE_GAIN = 4;
+    private final double RESOURCE_GAIN = (double) Tune.get("rg", 7.81);
 
     private static final int REGRESSION_PASS_COUNT = 10;
     /** An item's step grows by this fraction for each consecutive one in the same direction. */
-    private static final double ACCELERATION = 0.08;
+    private final double ACCELERATION = (double) Tune.get("acc", 0.0550);
     /** The first prices are those of the resources, each by its load to this power. */
     private static final double LOAD_EXPONENT = 20;
 
@@ -22,6 +22,11 @@ final class PriceUpdate {
     private final Relaxation relaxation;
     private final HostModel model;
     private final int dimensionCount;
+    final double[] totals;
+    ItemClasses classes;
+    double[] cs;
+    final double KG = Tune.get("kg", 0), KR = Tune.get("kr", 1), KE = Tune.get("ke", 1);
+    final double RD = Tune.get("rd", 1.91);
     /** The sums of the products of the items' shares in two dimensions. */
     private final double[][] products;
     /** By item: the number of consecutive steps up, or the negated one of those down. */
@@ -37,6 +42,10 @@ final class PriceUpdate {
         dimensionCount = model.dimensionCount;
         streaks = new int[stepFactors.length];
         products = new double[dimensionCount][dimensionCount];
+        classes = new ItemClasses(model);
+        cs = new double[classes.sizes.length];
+        totals = new double[dimensionCount];
+        for (int item : relaxation.items) for (int d = 0; d < dimensionCount; d++) totals[d] += getShare(item, d);
         for (int item : relaxation.items) {
             for (int first = 0; first < dimensionCount; first++) {
                 for (int second = 0; second < dimensionCount; second++) {
@@ -106,7 +115,13 @@ final class PriceUpdate {
                 errors[dimension] += missingCount * getShare(item, dimension);
             }
         }
+        for (int d = 0; d < dimensionCount; d++) errors[d] += RD * surplusShare * totals[d];
         double[] weights = fitWeights(errors);
+        java.util.Arrays.fill(cs, 0);
+        for (int item : relaxation.items) cs[classes.leaves[item]] += 1 - coverCounts[item] + KR * surplusShare;
+        for (int c = cs.length / 2 - 1; c >= 1; c--) cs[c] = cs[2 * c] + cs[2 * c + 1];
+        cs[1] = 0;
+        for (int c = 2; c < cs.length; c++) cs[c] = KE * cs[c / 2] + KG * cs[c] / classes.sizes[c];
         double meanPrice = computeMeanPrice();
         double growth = scaleGain * (missingPrice / meanPrice / relaxation.items.length + surplusShare);
         double scale = 1 + Math.max(-MAX_GROWTH, Math.min(Math.min(MAX_GROWTH, maxMeanPrice / meanPrice - 1), growth));
@@ -114,6 +129,7 @@ final class PriceUpdate {
             int direction = Math.max(-2, 1 - coverCounts[item]);
             streaks[item] = (direction * streaks[item] > 0 ? streaks[item] : 0) + Integer.signum(direction);
             double step = direction * stepFactors[item] * (1 + ACCELERATION * Math.abs(streaks[item]))
+                    + cs[classes.leaves[item]] * stepFactors[item]
                     + RESOURCE_GAIN * sumWeightedShares(item, weights);
             prices[item] = Math.max(model.minPrices[item], Math.min(MAX_PRICE, scale * prices[item] + stepSize * step));
         }

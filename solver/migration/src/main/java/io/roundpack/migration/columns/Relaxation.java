@@ -44,6 +44,8 @@ public final class Relaxation {
     /** By host; empty for no order. New columns then take only items whose origins have a lower rank than their host. */
     double[] hostRanks = {};
 
+    int heldHost = -1;
+    double heldShare;
     double hostPrice;
     double maxHostPrice = MAX_PRICE;
 
