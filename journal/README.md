@@ -28,6 +28,8 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [Effort that follows the gap in moves](move-effort.md)
 - [Effort that follows the expected gain in moves](move-return.md)
 - [An auction instead of dives](move-auction.md)
+- [Completing an auction on tight nights, and cycles of moves](move-completion.md)
+- [Restarts in the proof of the moves, and the effort that is left](move-proof-restarts.md)
 - [Few moves at every size: shards of the current hosts](move-shards.md)
 - [The plan in time: priorities, dependencies and the window](plan-in-time.md)
 - [The OpenStack driver](openstack.md)

@@ -5,6 +5,7 @@ import io.roundpack.migration.MigrationProblem;
 import io.roundpack.migration.proto.MigrationState;
 import io.roundpack.migration.proto.PlanRecord;
 import io.roundpack.migration.proto.RoundOutcome;
+import io.roundpack.migration.shards.ShardFunction;
 import io.roundpack.records.ledger.BlobReference;
 import io.roundpack.records.ledger.Manifest;
 import io.roundpack.records.ledger.RunSpec;
@@ -36,7 +37,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Uses only interfaces that 0.7.0 has too, so that it also runs with that release's class path. */
+/** Counts work units, so its figures other than the CPU time are equal on every machine. */
 @Command(
         name = "moves.MovePhaseBenchmark",
         mixinStandardHelpOptions = true,
@@ -98,7 +99,10 @@ public final class MovePhaseBenchmark implements Callable<Integer> {
             for (HeuristicTask task : tasks) {
                 WorkBudget budget = new WorkBudget(task.budget());
                 long taskSeed = (seed * 1000 + roundCount) * 1000 + results.size();
-                results.add(phase.runTask(state, task.input(), taskSeed, budget));
+                results.add(
+                        task.isStandalone()
+                                ? new ShardFunction().runTask(task.input(), taskSeed, budget)
+                                : phase.runTask(state, task.input(), taskSeed, budget));
                 workByKind.merge(task.kind(), budget.getUsed(), Long::sum);
                 maxWork = Math.max(maxWork, budget.getUsed());
             }

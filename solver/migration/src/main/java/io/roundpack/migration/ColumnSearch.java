@@ -2,13 +2,15 @@ package io.roundpack.migration;
 
 import io.roundpack.migration.bound.BranchAndPrice;
 import io.roundpack.migration.bound.ExactPricing;
+import io.roundpack.migration.bound.ProofPass;
 import io.roundpack.migration.columns.ColumnGeneration;
 import io.roundpack.migration.columns.PriceAveraging;
 import io.roundpack.migration.columns.Relaxation;
+import io.roundpack.migration.columns.RelaxationRecords;
+import io.roundpack.migration.proto.RelaxationRecord;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.records.moves.MoveCertificate;
 import io.roundpack.search.WorkBudget;
-import java.util.function.DoubleFunction;
 
 /** The steps that use the relaxation of one host count: for its prices, and for the bound that they prove. */
 final class ColumnSearch {
@@ -17,28 +19,32 @@ final class ColumnSearch {
     /** The share of a bound that the margins may cost. */
     private static final double MARGIN_SHARE = 0.002;
 
-    /** The shares of the budget of {@link #closeGap} for one call of each step. */
-    private static final double FIRST_COLUMN_SHARE = 0.25;
+    /** The greatest shares of a task's budget for the first prices, and for adjusting them between two passes. */
+    private static final double FIRST_PRICE_SHARE = 0.25;
 
-    private static final double COLUMN_SHARE = 0.08;
-    private static final double AUCTION_SHARE = 0.25;
-    private static final double PROOF_SHARE = 0.3;
+    private static final double ADJUSTMENT_SHARE = 0.04;
+    private static final long MAX_PRICE_WORK_PER_ITEM = 220_000;
     /** The part of the work for the first prices that is not for refining them by column generation. */
     private static final double AVERAGING_SHARE = 0.8;
+
     /** In moves: how far an estimate must be above a bound for a proof to be likely to raise it. */
     private static final double MIN_SURPLUS = 0.1;
+    /** The work of a pass is about proportional to the price of a host, so a lower limit aims at this share of what it may take. */
+    private static final double TARGET_WORK_SHARE = 0.9;
 
-    /** Above this estimate, no short auction brings a plan that is this many times as high near it. */
-    private static final double FAR_ESTIMATE = 100;
-
-    private static final double FAR_RATIO = 1.05;
-
+    private static final double MIN_PRICE_FACTOR = 0.3;
     private static final int MAX_STALLED_COUNT = 2;
     private static final int NODES_PER_BUDGET = 30;
 
     private final Findings findings;
     private final Relaxation relaxation;
     private final int hostCount;
+    /** As in {@link RelaxationRecord}. */
+    private long passWork;
+
+    private boolean isUnstable;
+    /** That of the relaxation before the last pass. The columns of a pass lower it only until the prices are adjusted. */
+    private double estimate;
 
     ColumnSearch(Findings findings, Relaxation relaxation) {
         this.findings = findings;
@@ -48,80 +54,116 @@ final class ColumnSearch {
         relaxation.addPlacement(findings.findPlacement(hostCount));
     }
 
-    /** Finds prices and a plan that is near their estimate, and then repeats the proof until the plan meets its bound or that stalls. */
-    void closeGap(WorkBudget budget) {
-        double work = (double) budget.getRemaining();
-        DoubleFunction<WorkBudget> slices = share -> budget.createSlice((long) (share * work));
-        generateColumns(findings.random, slices.apply(FIRST_COLUMN_SHARE));
-        for (int cycle = 0, stalledCount = 0;
-                stalledCount < MAX_STALLED_COUNT
-                        && budget.getRemaining() > COLUMN_SHARE * work
-                        && !findings.isOptimal(hostCount);
-                cycle++) {
-            int initialGap = computeGap();
-            if (cycle > 0 && isNear()) {
-                generateColumns(findings.random, slices.apply(COLUMN_SHARE));
-            }
-            if (!isProvable() && (cycle == 0 || !canRaiseBound() || !isNear())) {
-                boolean isFar = findings.computeCost(hostCount) > FAR_RATIO * relaxation.estimateBound()
-                        && !isNear()
-                        && relaxation.estimateBound() > FAR_ESTIMATE;
-                new AuctionSearch(findings, relaxation.model)
-                        .searchPlan(
-                                hostCount,
-                                1 + cycle,
-                                Math.max(findings.computeBound(hostCount), (int)
-                                        Math.ceil(relaxation.estimateBound() - MIN_SURPLUS)),
-                                slices.apply(isFar ? 1 : AUCTION_SHARE));
-            }
-            if (canRaiseBound() && isNear()) {
-                proveBound(slices.apply(PROOF_SHARE));
-            }
-            stalledCount = computeGap() < initialGap ? 0 : stalledCount + 1;
+    /** Finds prices unless the relaxation has them, and returns the moves that no plan is likely to have fewer than. */
+    int estimateMoves(WorkBudget budget) {
+        if (!relaxation.hasPrices()) {
+            computePrices(budget);
+        }
+        return Math.max(findings.computeBound(hostCount), (int) Math.ceil(relaxation.estimateBound() - MIN_SURPLUS));
+    }
+
+    /** Lets the prices of the state take in the columns of the round before. */
+    void refinePrices(WorkBudget budget) {
+        if (relaxation.hasPrices()) {
+            ColumnGeneration.improveRelaxation(
+                    relaxation, findings.random, budget.createSlice((long) (ADJUSTMENT_SHARE * budget.getRemaining())));
+        } else {
+            computePrices(budget);
         }
     }
 
-    private boolean isNear() {
-        return Forecast.isNearEstimate(findings.computeCost(hostCount), relaxation.estimateBound());
+    private void computePrices(WorkBudget budget) {
+        WorkBudget slice = budget.createSlice(Math.min(
+                (long) (FIRST_PRICE_SHARE * budget.getRemaining()),
+                MAX_PRICE_WORK_PER_ITEM * findings.fleet.getItemCount()));
+        averagePrices(findings.random, slice);
+        ColumnGeneration.improveRelaxation(relaxation, findings.random, slice);
     }
 
-    private int computeGap() {
-        return findings.computeCost(hostCount) - findings.computeBound(hostCount);
-    }
-
-    private boolean canRaiseBound() {
-        return computeGap() > 0 && relaxation.estimateBound() > findings.computeBound(hostCount) + MIN_SURPLUS;
-    }
-
-    /** Returns whether the prices would prove the plan, if exact pricing confirmed them. */
-    private boolean isProvable() {
-        return computeGap() <= 0 || relaxation.estimateBound() > findings.computeCost(hostCount) - 1 + MIN_SURPLUS;
+    private void averagePrices(SeededRandom random, WorkBudget budget) {
+        PriceAveraging.computePrices(
+                relaxation,
+                findings.selectHosts(findings.fleet, hostCount, random).listHosts(),
+                random,
+                budget.createSlice((long) (AVERAGING_SHARE * budget.getRemaining())));
     }
 
     void generateColumns(SeededRandom random, WorkBudget budget) {
         if (!relaxation.hasPrices()) {
-            PriceAveraging.computePrices(
-                    relaxation,
-                    findings.selectHosts(findings.fleet, hostCount, random).listHosts(),
-                    random,
-                    budget.createSlice((long) (AVERAGING_SHARE * budget.getRemaining())));
+            averagePrices(random, budget);
         }
         ColumnGeneration.improveRelaxation(relaxation, random, budget);
+    }
+
+    /** Proves the bound of the prices if {@code budget} suffices, and otherwise prepares them for the parts of a later proof. */
+    void proveBound(WorkBudget budget) {
+        long adjustmentWork = (long) (ADJUSTMENT_SHARE * budget.getRemaining());
+        estimate = relaxation.estimateBound();
+        for (int stalledCount = 0; stalledCount < MAX_STALLED_COUNT && computeGain() > 0 && !budget.isExhausted(); ) {
+            int maxGain = (int) Math.min(findings.computeCost(hostCount), relaxation.getUnlimitedEstimate())
+                    - findings.computeBound(hostCount);
+            long maxWork =
+                    Math.max(budget.getRemaining(), Effort.computeMaxProofWork(Math.max(maxGain, computeGain())));
+            ProofPass pass = new ProofPass(relaxation, createPricing(budget), maxWork, findings.random, budget);
+            ProofPass.Outcome outcome = pass.proveHosts();
+            if (outcome == ProofPass.Outcome.TOO_LARGE) {
+                lowerHostPrice(TARGET_WORK_SHARE * (double) maxWork / (double) pass.estimateWork(), budget);
+            } else if (outcome == ProofPass.Outcome.PROVEN) {
+                int previousBound = findings.computeBound(hostCount);
+                findings.addCertificate(
+                        MoveCertificate.newBuilder()
+                                .setPrices(pass.createLeaf())
+                                .build(),
+                        hostCount);
+                stalledCount += findings.computeBound(hostCount) > previousBound ? 0 : 1;
+                if (!isWorthRepeating(pass.estimateWork(), budget)) {
+                    return;
+                }
+                ColumnGeneration.improveRelaxation(relaxation, findings.random, budget.createSlice(adjustmentWork));
+            } else {
+                passWork = outcome == ProofPass.Outcome.STABLE ? pass.estimateWork() : 0;
+                isUnstable = outcome == ProofPass.Outcome.UNSTABLE;
+                return;
+            }
+            estimate = relaxation.estimateBound();
+        }
+    }
+
+    /** Returns by how many moves the prices would raise the bound, if exact pricing confirmed them. */
+    private int computeGain() {
+        return Math.min(findings.computeCost(hostCount), (int) Math.ceil(estimate - MIN_SURPLUS))
+                - findings.computeBound(hostCount);
+    }
+
+    /** A further pass may always try to prove the plan minimal. */
+    private boolean isWorthRepeating(long work, WorkBudget budget) {
+        return computeGain() > 0
+                && work < budget.getRemaining()
+                && (work < Effort.computeMaxProofWork(computeGain())
+                        || findings.computeBound(hostCount) + computeGain() == findings.computeCost(hostCount));
+    }
+
+    /** Finds prices anew, with a limit of {@code factor} times the present price of a host. */
+    void lowerHostPrice(double factor, WorkBudget budget) {
+        relaxation.limitHostPrice(Math.max(MIN_PRICE_FACTOR, factor) * relaxation.getHostPrice());
+        // The prices of the state must suit their limit, so this work comes on top.
+        WorkBudget extra = new WorkBudget(Math.max(budget.getUsed(), budget.getRemaining()));
+        computePrices(extra);
+        budget.charge(extra.getUsed());
+    }
+
+    /** Requires {@link #proveBound}. Prices that are worth less than the known bound have had too little work, and are left out so that the next task starts anew. */
+    RelaxationRecord createRecord() {
+        RelaxationRecord.Builder record =
+                RelaxationRecords.toRecord(relaxation).toBuilder().setEstimate((float) estimate);
+        return record.getEstimate() < findings.computeBound(hostCount) - 1
+                ? record.clearPrices().clearHostPrice().clearEstimate().build()
+                : record.setPassWork(passWork).setIsUnstable(isUnstable).build();
     }
 
     ExactPricing createPricing(WorkBudget budget) {
         return new ExactPricing(
                 relaxation, Math.max(MIN_TOTAL_MARGIN, MARGIN_SHARE * relaxation.estimateBound()), budget);
-    }
-
-    private void proveBound(WorkBudget budget) {
-        if (!budget.isExhausted()) {
-            findings.addCertificate(
-                    MoveCertificate.newBuilder()
-                            .setPrices(createPricing(budget).computeLeaf(budget))
-                            .build(),
-                    hostCount);
-        }
     }
 
     /** Raises the bound by one move at a time, as long as branching proves that within {@code budget}. */

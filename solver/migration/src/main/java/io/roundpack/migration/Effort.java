@@ -36,11 +36,32 @@ record Effort(int itemCount, boolean limitsMoves, boolean hasCosts) {
     /** That of a part. The trees take all of it on hosts with four VMs, and a tenth of it on hosts with ten. */
     private static final long LIMIT_PROOF_WORK = 3_500_000_000L;
 
-    private static final long OPENING_WORK_PER_ITEM = 1_000_000;
+    private static final long OPENING_WORK_PER_ITEM = 1_400_000;
+    /** The first plan waits for the opening. */
+    private static final long MAX_OPENING_WORK = 1_500_000_000L;
+    /** The trees and auctions of a small fleet are not smaller in proportion, so it has this many times the work per item, up to a limit. */
+    private static final int SMALL_FLEET_FACTOR = 2;
+
+    private static final int SMALL_FLEET_ITEM_COUNT = 400;
+    /** What the opening spends on an auction: at least, for each move that it may save, and at most. */
+    private static final long MIN_AUCTION_WORK_PER_ITEM = 100_000;
+
+    private static final long AUCTION_WORK_PER_MOVE = 15_000_000;
+    /** The work that a proof may take for each move that it adds to the bound, and in all. */
+    private static final long PROOF_WORK_PER_MOVE = 100_000_000;
+
+    private static final long MAX_PROOF_WORK = 16_000_000_000L;
+    /** The tree of a host is hardly smaller in a small fleet. So a task that stabilizes prices has this budget, unless its fleet is tiny. */
+    private static final long MIN_PRICING_WORK = 2_000_000_000L;
+
+    private static final long PRICING_WORK_PER_ITEM = 10_000_000;
+    /** The budget of a part of a proof exceeds its projected work by this factor. */
+    private static final double PROOF_PART_SLACK = 1.6;
+
     private static final long ROUND_WORK_PER_ITEM = 2_000_000;
     private static final long MAX_ROUND_WORK = 6_000_000_000L;
     /** Each further round is for a fleet on which the earlier ones have failed, and has this much more work, up to a limit. */
-    private static final int MAX_ROUND_FACTOR = 3;
+    private static final int MAX_ROUND_FACTOR = 2;
 
     private static final long MIN_WORK = WorkBudget.UNITS_PER_SECOND / 50;
     private static final long MIN_PRICING_WORK_PER_ITEM = 500_000;
@@ -51,7 +72,7 @@ record Effort(int itemCount, boolean limitsMoves, boolean hasCosts) {
 
     private static final int MAX_LAUNCH_FACTOR = 10;
     /** A row of the trade-off table has more room than the plan to deliver. */
-    private static final int ROW_WORK_DIVISOR = 3;
+    private static final int ROW_WORK_DIVISOR = 8;
 
     /** A gap is large from this many moves on, and from this share of the moves. */
     private static final int MIN_LARGE_GAP = 6;
@@ -108,16 +129,36 @@ record Effort(int itemCount, boolean limitsMoves, boolean hasCosts) {
         return canProveBound() && !usesShards();
     }
 
+    private int countWeightedItems() {
+        return Math.max(itemCount, Math.min(SMALL_FLEET_FACTOR * itemCount, SMALL_FLEET_ITEM_COUNT));
+    }
+
+    /** Returns the work for an auction of the opening that may save up to {@code moveCount} moves. */
+    long computeAuctionWork(int moveCount) {
+        return MIN_AUCTION_WORK_PER_ITEM * itemCount + AUCTION_WORK_PER_MOVE * moveCount;
+    }
+
+    /** Returns the work for the trees of all hosts that is worth raising the bound by {@code moveCount}. */
+    static long computeMaxProofWork(int moveCount) {
+        return Math.min(MAX_PROOF_WORK, PROOF_WORK_PER_MOVE * moveCount);
+    }
+
+    /** Returns the number of tasks of {@code round} that close trees of {@code passWork} together. */
+    int countProofParts(long passWork, int round) {
+        return (int) Math.min(
+                MAX_TASK_COUNT, Math.ceil(PROOF_PART_SLACK * (double) passWork / (double) computeSearchBudget(round)));
+    }
+
     /** {@code minBudget} is the work that a task can do in the time of a launch. */
     private long computeOpeningBudget(long minBudget) {
-        long budget = Math.max(MIN_WORK, OPENING_WORK_PER_ITEM * itemCount);
+        long budget = Longs.constrainToRange(OPENING_WORK_PER_ITEM * countWeightedItems(), MIN_WORK, MAX_OPENING_WORK);
         return Longs.constrainToRange(minBudget / MAX_OPENING_FACTOR, budget, MAX_OPENING_FACTOR * budget);
     }
 
     /** Returns the work of a task in {@code round}, from 2, where launches are cheap. */
     long computeSearchBudget(int round) {
         int factor = limitsMoves ? 1 : Ints.constrainToRange(round - 1, 1, MAX_ROUND_FACTOR);
-        return Longs.constrainToRange(factor * ROUND_WORK_PER_ITEM * itemCount, MIN_WORK, MAX_ROUND_WORK);
+        return Longs.constrainToRange(factor * ROUND_WORK_PER_ITEM * countWeightedItems(), MIN_WORK, MAX_ROUND_WORK);
     }
 
     long computeTaskBudget(MigrationTask task, RoundLimits limits) {
@@ -137,6 +178,9 @@ record Effort(int itemCount, boolean limitsMoves, boolean hasCosts) {
         long budget = task.getMethod() == MigrationTask.Method.PROOF && usesShards()
                 ? Math.max(MIN_SHARD_PROOF_WORK, SHARD_PROOF_WORK_PER_ITEM * itemCount)
                 : computeSearchBudget(task.getRound());
+        if (task.getMethod() == MigrationTask.Method.PRICING) {
+            budget = Math.max(budget, Math.min(PRICING_WORK_PER_ITEM * itemCount, MIN_PRICING_WORK));
+        }
         return Longs.constrainToRange(
                 limits.minBudget(),
                 task.getMethod() == MigrationTask.Method.ROW ? budget / ROW_WORK_DIVISOR : budget,

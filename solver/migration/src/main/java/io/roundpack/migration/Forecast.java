@@ -1,6 +1,7 @@
 package io.roundpack.migration;
 
 import io.roundpack.migration.proto.MigrationState;
+import io.roundpack.migration.proto.RelaxationRecord;
 import io.roundpack.migration.proto.RoundOutcome;
 import java.util.List;
 
@@ -8,37 +9,50 @@ import java.util.List;
  * What one round is expected to gain for the plan to deliver, and the work that this is worth. See journal/move-return.md.
  *
  * @param outcomes those of the earlier rounds
- * @param estimate the bound that converged prices would prove, or 0 without prices
+ * @param estimate the moves that no plan is likely to have fewer than, or 0 without prices
+ * @param provableBound the bound that the prices would prove, which is lower if a proof has limited them
  */
-record Forecast(List<RoundOutcome> outcomes, int cost, int bound, double estimate) {
-    /** The work that one saved move is worth. */
-    private static final long WORK_PER_MOVE = 1_500_000_000L;
+record Forecast(List<RoundOutcome> outcomes, int cost, int bound, double estimate, double provableBound) {
+    /** The work that one saved move is worth to the auctions, and to annealing, which is much slower. */
+    private static final long AUCTION_WORK_PER_MOVE = 600_000_000;
 
-    /** The opening's estimate is rough, and a further round costs several times as much as the opening. */
-    private static final int MIN_OPENING_GAP = 10;
+    private static final long ANNEALING_WORK_PER_MOVE = 1_500_000_000L;
+
+    /** In moves: what a round must be expected to save, with prices and without. */
+    private static final double MIN_GAIN = 4;
+
+    private static final int MIN_UNPRICED_GAP = 10;
+
     /** The first auctions come as near to the estimate as any, and a later round closes about this share of the rest. */
     private static final double LATER_GAIN_SHARE = 0.25;
-    /** The best plans are about this much above the estimate. A later round is only for one that is further off than the next. */
-    private static final double REACHABLE_RATIO = 1.03;
 
-    private static final double POOR_PLAN_RATIO = 1.2;
-    /** A further proof is only for a bound below this share of the estimate. */
-    private static final double POOR_BOUND_SHARE = 0.6;
-    /** In moves: what a pass of exact pricing must be able to add to the bound, unless it joins the first auctions. */
-    private static final int MIN_PROOF_GAIN = 30;
+    /** The best plans are about this factor and this many moves above the estimate. A later round is only for a poor one. */
+    private static final double REACHABLE_RATIO = 1.04;
+
+    private static final double REACHABLE_GAP = 2;
+    private static final double POOR_PLAN_RATIO = 1.25;
+
+    /** In moves: what a proof must be able to add to the bound to get a round, and to join one. */
+    private static final int MIN_PROOF_GAIN = 8;
+
+    private static final int MIN_JOINED_PROOF_GAIN = 3;
+    /** A bound above this share of what the prices can prove is final. */
+    private static final double FINAL_BOUND_SHARE = 0.88;
+    /** A proof that needs several tasks takes one round for stable prices and one for its parts. It may fail once. */
+    private static final int LAST_PROOF_ROUND = 4;
 
     /** @param round from 2. A repeated round ignores its own outcome */
     Forecast(MigrationState state, int round, int cost, int bound) {
-        this(
-                state.getOutcomesList().stream().limit(round - 1L).toList(),
-                cost,
-                bound,
-                state.getRelaxation().getEstimate());
+        this(state.getOutcomesList().stream().limit(round - 1L).toList(), cost, bound, state.getRelaxation());
     }
 
-    /** Returns whether a plan of {@code cost} is so near the {@code estimate} of its bound that little can be gained. */
-    static boolean isNearEstimate(int cost, double estimate) {
-        return cost - estimate < MIN_OPENING_GAP;
+    private Forecast(List<RoundOutcome> outcomes, int cost, int bound, RelaxationRecord relaxation) {
+        this(
+                outcomes,
+                cost,
+                bound,
+                Math.max(relaxation.getEstimate(), relaxation.getUnlimitedEstimate()),
+                relaxation.getPricesCount() == 0 ? cost : relaxation.getEstimate());
     }
 
     /**
@@ -50,22 +64,23 @@ record Forecast(List<RoundOutcome> outcomes, int cost, int bound, double estimat
         int auctionRoundCount = estimate > 0 ? 1 : 0;
         double gain = LATER_GAIN_SHARE * (cost - POOR_PLAN_RATIO * limit);
         if (outcomes.size() <= auctionRoundCount) {
-            boolean isSettled = isNearEstimate(cost, limit) && cost - bound < MIN_PROOF_GAIN;
-            gain = isSettled ? 0 : Math.max(1, cost - REACHABLE_RATIO * limit);
+            gain = estimate > 0 || cost - limit >= MIN_UNPRICED_GAP
+                    ? cost - REACHABLE_RATIO * limit - REACHABLE_GAP
+                    : 0;
         } else if (outcomes.size() > auctionRoundCount + 1) {
             gain = Math.min(gain, outcomes.get(outcomes.size() - 2).getCost() - cost);
         }
-        return (long) (WORK_PER_MOVE * Math.max(0, gain));
+        if (estimate > 0) {
+            return gain < MIN_GAIN ? 0 : (long) (AUCTION_WORK_PER_MOVE * gain);
+        }
+        return (long) (ANNEALING_WORK_PER_MOVE * Math.max(0, gain));
     }
 
-    /** A first pass that is late raises the bound little, so a second one need not be justified by it. */
-    boolean needsProof() {
-        if (outcomes.size() <= 1) {
-            return computeSearchWork() > 0;
-        }
-        return Math.min(cost, estimate) - bound >= MIN_PROOF_GAIN
-                && bound < POOR_BOUND_SHARE * estimate
-                && (outcomes.size() == 2
-                        || bound - outcomes.get(outcomes.size() - 2).getBound() >= MIN_PROOF_GAIN);
+    /** @param hasSearch whether the round has other tasks */
+    boolean needsProof(boolean hasSearch) {
+        double reachableBound = Math.min(cost, provableBound);
+        return outcomes.size() < LAST_PROOF_ROUND
+                && bound < FINAL_BOUND_SHARE * reachableBound
+                && reachableBound - bound >= (hasSearch ? MIN_JOINED_PROOF_GAIN : MIN_PROOF_GAIN);
     }
 }

@@ -1,5 +1,7 @@
 package io.roundpack.migration;
 
+import static io.roundpack.migration.columns.Auction.CostFunction.TEMPORARY_HOST_COST;
+
 import io.roundpack.migration.order.MoveTimes;
 import io.roundpack.migration.proto.GoalRecord;
 import io.roundpack.migration.proto.MigrationRecord;
@@ -10,8 +12,6 @@ import java.util.Comparator;
 
 /** The one definition of which plan is better, for one cluster and for the sum over several. See docs/planning.md. */
 record PlanGoal(MigrationRecord record) {
-    /** A plan may have this many more moves to do without one temporary or overfilled host. */
-    private static final int TEMPORARY_HOST_COST = 10;
 
     private static final double WINDOW_AIM_SHARE = 1.25;
 

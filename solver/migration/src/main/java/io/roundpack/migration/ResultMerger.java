@@ -14,7 +14,6 @@ import io.roundpack.migration.proto.ShardSearchRecord;
 import io.roundpack.migration.shards.ShardSearch;
 import io.roundpack.records.moves.MoveCertificate;
 import io.roundpack.search.WorkBudget;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +50,10 @@ final class ResultMerger {
         for (MigrationResult result : results) {
             findings.addResult(result);
             next.setWorkUnits(next.getWorkUnits() + result.getWorkUnits());
+            if (result.hasAuctionHostCount()
+                    && (!next.hasAuctionHostCount() || result.getAuctionHostCount() < next.getAuctionHostCount())) {
+                next.setAuctionHostCount(result.getAuctionHostCount());
+            }
         }
         joinProofs();
         return concludeRound(minHostCount);
@@ -207,22 +210,17 @@ final class ResultMerger {
                 .setBound(bound);
     }
 
-    /** The prices come from the tasks that search, since a proof may have limited them. It adds its columns. */
     private void mergeRelaxations(int hostCount) {
-        List<RelaxationRecord> searched = new ArrayList<>();
-        List<RelaxationRecord> proved = new ArrayList<>();
-        for (MigrationResult result : results) {
-            List<RelaxationRecord> records = result.hasPartialLeaf() ? proved : searched;
-            if (result.getRelaxation().getHostCount() == hostCount
-                    && result.getTask().getMethod() != MigrationTask.Method.LIMIT_PRICES
-                    && records.size() < MAX_MERGED_RELAXATION_COUNT) {
-                records.add(result.getRelaxation());
-            }
-        }
+        List<RelaxationRecord> records = results.stream()
+                .filter(result -> result.getTask().getMethod() != MigrationTask.Method.LIMIT_PRICES)
+                .map(MigrationResult::getRelaxation)
+                .filter(record -> record.getHostCount() == hostCount)
+                .limit(MAX_MERGED_RELAXATION_COUNT)
+                .toList();
         if (findings.isOptimal(hostCount)) {
             next.clearRelaxation();
-        } else if (!searched.isEmpty()) {
-            next.setRelaxation(RelaxationRecords.mergeRecords(searched, proved));
+        } else if (!records.isEmpty()) {
+            next.setRelaxation(RelaxationRecords.mergeRecords(records));
         }
     }
 }

@@ -35,7 +35,7 @@ final class TaskRunner {
     private static final double PRICED_MEMORY_SHARE = 0.25;
     private static final double LOWER_ROW_SHARE = 0.5;
     private static final double FIRST_ROW_SHARE = 0.6;
-    private static final double SHORT_AUCTION_SHARE = 0.4;
+    private static final double PROVER_AUCTION_SHARE = 0.2;
     private static final double LIMIT_SHARE = 0.35;
     private static final double LIMIT_PRICE_SHARE = 0.15;
     /** The share of the limit on moves that the margins of its proof may cost. */
@@ -43,8 +43,8 @@ final class TaskRunner {
 
     private static final double COLUMN_SHARE = 0.3;
 
-    /** In moves: a repair that is closer to its bound needs only a short auction. */
-    private static final int FEW_MOVES_GAP = 25;
+    private static final int OPENING_ATTEMPT = 2;
+    private static final double UNSTABLE_PRICE_FACTOR = 0.4;
     /** A proof that leaves less of its work has widened its margins. */
     private static final double LATE_SHARE = 0.15;
 
@@ -79,12 +79,18 @@ final class TaskRunner {
             case PLAN_AUCTION ->
                 new AuctionSearch(findings, model.get())
                         .improvePlan(task.getHostCounts(0), task.getPartIndex(), budget);
-            case AUCTION, ROW -> runAuction(task.getHostCounts(0), task.getPartIndex(), budget);
+            case AUCTION, ROW ->
+                runAuction(
+                        task.getHostCounts(0),
+                        task.getPartIndex(),
+                        findings.computeBound(task.getHostCounts(0)),
+                        budget);
             case ACYCLIC -> avoidTemporaryHosts(task.getHostCounts(0), budget);
             case TRADE_OFF -> closeGap(task.getHostCounts(0), true, budget);
             case MEMORY -> new MemorySearch(findings).reduceMemory(task.getHostCounts(0), budget);
             case EXECUTABLE -> new ExecutableSearch(findings, minHostCount).searchPlans(budget);
             case PROOF -> provePart(task, budget);
+            case PRICING -> runPricing(task, budget);
             case BRANCHING -> new ColumnSearch(findings, loadRelaxation(task.getHostCounts(0))).raiseBound(budget);
             case LIMIT -> searchWithinLimit(task.getHostCounts(0), task.getPartIndex(), budget);
             case BOXES -> proveBoxBound(task.getHostCounts(0), budget);
@@ -217,17 +223,42 @@ final class TaskRunner {
         if (findings.isOptimal(hostCount)) {
             return;
         } else if (prefersProof && effort.usesRelaxation() && !effort.isTooShortForPrices(budget.getRemaining())) {
-            Relaxation relaxation = loadRelaxation(hostCount);
-            new ColumnSearch(findings, relaxation).closeGap(budget);
-            if (!findings.isOptimal(hostCount)) {
-                result.setRelaxation(RelaxationRecords.toRecord(relaxation));
+            ColumnSearch search = new ColumnSearch(findings, loadRelaxation(hostCount));
+            int estimate = search.estimateMoves(budget);
+            if (findings.computeCost(hostCount) > estimate) {
+                runOpeningAuction(hostCount, estimate, sliceBudget(budget, PROVER_AUCTION_SHARE));
             }
+            proveBound(search, hostCount, budget);
         } else {
-            boolean hasFewMoves = findings.computeCost(hostCount) - findings.computeBound(hostCount) < FEW_MOVES_GAP;
-            runAuction(hostCount, hasFewMoves ? 1 : 2, sliceBudget(budget, hasFewMoves ? SHORT_AUCTION_SHARE : 1));
+            runOpeningAuction(hostCount, findings.computeBound(hostCount), budget);
         }
         findings.ensurePlan(hostCount, budget);
         avoidTemporaryHosts(hostCount, budget);
+    }
+
+    private void runOpeningAuction(int hostCount, int moveBound, WorkBudget budget) {
+        long work = new Effort(findings.fleet).computeAuctionWork(findings.computeCost(hostCount) - moveBound);
+        runAuction(hostCount, OPENING_ATTEMPT, moveBound, budget.createSlice(work));
+    }
+
+    /** An earlier task that has left the prices unstable has met too many better columns, which lower prices make rarer. */
+    private void runPricing(MigrationTask task, WorkBudget budget) {
+        int hostCount = task.getHostCounts(0);
+        ColumnSearch search = new ColumnSearch(findings, loadRelaxation(hostCount));
+        RelaxationRecord previous = state.getRelaxation();
+        if (task.getRound() > 2 && previous.getHostCount() == hostCount && previous.getIsUnstable()) {
+            search.lowerHostPrice(UNSTABLE_PRICE_FACTOR, budget);
+        } else {
+            search.refinePrices(budget);
+        }
+        proveBound(search, hostCount, budget);
+    }
+
+    private void proveBound(ColumnSearch search, int hostCount, WorkBudget budget) {
+        search.proveBound(budget);
+        if (!findings.isOptimal(hostCount)) {
+            result.setRelaxation(search.createRecord());
+        }
     }
 
     private void avoidTemporaryHosts(int hostCount, WorkBudget budget) {
@@ -236,28 +267,33 @@ final class TaskRunner {
         }
     }
 
-    private void runAuction(int hostCount, int attempt, WorkBudget budget) {
-        new AuctionSearch(findings, model.get())
-                .searchPlan(hostCount, attempt, findings.computeBound(hostCount), budget);
+    private void runAuction(int hostCount, int attempt, int moveBound, WorkBudget budget) {
+        if (new AuctionSearch(findings, model.get()).searchPlan(hostCount, attempt, moveBound, budget)
+                && (!result.hasAuctionHostCount() || hostCount < result.getAuctionHostCount())) {
+            result.setAuctionHostCount(hostCount);
+        }
     }
 
-    /** All parts with one limit have one state, seed and budget, so each derives the same prices. */
+    /** All parts have one state, seed and budget, so each derives the same prices. */
     private void provePart(MigrationTask task, WorkBudget budget) {
         int hostCount = task.getHostCounts(0);
-        Relaxation relaxation = task.getStartsCold()
-                ? RelaxationRecords.toRelaxation(model.get(), RelaxationRecord.getDefaultInstance(), hostCount)
-                : loadRelaxation(hostCount);
+        Relaxation relaxation = loadRelaxation(hostCount);
         if (task.hasMaxHostPrice()) {
             relaxation.limitHostPrice(task.getMaxHostPrice());
         }
         ColumnSearch search = new ColumnSearch(findings, relaxation);
-        search.generateColumns(new SeededRandom(task.getRound()), sliceBudget(budget, COLUMN_SHARE));
+        if (state.getRelaxation().getPassWork() == 0) {
+            search.generateColumns(new SeededRandom(task.getRound()), sliceBudget(budget, COLUMN_SHARE));
+        }
+        // The trees lower the estimate by the columns that they find, but adjusted prices would restore it.
+        double estimate = relaxation.estimateBound();
         long availableWork = budget.getRemaining();
         result.setPartialLeaf(
                         search.createPricing(budget).computePart(task.getPartIndex(), task.getPartCount(), budget))
                 .setWasLate(budget.getRemaining() < LATE_SHARE * availableWork);
         if (new Effort(findings.fleet).usesRelaxation()) {
-            result.setRelaxation(RelaxationRecords.toRecord(relaxation));
+            result.setRelaxation(
+                    RelaxationRecords.toRecord(relaxation).toBuilder().setEstimate((float) estimate));
         }
     }
 

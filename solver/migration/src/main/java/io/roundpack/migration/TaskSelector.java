@@ -4,7 +4,6 @@ import com.google.common.math.IntMath;
 import com.google.common.primitives.Ints;
 import io.roundpack.migration.bound.MoveBounds;
 import io.roundpack.migration.fleet.Fleet;
-import io.roundpack.migration.proto.GoalRecord;
 import io.roundpack.migration.proto.MigrationState;
 import io.roundpack.migration.proto.MigrationTask;
 import io.roundpack.migration.proto.MigrationTask.Method;
@@ -45,14 +44,16 @@ final class TaskSelector {
     /** Branching gains a move or two. */
     private static final int MAX_BRANCHING_GAP = 12;
 
+    private static final int MAX_BRANCHING_ITEM_COUNT = 100;
+
     /** Auctions end within a few moves of each other, so further tasks gain little. */
     private static final int SEARCH_TASK_COUNT = 4;
 
     private static final int ACYCLIC_TASK_COUNT = 2;
+    /** The last round that searches, whatever the forecast, while no auction has placed every item. */
+    private static final int LAST_FAILED_AUCTION_ROUND = 3;
     /** A gain that pays for fewer tasks does not pay for the time of a round. */
     private static final int MIN_PAYING_TASK_COUNT = 2;
-    /** Above this multiple of the cheap price of a host, a proof at that price runs beside the one without a limit. */
-    private static final double MIN_EXPENSIVE_PRICE_RATIO = 1.25;
 
     private final Fleet fleet;
     private final Effort effort;
@@ -172,26 +173,34 @@ final class TaskSelector {
         int searchCount = (int) Math.min(
                 forecast.computeSearchWork() / effort.computeSearchBudget(round),
                 effort.usesShards() ? taskCount : SEARCH_TASK_COUNT);
-        List<MigrationTask> tasks = new ArrayList<>();
-        boolean needsProof = effort.usesRelaxation() && forecast.needsProof();
-        if (needsProof) {
-            tasks.addAll(selectProofs(hostCount));
-            // The round takes its time anyway.
-            searchCount = Math.max(searchCount, round == 2 ? MIN_PAYING_TASK_COUNT : 0);
-        }
-        if (round == 3 && !effort.usesShards() && movesMostVms(hostCount)) {
-            // No auction has reached this host count yet, and its estimate is then far too high.
+        boolean haveAuctionsFailed = !state.hasAuctionHostCount() || state.getAuctionHostCount() > hostCount;
+        if (round <= LAST_FAILED_AUCTION_ROUND
+                && !effort.usesShards()
+                && haveAuctionsFailed
+                && forecast.cost() - forecast.bound() >= MIN_ROW_GAP) {
+            // The estimate may then be far too high.
             searchCount = Math.max(searchCount, MIN_PAYING_TASK_COUNT);
         }
-        if (searchCount >= MIN_PAYING_TASK_COUNT) {
-            if (!needsProof && effort.usesRelaxation() && forecast.cost() - forecast.bound() <= MAX_BRANCHING_GAP) {
+        List<MigrationTask> tasks = new ArrayList<>();
+        boolean needsProof = effort.usesRelaxation() && forecast.needsProof(searchCount > 0);
+        if (needsProof) {
+            tasks.addAll(selectProof(hostCount));
+        }
+        // With prices, the forecast has already decided that the gain pays for a round.
+        if (searchCount >= (forecast.estimate() > 0 ? 1 : MIN_PAYING_TASK_COUNT)) {
+            if (!needsProof
+                    && effort.usesRelaxation()
+                    && fleet.getItemCount() <= MAX_BRANCHING_ITEM_COUNT
+                    && forecast.cost() - forecast.bound() <= MAX_BRANCHING_GAP) {
                 tasks.add(createTask(Method.BRANCHING, hostCount));
             }
             tasks.addAll(
                     effort.usesShards()
                             ? selectAnnealings(hostCount, searchCount)
-                            : selectAuctions(hostCount, searchCount));
-            tasks.addAll(Collections.nCopies(countMemoryTasks(searchCount), createTask(Method.MEMORY, hostCount)));
+                            : selectAuctions(hostCount, searchCount, haveAuctionsFailed));
+            if (fleet.getRecord().getGoal().getMemoryCost() > 0) {
+                tasks.addAll(Collections.nCopies(searchCount, createTask(Method.MEMORY, hostCount)));
+            }
         }
         return tasks;
     }
@@ -204,28 +213,15 @@ final class TaskSelector {
                 && fleet.getRecord().getGoal().getMemoryCost() == 0;
     }
 
-    /** Without a cost, memory only breaks ties, which pays once the first auctions have settled the moves. */
-    private int countMemoryTasks(int searchCount) {
-        GoalRecord goal = fleet.getRecord().getGoal();
-        if (goal.getMemoryCost() > 0) {
-            return searchCount;
-        }
-        return goal.hasMemoryDimension() && !effort.usesShards() && round == 3 ? 1 : 0;
-    }
-
     private int computeCost(int hostCount) {
         return PlanGoal.computeMoveCost(plans.findPlan(hostCount).orElseThrow());
-    }
-
-    private boolean movesMostVms(int hostCount) {
-        return 2 * computeCost(hostCount) > fleet.getVms().size();
     }
 
     private boolean hasLargeGap(int hostCount) {
         return Effort.isLargeGap(computeCost(hostCount), bounds.computeBound(hostCount));
     }
 
-    private List<MigrationTask> selectAuctions(int hostCount, int searchCount) {
+    private List<MigrationTask> selectAuctions(int hostCount, int searchCount, boolean haveFailed) {
         List<MigrationTask> tasks = new ArrayList<>();
         for (int step = 1; round == 2 && step <= TradeOffTable.DEFAULT_RANGE; step *= 2) {
             int relaxedHostCount = addHosts(hostCount, step);
@@ -235,13 +231,13 @@ final class TaskSelector {
         }
         for (int index = 0; index < searchCount; index++) {
             tasks.add(createTask(Method.AUCTION, hostCount).toBuilder()
-                    .setPartIndex(index + 2 * (round - 2))
+                    .setPartIndex(index + (haveFailed ? round : 1))
                     .build());
         }
-        if (plans.findPlan(hostCount).orElseThrow().getTemporaryHostCount() > 0) {
+        if (round == 2 && plans.findPlan(hostCount).orElseThrow().getTemporaryHostCount() == 1) {
             tasks.addAll(Collections.nCopies(ACYCLIC_TASK_COUNT, createTask(Method.ACYCLIC, hostCount)));
         }
-        if (round > 2 || movesMostVms(hostCount)) {
+        if (haveFailed || (round > 2 && !effort.usesRelaxation())) {
             // Where no auction places every item, these are the only ways to fewer moves than the incumbent's.
             tasks.add(createTask(Method.PLAN_AUCTION, hostCount).toBuilder()
                     .setPartIndex(round)
@@ -251,22 +247,14 @@ final class TaskSelector {
         return tasks;
     }
 
-    /** The first proof does not know which price of a host it can afford, so it tries two at once. */
-    private List<MigrationTask> selectProofs(int hostCount) {
-        MigrationTask.Builder proof = createTask(Method.PROOF, hostCount).toBuilder();
-        List<MigrationTask> tasks = new ArrayList<>();
-        float cheapPrice = effort.computeCheapHostPrice(hostCount);
-        if (state.getProofEffort().hasMaxHostPrice()) {
-            proof.setMaxHostPrice(state.getProofEffort().getMaxHostPrice());
-        } else if (!state.hasProofEffort()) {
-            proof.setStartsCold(true);
-            if (state.getRelaxation().getHostPrice() > MIN_EXPENSIVE_PRICE_RATIO * cheapPrice) {
-                tasks.addAll(
-                        createParts(proof.clone().setMaxHostPrice(cheapPrice), (effort.countProofParts() + 1) / 2));
-            }
-        }
-        tasks.addAll(createParts(proof, effort.countProofParts()));
-        return tasks;
+    /** Only stable prices can be divided among tasks, since a part cannot adjust them. */
+    private List<MigrationTask> selectProof(int hostCount) {
+        int partCount = state.getRelaxation().getHostCount() == hostCount
+                ? effort.countProofParts(state.getRelaxation().getPassWork(), round)
+                : 0;
+        return partCount > 1
+                ? createParts(createTask(Method.PROOF, hostCount).toBuilder(), partCount)
+                : List.of(createTask(Method.PRICING, hostCount));
     }
 
     /** Returns the tasks on the whole fleet that join a pass of the shards, unless an earlier pass has had them. */

@@ -11,7 +11,7 @@ class ForecastTest {
     /** {@code values} has the cost and the bound after each round. */
     private static Forecast createForecast(int round, float estimate, int... values) {
         MigrationState.Builder state = MigrationState.newBuilder();
-        state.getRelaxationBuilder().setEstimate(estimate);
+        state.getRelaxationBuilder().setEstimate(estimate).addPrices(1);
         IntStream.range(0, values.length / 2)
                 .forEach(index -> state.addOutcomes(
                         RoundOutcome.newBuilder().setCost(values[2 * index]).setBound(values[2 * index + 1])));
@@ -19,23 +19,35 @@ class ForecastTest {
     }
 
     @Test
-    void openingNearItsEstimateIsFinalUnlessMuchIsUnproven() {
-        Forecast settled = createForecast(2, 45, 50, 30);
+    void openingNearItsEstimateGetsNoSearchAndAProofOnlyIfMuchIsUnproven() {
+        Forecast settled = createForecast(2, 45, 50, 38);
         Forecast unproven = createForecast(2, 45, 50, 10);
 
         assertThat(settled.computeSearchWork()).isZero();
-        assertThat(settled.needsProof()).isFalse();
-        assertThat(unproven.computeSearchWork()).isPositive();
-        assertThat(unproven.needsProof()).isTrue();
+        assertThat(settled.needsProof(false)).isFalse();
+        assertThat(settled.needsProof(true)).as("a proof beside other tasks").isTrue();
+        assertThat(unproven.computeSearchWork()).isZero();
+        assertThat(unproven.needsProof(false)).isTrue();
+    }
+
+    @Test
+    void limitedPricesLowerTheTargetOfTheProofButNotThatOfTheSearch() {
+        MigrationState.Builder state = MigrationState.newBuilder();
+        state.addOutcomesBuilder().setCost(205).setBound(145);
+        state.getRelaxationBuilder().addPrices(1).setEstimate(150).setUnlimitedEstimate(200);
+        Forecast forecast = new Forecast(state.build(), 2, 205, 145);
+
+        assertThat(forecast.computeSearchWork()).isZero();
+        assertThat(forecast.needsProof(true)).isFalse();
     }
 
     @Test
     void lateRoundGetsWorkInProportionToTheLastGainWhateverTheGap() {
-        long workPerMove = createForecast(4, 200, 900, 100, 700, 100, 699, 100).computeSearchWork();
+        long work = createForecast(4, 200, 900, 100, 700, 100, 695, 100).computeSearchWork();
 
-        assertThat(workPerMove).isPositive();
-        assertThat(createForecast(4, 200, 900, 100, 700, 100, 690, 100).computeSearchWork())
-                .isEqualTo(10 * workPerMove);
+        assertThat(work).isPositive();
+        assertThat(createForecast(4, 200, 900, 100, 700, 100, 650, 100).computeSearchWork())
+                .isEqualTo(10 * work);
         assertThat(createForecast(4, 200, 900, 100, 700, 100, 700, 100).computeSearchWork())
                 .isZero();
     }
@@ -47,15 +59,12 @@ class ForecastTest {
     }
 
     @Test
-    void proofIsRepeatedOnceAndThenOnlyWhileTheBoundRises() {
-        assertThat(createForecast(3, 300, 500, 50, 320, 50).needsProof()).isTrue();
-        assertThat(createForecast(3, 300, 500, 50, 320, 290).needsProof()).isFalse();
-        assertThat(createForecast(4, 300, 500, 50, 320, 50, 320, 55).needsProof())
-                .isFalse();
-        assertThat(createForecast(4, 300, 500, 50, 320, 50, 320, 150).needsProof())
+    void proofEndsNearItsEstimateOrAfterThreeRounds() {
+        assertThat(createForecast(3, 300, 500, 50, 320, 50).needsProof(false)).isTrue();
+        assertThat(createForecast(3, 300, 500, 50, 320, 270).needsProof(true)).isFalse();
+        assertThat(createForecast(4, 300, 500, 50, 320, 50, 320, 55).needsProof(false))
                 .isTrue();
-        assertThat(createForecast(4, 300, 500, 50, 320, 50, 320, 200).needsProof())
-                .as("a further proof for a bound that is near its estimate")
+        assertThat(createForecast(5, 300, 500, 50, 320, 50, 320, 55, 320, 60).needsProof(true))
                 .isFalse();
     }
 

@@ -13,10 +13,10 @@ import io.roundpack.migration.proto.HostState;
 import io.roundpack.migration.proto.MigrationRecord;
 import io.roundpack.migration.proto.MigrationState;
 import io.roundpack.migration.proto.MigrationTask;
+import io.roundpack.migration.proto.MigrationTask.Method;
 import io.roundpack.migration.proto.PlanRecord;
 import io.roundpack.migration.proto.ShardTask;
 import io.roundpack.migration.shards.ShardFunction;
-import io.roundpack.model.PackingRecords;
 import io.roundpack.model.Placement;
 import io.roundpack.packing.PackingProblem;
 import io.roundpack.packing.node.SeededRandom;
@@ -38,6 +38,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MigrationProblemTest {
     private static final int DIMENSION_COUNT = 3;
     private static final long CAPACITY = 1000;
+    private static final long PROOF_BUDGET = 300_000_000;
 
     /** One run of the phase. */
     private static final class Phase {
@@ -255,18 +256,36 @@ class MigrationProblemTest {
         phase.runRound(
                 List.of(new HeuristicTask("opening", phase.planRound(4).get(0).input(), 1)));
         int initialBound = phase.computeBound();
-        List<HeuristicTask> parts = phase.planRound(4).stream()
-                .filter(task -> task.kind().equals("migration_proof"))
+        List<HeuristicTask> parts = IntStream.range(0, 2)
+                .mapToObj(index -> createTask(phase, Method.PROOF, index, 2))
                 .toList();
 
-        phase.runRound(parts.stream()
-                .filter(part -> PackingRecords.parseMessage(MigrationTask.parser(), part.input())
-                                .getPartIndex()
-                        > 0)
-                .toList());
+        phase.runRound(parts.subList(1, 2));
         assertThat(phase.computeBound()).isEqualTo(initialBound);
 
         phase.runRound(parts);
         assertThat(phase.computeBound()).isGreaterThan(initialBound);
+    }
+
+    private static HeuristicTask createTask(Phase phase, Method method, int partIndex, int partCount) {
+        MigrationTask task = MigrationTask.newBuilder()
+                .setMethod(method)
+                .addHostCounts(phase.incumbent.objective())
+                .setPartIndex(partIndex)
+                .setPartCount(partCount)
+                .setRound(2)
+                .build();
+        return new HeuristicTask("migration_proof", task.toByteString(), PROOF_BUDGET);
+    }
+
+    @Test
+    void passThatAdjustsItsPricesProvesAlmostTheirEstimate() throws Exception {
+        Phase phase = new Phase(createFleet(150, 50, 450));
+
+        phase.runRound(List.of(createTask(phase, Method.PRICING, 0, 1).withBudget(4 * PROOF_BUDGET)));
+
+        float estimate = phase.parseState().getRelaxation().getEstimate();
+        assertThat(phase.parseState().getCertificatesList()).isNotEmpty();
+        assertThat((float) phase.computeBound()).isBetween(estimate - 1, estimate + 1);
     }
 }

@@ -39,11 +39,18 @@ class MoveCertificateTest {
     /** A budget of 1 leaves the prices far from their optimum, and gives every tree the widest margins. */
     @ParameterizedTest
     @CsvSource({
-        "false, OPENING, 1, 3000000, 0.8", "false, PROOF, 3, 1000000, 0.9", "false, PROOF, 2, 1, 0",
-                "false, BRANCHING, 1, 1000000, 0.98",
-        "true, OPENING, 1, 3000000, 0.8", "true, PROOF, 3, 1000000, 0.9", "true, PROOF, 2, 1, 0",
-                "true, BRANCHING, 1, 1000000, 0.95",
-        "false, BOXES, 1, 3000000, 0.5", "true, BOXES, 1, 3000000, 0.5"
+        "false, OPENING, 1, 3000000, 0.8",
+        "false, PROOF, 3, 1000000, 0.9",
+        "false, PROOF, 2, 1, 0",
+        "false, BRANCHING, 1, 1000000, 0.98",
+        "true, OPENING, 1, 3000000, 0.8",
+        "true, PROOF, 3, 1000000, 0.9",
+        "true, PROOF, 2, 1, 0",
+        "true, BRANCHING, 1, 1000000, 0.95",
+        "false, PRICING, 1, 3000000, 0.9",
+        "true, PRICING, 1, 3000000, 0.9",
+        "false, BOXES, 1, 3000000, 0.5",
+        "true, BOXES, 1, 3000000, 0.5"
     })
     void everyClaimHoldsAndNoBoundExceedsTheFewestMoves(
             boolean hasTypes, Method method, int partCount, long budget, double minTightShare)

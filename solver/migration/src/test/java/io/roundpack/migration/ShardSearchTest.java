@@ -2,11 +2,7 @@ package io.roundpack.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.primitives.Ints;
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.roundpack.migration.columns.Auction;
-import io.roundpack.migration.columns.Drafts;
-import io.roundpack.migration.columns.HostModel;
 import io.roundpack.migration.fleet.Fleet;
 import io.roundpack.migration.proto.MigrationResult;
 import io.roundpack.migration.shards.ShardFunction;
@@ -17,12 +13,11 @@ import io.roundpack.search.RoundLimits;
 import io.roundpack.search.WorkBudget;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Runs auctions, and the passes of the search by shards, on {@link SmallFleet}s. */
+/** Runs the passes of the search by shards on {@link SmallFleet}s. */
 class ShardSearchTest {
     private static final int FLEET_COUNT = 150;
     private static final long TASK_BUDGET = 3_000_000;
@@ -58,44 +53,6 @@ class ShardSearchTest {
             }
         }
         assertThat(completeCount).isGreaterThan(FLEET_COUNT / 2);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void auctionWithRanksMovesItemsOnlyToHigherOnes(boolean hasTypes) {
-        SeededRandom random = new SeededRandom(2);
-        int movedCount = 0;
-        for (int index = 0; index < FLEET_COUNT; index++) {
-            Fleet fleet = new Fleet(new SmallFleet(random, hasTypes).record);
-            int[] hosts = IntStream.range(0, SmallFleet.LISTED_HOST_COUNT)
-                    .filter(fleet.getHosts()::acceptsVms)
-                    .toArray();
-            double[] ranks = DoubleStream.generate(random::nextDouble)
-                    .limit(SmallFleet.LISTED_HOST_COUNT)
-                    .toArray();
-            Auction auction = new Auction(
-                    new HostModel(fleet), Drafts.keepItems(fleet, hosts), random, new WorkBudget(TASK_BUDGET));
-            auction.rankHosts(ranks);
-
-            int[] placement =
-                    auction.findDraft(Auction.Pressure.forAttempt(0), 0, Auction.CostFunction.MOVED_VMS).hostByItem;
-
-            for (int item = 0; item < placement.length; item++) {
-                int origin = fleet.getOrigin(item);
-                int host = placement[item];
-                // An affinity group on several hosts may stay on any of them.
-                if (origin != Fleet.NO_HOST
-                        && host != Fleet.NO_HOST
-                        && host != origin
-                        && !Ints.contains(new HostModel(fleet).getOwnItems(host), item)) {
-                    assertThat(ranks[host])
-                            .as("item %d of fleet %d", item, index)
-                            .isGreaterThan(ranks[origin]);
-                    movedCount++;
-                }
-            }
-        }
-        assertThat(movedCount).isGreaterThan(FLEET_COUNT / 2);
     }
 
     private static List<MigrationResult> runPass(ShardSearch search, int shardCount, SeededRandom random)

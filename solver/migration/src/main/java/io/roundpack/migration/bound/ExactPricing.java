@@ -39,10 +39,14 @@ public final class ExactPricing {
     private final Restrictions restrictions;
     private final long stayPrice;
     private final long[] itemPrices;
-    /** By listed host, the value of its best known column. */
+    /** These are by listed host, and then for a new one: the value of its best known column, and the proven one. */
     private final long[] knownValues;
+
+    private final long[] values;
+    /** The host whose tree proves the value. The empty hosts of one type share one. */
+    private final int[] representatives;
     /** A host with a lower value does not count in the bound. */
-    private final long marginalValue;
+    private long marginalValue;
 
     private final long margin;
     private final HostTable table;
@@ -50,6 +54,8 @@ public final class ExactPricing {
     private int knapsacksType;
 
     private CountKnapsacks knapsacks;
+    /** That of the best pattern of the last tree. */
+    private long bestValue;
 
     /** @param totalMargin in moves: what the margins of all hosts may cost the bound even if no tree is large */
     public ExactPricing(Relaxation relaxation, double totalMargin, WorkBudget budget) {
@@ -61,17 +67,25 @@ public final class ExactPricing {
                 + (double) (model.fleet.getVms().size() + 1) / relaxation.hostLimit;
         stayPrice = Math.max(1, (long) (HOST_DUAL_VALUE / hostValue));
         itemPrices = new long[model.fleet.getItemCount()];
+        knownValues = new long[table.getListedCount() + 1];
+        values = new long[knownValues.length];
+        representatives = findRepresentatives();
+        margin = Math.max(MIN_MARGIN, (long) (totalMargin * (double) stayPrice / relaxation.hostLimit));
+        loadPrices(budget);
+        knapsacksType = table.getType(0);
+        knapsacks = createKnapsacks(budget);
+    }
+
+    /** Rounds the present prices of the relaxation. Every host must then be proven again. */
+    void loadPrices(WorkBudget budget) {
         // The price of a fixed item cancels in the bound. A high one keeps it in the best pattern of its host.
         Arrays.setAll(
                 itemPrices,
                 item -> restrictions.isFixed(item) ? 2L * HOST_DUAL_VALUE : roundPrice(relaxation.getPrice(item)));
-        knownValues = IntStream.range(0, model.fleet.getHosts().getListedCount())
-                .mapToLong(this::findKnownValue)
-                .toArray();
-        margin = Math.max(MIN_MARGIN, (long) (totalMargin * (double) stayPrice / relaxation.hostLimit));
+        Arrays.setAll(knownValues, this::findKnownValue);
+        Arrays.fill(values, 0);
         marginalValue = findMarginalValue();
-        knapsacksType = table.getType(0);
-        knapsacks = createKnapsacks(budget);
+        budget.charge(100L * itemPrices.length);
     }
 
     private long roundPrice(double price) {
@@ -104,18 +118,18 @@ public final class ExactPricing {
     }
 
     private long findMarginalValue() {
-        long[] values = IntStream.range(0, knownValues.length)
+        long[] sortedValues = IntStream.range(0, table.getListedCount())
                 .filter(host -> !restrictions.isRequired(host) && !restrictions.isExcluded(host))
                 .mapToLong(host -> knownValues[host])
                 .sorted()
                 .toArray();
         long freeCount = relaxation.hostLimit
-                - IntStream.range(0, knownValues.length)
+                - IntStream.range(0, table.getListedCount())
                         .filter(restrictions::isRequired)
                         .count();
-        return freeCount > values.length || values.length == 0
+        return freeCount > sortedValues.length || sortedValues.length == 0
                 ? 0
-                : values[values.length - (int) Math.max(1, freeCount)];
+                : sortedValues[sortedValues.length - (int) Math.max(1, freeCount)];
     }
 
     /** Returns the whole leaf. Large trees get wider margins, so that it takes about {@code budget} at most. */
@@ -124,32 +138,60 @@ public final class ExactPricing {
     }
 
     /** Returns a leaf in which only every {@code partCount}-th host has its value, and the others have 0. */
-    public MovePrices computePart(int partIndex, int partCount, WorkBudget totalBudget) {
-        int newHost = knownValues.length;
-        int[] representatives = findRepresentatives();
-        int[] hosts = IntStream.rangeClosed(0, newHost)
+    public MovePrices computePart(int partIndex, int partCount, WorkBudget budget) {
+        int[] hosts = listHosts();
+        proveHosts(
+                IntStream.iterate(partIndex, index -> index < hosts.length, index -> index + partCount)
+                        .map(index -> hosts[index])
+                        .toArray(),
+                budget);
+        return createLeaf();
+    }
+
+    /** Returns the hosts that need a tree, with those of one type in a row. The first is a new host. */
+    int[] listHosts() {
+        return IntStream.rangeClosed(0, table.getListedCount())
+                .map(index -> table.getListedCount() - index)
                 .filter(host -> representatives[host] == host && !restrictions.isExcluded(host))
                 .boxed()
                 .sorted(Comparator.comparingInt(table::getType))
                 .mapToInt(Integer::intValue)
                 .toArray();
-        long[] values = new long[newHost + 1];
+    }
+
+    /** Large trees get wider margins, so that all take about {@code totalBudget} at most. */
+    void proveHosts(int[] hosts, WorkBudget totalBudget) {
         WorkBudget budget = totalBudget.createSlice(totalBudget.getRemaining());
-        long hostWork = budget.getRemaining() / (hosts.length / partCount + 1);
+        long hostWork = budget.getRemaining() / (hosts.length + 1);
         long startMargin = margin;
-        for (int index = partIndex; index < hosts.length; index += partCount) {
+        for (int index = 0; index < hosts.length; index++) {
             values[hosts[index]] = computeValue(hosts[index], startMargin, hostWork, budget);
             // A pass that is behind its schedule widens the margins of all further hosts a little.
-            boolean isLate = budget.getUsed() > hostWork * (index / partCount + SLACK_HOST_COUNT);
+            boolean isLate = budget.getUsed() > hostWork * (index + SLACK_HOST_COUNT);
             startMargin = Longs.constrainToRange(
                     isLate ? startMargin * 3 / 2 : startMargin * 2 / 3, margin, Math.max(margin, stayPrice));
         }
+    }
+
+    /**
+     * Proves the value of {@code host}, with a margin that doubles after each {@code workPerMargin}.
+     *
+     * @return in moves, by how much its tree has found a better column than the known ones
+     */
+    double proveHost(int host, long workPerMargin, WorkBudget budget) {
+        long minValue = computeMinValue(host);
+        bestValue = minValue;
+        values[host] = computeValue(host, margin, workPerMargin, budget);
+        return (double) (bestValue - minValue) / (double) stayPrice;
+    }
+
+    MovePrices createLeaf() {
         MovePrices.Builder leaf = MovePrices.newBuilder()
                 .setStayPrice(stayPrice)
                 .setMaxGroupRowCount(CountTree.MAX_GROUP_ROW_COUNT)
                 .addAllItemPrices(Longs.asList(itemPrices))
-                .setNewHostValue(values[newHost]);
-        IntStream.range(0, newHost).forEach(host -> leaf.addHostValues(values[representatives[host]]));
+                .setNewHostValue(values[table.getListedCount()]);
+        IntStream.range(0, table.getListedCount()).forEach(host -> leaf.addHostValues(values[representatives[host]]));
         return leaf.build();
     }
 
@@ -170,18 +212,17 @@ public final class ExactPricing {
         return leaf.build();
     }
 
-    /** Returns for each listed host, and then for a new one, the host whose tree proves its value. The empty hosts of one type share one. */
     private int[] findRepresentatives() {
-        int[] representatives = new int[knownValues.length + 1];
+        int[] hosts = new int[knownValues.length];
         Map<Integer, Integer> emptyHostByType = new HashMap<>();
-        for (int host = knownValues.length; host >= 0; host--) {
+        for (int host = hosts.length - 1; host >= 0; host--) {
             boolean isEmpty = model.getOwnItems(host).length == 0
                     && !restrictions.isRequired(host)
                     && !restrictions.isExcluded(host);
             Integer other = isEmpty ? emptyHostByType.putIfAbsent(table.getType(host), host) : null;
-            representatives[host] = other == null ? host : other;
+            hosts[host] = other == null ? host : other;
         }
-        return representatives;
+        return hosts;
     }
 
     private CountKnapsacks createKnapsacks(WorkBudget budget) {
@@ -195,12 +236,19 @@ public final class ExactPricing {
                 budget);
     }
 
+    private long computeMinValue(int host) {
+        return restrictions.isRequired(host) ? knownValues[host] : Math.max(knownValues[host], marginalValue);
+    }
+
+    private boolean isUnusable(int host) {
+        return host == table.getListedCount() && table.computeUnlimitedTypeLimit(relaxation.hostLimit) == 0;
+    }
+
     private long computeValue(int host, long startMargin, long workPerMargin, WorkBudget budget) {
-        long knownValue = host < knownValues.length ? knownValues[host] : 0;
-        boolean isUnusable = host == knownValues.length && table.computeUnlimitedTypeLimit(relaxation.hostLimit) == 0;
-        if (isUnusable || budget.isOverrun()) {
+        long[] dualValues = computeDualValues(host);
+        if (isUnusable(host) || budget.isOverrun()) {
             // The root of a tree cannot stop at a budget, and no pattern is worth more than all items.
-            return Arrays.stream(computeDualValues(host)).sum() + startMargin;
+            return Arrays.stream(dualValues).sum() + startMargin;
         }
         budget.charge(100L * itemPrices.length);
         if (knapsacksType != table.getType(host)) {
@@ -208,12 +256,13 @@ public final class ExactPricing {
             knapsacks = createKnapsacks(budget);
         }
         return knapsacks
-                .openTree(computeDualValues(host))
-                .computeUpperBound(
-                        restrictions.isRequired(host) ? knownValue : Math.max(knownValue, marginalValue),
-                        startMargin,
-                        workPerMargin,
-                        budget,
-                        pattern -> relaxation.addColumn(host, pattern.toArray()));
+                .openTree(dualValues)
+                .computeUpperBound(computeMinValue(host), startMargin, workPerMargin, budget, pattern -> {
+                    int[] items = pattern.toArray();
+                    bestValue = Arrays.stream(items)
+                            .mapToLong(item -> dualValues[item])
+                            .sum();
+                    relaxation.addPermanentColumn(host, items);
+                });
     }
 }

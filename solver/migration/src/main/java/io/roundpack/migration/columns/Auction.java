@@ -8,40 +8,57 @@ import java.util.Comparator;
 import java.util.stream.IntStream;
 
 /**
- * Searches for a placement with few moves by {@link Bidding}, whose penalty grows until the hosts' patterns are a placement.
- * See journal/move-auction.md.
+ * Searches for a placement with few moves by {@link Bidding}. Once the prices have settled, the penalty grows in each of several
+ * cycles until the hosts' patterns are a placement. A cycle that fails raises the {@link Pressure} of the next, and one that succeeds lowers it.
+ * See journal/move-auction.md and journal/move-completion.md.
  */
 public final class Auction {
-    final double P0 = Tune.get("p0", 0.08),
-            P1 = Tune.get("p1", 0.145),
-            P2 = Tune.get("p2", 2.65),
-            S0 = Tune.get("s0", 0.213),
-            S1 = Tune.get("s1", 0.083),
-            S2 = Tune.get("s2", 0.255),
-            WARM = Tune.get("warm", 0.315),
-            CYC = Tune.get("cyc", 0.406),
-            GAM = Tune.get("gam", 1.52),
-            MUP = Tune.get("mup", 45.9),
-            G0 = Tune.get("g0", 8.64),
-            G1 = Tune.get("g1", 3.18),
-            G2 = Tune.get("g2", 0.908),
-            EXCH = Tune.get("exch", 7),
-            R0 = Tune.get("r0", 0.469),
-            UP = Tune.get("up", 0.873),
-            DOWN = Tune.get("down", 0.340),
-            REND = Tune.get("rend", 0.457),
-            CAP = Tune.get("cap", 0.925),
-            RP = Tune.get("rp", 0.0347),
-            CP = Tune.get("cp", 0.426),
-            CT = Tune.get("ct", 0.348),
-            CS = Tune.get("cs", 1.94),
-            HOLD = Tune.get("hold", 0.0845);
-    /** The completion of patterns that leave more items out rarely succeeds. */
-    private final int MAX_COMPLETED_COUNT = (int) Tune.get("mcc", 5.67);
+    /**
+     * The parameters of a sweep. The first two are in moves, for an item of the mean size.
+     *
+     * @param scaleGain that of {@link PriceUpdate#updatePrices}
+     * @param reserveShare the part of the reserve that the scale aims at
+     */
+    private record Setting(double penalty, double stepSize, double scaleGain, double reserveShare) {
+        Setting interpolate(Setting end, double progress) {
+            return new Setting(
+                    penalty * StrictMath.pow(end.penalty / penalty, progress),
+                    stepSize * StrictMath.pow(end.stepSize / stepSize, progress),
+                    scaleGain * StrictMath.pow(end.scaleGain / scaleGain, progress),
+                    reserveShare * StrictMath.pow(end.reserveShare / reserveShare, progress));
+        }
+    }
 
-    private final double COMPLETION_SHARE = (double) Tune.get("csh", 0.130);
+    private static final Setting FIRST_SETTING = new Setting(0.09, 0.147, 11, 1);
+    private static final Setting CYCLE_START = new Setting(0.19, 0.09, 3.9, 1);
+    private static final Setting CYCLE_END = new Setting(2.15, 0.257, 1.27, 0.46);
+
+    /** The shares of the budget before the first cycle, and for a cycle that fails. */
+    private static final double WARM_UP_SHARE = 0.3;
+
+    private static final double CYCLE_SHARE = 0.33;
+    /** A cycle goes on for this share of its length once its patterns have been a placement. */
+    private static final double HOLD_SHARE = 0.07;
+
+    private static final double PERTURBATION = 0.28;
+    /** Above this mean price, moves matter less than the packing, and the penalties and steps grow with the prices. */
+    private static final double MAX_UNSCALED_PRICE = 39;
+    /** That of {@link Bidding#runSweep} in the cycles. */
+    private static final double EXCHANGE_THRESHOLD = 7;
+
+    /** In moves: the penalty for a cycle of moves, and what each draft that needs one temporary host adds to it. */
+    private static final double MIN_CYCLE_PENALTY = 0.4;
+
+    private static final double CYCLE_PENALTY_STEP = 1.4;
+
+    /** The completion of patterns that leave more items out rarely succeeds. */
+    private static final int MAX_COMPLETED_COUNT = 5;
+
+    private static final double COMPLETION_SHARE = 0.12;
     /** In hosts. */
     private static final double MAX_RESERVE = 0.5;
+    /** The reserve grows by this fraction with each move of the mean price. */
+    private static final double RESERVE_PER_PRICE = 0.054;
 
     /**
      * How hard the auction tries to place every item.
@@ -50,15 +67,30 @@ public final class Auction {
      * @param reserveCost the moves that it pays for free capacity, in which the last items find room
      */
     public record Pressure(double maxMeanPrice, double reserveCost) {
-        private static final double FIRST_MAX_MEAN_PRICE = 30;
-        private static final double FIRST_RESERVE_COST = 2;
+        private static final Pressure FIRST = new Pressure(41, 0.9);
         private static final double GROWTH = 2;
+        private static final double DECAY = 0.61;
+        private static final double PRICE_EXPONENT = 0.47;
+        /** The part of the price of the items that a cycle has left out which the next one adds to its reserve. */
+        private static final double DEFICIT_SHARE = 0.3;
+
         private static final int MAX_ATTEMPT = 8;
 
         /** Returns a pressure that grows with {@code attempt}, which counts from 0. */
         public static Pressure forAttempt(int attempt) {
-            double factor = StrictMath.pow(GROWTH, Math.min(MAX_ATTEMPT, attempt));
-            return new Pressure(FIRST_MAX_MEAN_PRICE * Math.sqrt(factor), FIRST_RESERVE_COST * factor);
+            return FIRST.multiply(StrictMath.pow(GROWTH, Math.min(MAX_ATTEMPT, attempt)));
+        }
+
+        private Pressure multiply(double factor) {
+            return new Pressure(maxMeanPrice * StrictMath.pow(factor, PRICE_EXPONENT), reserveCost * factor);
+        }
+
+        private Pressure raise(double deficit) {
+            return multiply(GROWTH + DEFICIT_SHARE * deficit / reserveCost);
+        }
+
+        private Pressure lower() {
+            return new Pressure(maxMeanPrice, DECAY * reserveCost);
         }
     }
 
@@ -66,28 +98,36 @@ public final class Auction {
     public interface CostFunction {
         CostFunction MOVED_VMS = (draft, budget) -> draft.movedCount;
 
+        /** A plan may have this many more moves to do without one temporary or overfilled host. */
+        int TEMPORARY_HOST_COST = 10;
+
         int computeCost(Draft draft, WorkBudget budget);
     }
 
     private final Relaxation relaxation;
     private final Fleet fleet;
-    private final SeededRandom random;
     private final WorkBudget budget;
     private final Bidding bidding;
     private long completionWork;
-    final double CHC = Tune.get("chc", 0);
-    final int TRACE = (int) Tune.get("trace", 0);
     private Draft best;
     /** That of {@link #best}, once it is complete. */
     private int bestCost = Integer.MAX_VALUE;
 
     private CostFunction costFunction = CostFunction.MOVED_VMS;
+    private Pressure pressure = Pressure.forAttempt(0);
+    private int moveBound;
+    /** What the penalty for a cycle of moves has above its minimum. */
+    private double extraCyclePenalty;
+
+    /** These are of the present cycle: the least price of the items left out, and the least cost of a draft above its moved VMs. */
+    private double minDeficit;
+
+    private int minExtraCost;
 
     /** The auction uses the listed hosts and those of {@code start}, whose number of active ones it keeps for each cost. */
     public Auction(HostModel model, Draft start, SeededRandom random, WorkBudget totalBudget) {
         budget = totalBudget.createSlice(totalBudget.getRemaining());
         fleet = model.fleet;
-        this.random = random;
         best = start;
         relaxation = new Relaxation(
                 model,
@@ -102,168 +142,100 @@ public final class Auction {
         bidding = new Bidding(relaxation, start, random, budget);
     }
 
-    /**
-     * Lets items move only to hosts of a higher rank. Such moves form no cycle: from the highest rank down, each host's items
-     * leave before others arrive, so no item waits on a third host.
-     *
-     * @param ranks distinct, for every host of the auction
-     */
-    public void rankHosts(double[] ranks) {
-        relaxation.hostRanks = ranks.clone();
+    /** Pays up to about {@code penalty} moves to avoid each cycle of moves from the start, and more if that fails. */
+    public void avoidMoveCycles(double penalty) {
+        extraCyclePenalty = penalty;
     }
 
-    /** Returns the best draft, which is the start unless it finds a better one. It ends early at a cost of {@code moveBound}. */
-    public Draft findDraft(Pressure pressure, int moveBound, CostFunction function) {
+    /** Returns the best draft, which is the start unless it finds a better one. It ends early at a cost of {@code newMoveBound}. */
+    public Draft findDraft(Pressure firstPressure, int newMoveBound, CostFunction function) {
+        pressure = firstPressure;
+        moveBound = newMoveBound;
         costFunction = function;
         offerDraft(best);
         double totalWork = (double) budget.getRemaining();
-        reserve = R0 * pressure.reserveCost();
-        cap = CAP * pressure.maxMeanPrice();
-        double held = Tune.get("held", 0), rel = Tune.get("rel", 0.6);
-        if (held > 0) {
-            relaxation.heldHost = best.activeHosts[random.nextInt(best.activeHosts.length)];
-            relaxation.heldShare = held;
-            relaxation.getColumns(relaxation.heldHost).clear();
-        }
-        WorkBudget warm = budget.createSlice((long) (WARM * totalWork));
-        for (long start = budget.getUsed(), length = warm.getRemaining();
-                budget.getUsed() - start < length && !budget.isExhausted() && !isDone(moveBound); ) {
-            double t = (double) (budget.getUsed() - start) / length;
-            runSweep(lerp(P0, P1, t * t), lerp(S0, S1, t), lerp(G0, G1, t), 1, EXCH * t);
+        long initialWork = budget.getUsed();
+        for (double progress = 0; progress < 1 && !isFinished(); ) {
+            runSweep(FIRST_SETTING.interpolate(CYCLE_START, progress), EXCHANGE_THRESHOLD * progress);
             offerPatterns(false);
+            progress = (double) (budget.getUsed() - initialWork) / (WARM_UP_SHARE * totalWork);
         }
-        double sizePenalty = 0;
-        while (!budget.isExhausted() && !isDone(moveBound)) {
-            double length = budget.getRemaining() / Math.max(1, Math.rint(budget.getRemaining() / (CYC * totalWork)));
-            long start = budget.getUsed();
-            completedAt = -1;
-            excess = Integer.MAX_VALUE;
-            double t = 0;
-            while (t < 1
-                    && !budget.isExhausted()
-                    && !isDone(moveBound)
-                    && !(completedAt >= 0 && budget.getUsed() - completedAt > HOLD * length)) {
-                relaxation.heldShare =
-                        Math.min(relaxation.heldShare, held * Math.max(0, Math.min(1, (0.95 - t) / (0.95 - rel))));
-                double u = StrictMath.pow(t, GAM);
-                bidding.setCyclePenalty(t >= CT || sizePenalty > 0 ? CP : 0, sizePenalty);
-                runSweep(lerp(P1, P2, u), lerp(S1, S2, u), lerp(G1, G2, t), lerp(1, REND, t), EXCH);
-                offerPatterns(true);
-                t = (budget.getUsed() - start) / length;
-            }
-            double factor = completedAt >= 0 ? 1 / (1 + DOWN) : 1 + UP;
-            if (TRACE > 0)
-                System.out.printf(
-                        "cycle t %.2f reserve %.1f mean %.1f moved %d done %b excess %d best %d%n",
-                        t,
-                        reserve,
-                        bidding.priceUpdate.computeMeanPrice(),
-                        bidding.countMovedVms(),
-                        completedAt >= 0,
-                        excess,
-                        bestCost);
-            if (completedAt >= 0)
-                for (int i = 0; i < fleet.getItemCount(); i++)
-                    relaxation.prices[i] += KICK * bidding.sizeFactors[i] * (2 * random.nextDouble() - 1);
-            reserve *= factor;
-            cap *= Math.sqrt(Math.max(1, factor));
-            if (completedAt >= 0 && excess >= 10 && excess < Integer.MAX_VALUE) sizePenalty += CS;
+        while (!isFinished()) {
+            double remainingWork = (double) budget.getRemaining();
+            runCycle(remainingWork / Math.max(1, Math.rint(remainingWork / (CYCLE_SHARE * totalWork))));
         }
-        maxFailed = 8;
         if (!best.isComplete()) {
-            offerDraft(completeDraft(bidding.createPlacement(), bidding.listActiveHosts()));
-            offerDraft(completeDraft(best.hostByItem.clone(), best.activeHosts));
+            offerDraft(completeDraft(bidding.createPlacement(), bidding.listActiveHosts(), MAX_COMPLETED_COUNT));
+            offerDraft(completeDraft(best.hostByItem.clone(), best.activeHosts, MAX_COMPLETED_COUNT));
         }
         return best;
     }
 
-    int maxFailed = (int) Tune.get("mf", 1);
-    final double KICK = Tune.get("kick", 0.257);
-    int sweeps;
-    double reserve, cap;
-    long completedAt;
-    int excess;
-
-    static double lerp(double a, double b, double t) {
-        return a * StrictMath.pow(b / a, t);
+    private boolean isFinished() {
+        return budget.isExhausted() || (best.isComplete() && bestCost <= moveBound);
     }
 
-    boolean isDone(int moveBound) {
-        return best.isComplete() && bestCost <= moveBound;
-    }
-
-    void runSweep(double penalty, double step, double gain, double reserveShare, double exchange) {
-        double meanPrice = bidding.priceUpdate.computeMeanPrice();
-        double scale = Math.max(1, meanPrice / MUP);
-        bidding.runSweep(scale * penalty, exchange);
-        if (TRACE > 2 && ++sweeps % 80 == 0) {
-            int u = 0, o = 0;
-            double us = 0, os = 0;
-            for (int i = 0; i < fleet.getItemCount(); i++) {
-                int c = bidding.coverCounts[i];
-                if (c == 0) {
-                    u++;
-                    us += relaxation.prices[i];
-                } else {
-                    o += c - 1;
-                    os += (c - 1) * relaxation.prices[i];
-                }
-            }
-            System.out.printf(
-                    "%d pen %.2f mean %.1f moved %d U %d %.1f O %d %.1f net %.1f%n",
-                    sweeps,
-                    penalty,
-                    meanPrice,
-                    bidding.countMovedVms(),
-                    u,
-                    us,
-                    o,
-                    os,
-                    bidding.countMovedVms() + us - os);
+    private void runCycle(double work) {
+        long initialWork = budget.getUsed();
+        minDeficit = Double.POSITIVE_INFINITY;
+        minExtraCost = Integer.MAX_VALUE;
+        boolean isPlacement = false;
+        for (double progress = 0, end = 1; progress < end && !isFinished(); ) {
+            // Among the many errors of the early sweeps, most cycles of moves are transient.
+            bidding.setCyclePenalty(isPlacement || extraCyclePenalty > 0 ? MIN_CYCLE_PENALTY + extraCyclePenalty : 0);
+            runSweep(CYCLE_START.interpolate(CYCLE_END, progress * Math.sqrt(Math.sqrt(progress))), EXCHANGE_THRESHOLD);
+            isPlacement |= offerPatterns(true);
+            progress = (double) (budget.getUsed() - initialWork) / work;
+            end = isPlacement ? Math.min(end, progress + HOLD_SHARE) : end;
         }
+        if (isPlacement) {
+            pressure = pressure.lower();
+            bidding.perturbPrices(PERTURBATION);
+            // A draft with a higher cost has too many cycles for a penalty to remove them all.
+            extraCyclePenalty += minExtraCost / CostFunction.TEMPORARY_HOST_COST == 1 ? CYCLE_PENALTY_STEP : 0;
+        } else {
+            pressure = pressure.raise(best.isComplete() || Double.isInfinite(minDeficit) ? 0 : Math.max(0, minDeficit));
+        }
+    }
+
+    private void runSweep(Setting setting, double exchangeThreshold) {
+        double meanPrice = bidding.priceUpdate.computeMeanPrice();
+        double scale = Math.max(1, meanPrice / MAX_UNSCALED_PRICE);
+        bidding.runSweep(scale * setting.penalty, exchangeThreshold);
+        double reserve = pressure.reserveCost * (1 + RESERVE_PER_PRICE * meanPrice);
         budget.charge(bidding.priceUpdate.updatePrices(
                 bidding.coverCounts,
-                scale * step,
-                gain,
-                reserveShare
-                        * Math.min(
-                                MAX_RESERVE / relaxation.hostLimit,
-                                reserve * (1 + RP * meanPrice) / (meanPrice * fleet.getItemCount())),
-                cap));
+                scale * setting.stepSize,
+                setting.scaleGain,
+                setting.reserveShare
+                        * Math.min(MAX_RESERVE / relaxation.hostLimit, reserve / (meanPrice * fleet.getItemCount())),
+                pressure.maxMeanPrice));
     }
 
-    /** Offers the draft of the present patterns, if it may be the best one. */
-    private void offerPatterns(boolean isFrozen) {
+    /** Offers the draft of the present patterns, if it may be the best one. Returns whether they hold every item. */
+    private boolean offerPatterns(boolean isInCycle) {
         int unplacedCount = 0;
         double unplacedSize = 0;
+        double deficit = 0;
         for (int item = 0; item < fleet.getItemCount(); item++) {
             if (bidding.coverCounts[item] == 0) {
                 unplacedCount++;
+                deficit += relaxation.prices[item];
                 unplacedSize += Draft.computeSize(fleet.getInstance(), item);
             }
         }
+        minDeficit = Math.min(minDeficit, deficit);
         int movedCount = bidding.countMovedVms();
         boolean isRecord = unplacedCount == 0 && (!best.isComplete() || movedCount < best.movedCount);
         boolean isAffordable = completionWork < COMPLETION_SHARE * (double) budget.getUsed();
-        if (unplacedCount == 0 && completedAt < 0) completedAt = budget.getUsed();
         if (movedCount < bestCost && (isRecord || (isAffordable && unplacedCount <= MAX_COMPLETED_COUNT))) {
             long initialWork = budget.getUsed();
-            Draft d = completeDraft(bidding.createPlacement(), bidding.listActiveHosts());
-            if (TRACE > 1)
-                System.out.printf(
-                        "  U %d moved %d -> %d left %.2f work %.1f%n",
-                        unplacedCount,
-                        movedCount,
-                        d.movedCount,
-                        d.unplacedSize,
-                        (budget.getUsed() - initialWork) / 1e6);
-            offerDraft(d);
-            if (d.isComplete() && d.movedCount <= movedCount + 2 && completedAt < 0 && isFrozen && CHC > 0)
-                completedAt = budget.getUsed();
+            offerDraft(completeDraft(bidding.createPlacement(), bidding.listActiveHosts(), 1));
             completionWork += budget.getUsed() - initialWork;
-        } else if (isFrozen && unplacedSize < best.unplacedSize) {
+        } else if (isInCycle && unplacedSize < best.unplacedSize) {
             offerDraft(new Draft(fleet, bidding.createPlacement(), bidding.listActiveHosts()));
         }
+        return unplacedCount == 0;
     }
 
     private void offerDraft(Draft draft) {
@@ -272,26 +244,22 @@ public final class Auction {
             best = Draft.ORDER.compare(draft, best) < 0 ? draft : best;
         } else if (draft.movedCount < bestCost) {
             int cost = costFunction.computeCost(draft, budget);
-            excess = Math.min(excess, cost - draft.movedCount);
+            minExtraCost = Math.min(minExtraCost, cost - draft.movedCount);
             best = cost < bestCost ? draft : best;
             bestCost = Math.min(cost, bestCost);
         }
     }
 
-    /** Places the items that {@code hostByItem} leaves out, the most expensive first, as far as there is room. */
-    private Draft completeDraft(int[] hostByItem, int[] activeHosts) {
-        EjectionChains chains = new EjectionChains(relaxation, activeHosts, hostByItem, random, budget);
+    /** Places the items that {@code hostByItem} leaves out, the most expensive first, until {@code maxFailedCount} have found no room. */
+    private Draft completeDraft(int[] hostByItem, int[] activeHosts, int maxFailedCount) {
+        EjectionChains chains = new EjectionChains(relaxation, activeHosts, hostByItem, budget);
         int failedCount = 0;
         for (int item : IntStream.range(0, hostByItem.length)
                 .filter(item -> hostByItem[item] == Fleet.NO_HOST)
                 .boxed()
                 .sorted(Comparator.comparingDouble(item -> -relaxation.prices[item]))
                 .toList()) {
-            if (failedCount < maxFailed
-                    && !budget.isOverrun()
-                    && !chains.placeItem(
-                            item,
-                            bestCost == Integer.MAX_VALUE ? 1000 : bestCost - fleet.countMovedVms(hostByItem) + 1)) {
+            if (failedCount < maxFailedCount && !budget.isOverrun() && !chains.placeItem(item)) {
                 failedCount++;
             }
         }

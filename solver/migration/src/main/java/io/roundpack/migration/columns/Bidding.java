@@ -15,21 +15,21 @@ import java.util.List;
  */
 final class Bidding {
     /** An item's penalty and step grow with its size to this power, so that the small items settle last. */
-    private final double SIZE_EXPONENT = (double) Tune.get("se", 0.636);
+    private static final double SIZE_EXPONENT = 0.74;
 
     private static final double MIN_RELATIVE_SIZE = 0.1;
     private static final double FIRST_MEAN_PRICE = 2;
 
     /** One sweep in this many searches for patterns. The others select among the known ones. */
-    private final int SWEEPS_PER_SEARCH = (int) Tune.get("sps", 8.20);
+    private static final int SWEEPS_PER_SEARCH = 7;
 
     /** A larger budget has enough sweeps, and gains more by indexing more pairs. */
-    private final double WORK_PER_PAIR = (double) Tune.get("wpp", 1.03e+05);
+    private static final double WORK_PER_PAIR = 125_000;
 
     private static final double MIN_PAIRS_PER_ITEM = 4;
-    private final int PRICING_STEP_COUNT = (int) Tune.get("steps", 38.5);
+    private static final int PRICING_STEP_COUNT = 40;
     private static final double PRICING_TOLERANCE = 0.1;
-    private final int MAX_COLUMN_COUNT = (int) Tune.get("cols", 15.9);
+    private static final int MAX_COLUMN_COUNT = 10;
     /** A pattern that its host has held within this many sweeps counts one move more against being dropped. */
     private static final int RECENT_SWEEP_COUNT = 30;
 
@@ -39,25 +39,7 @@ final class Bidding {
     private static final int OPENING_SWEEP_COUNT = 20;
     private static final int HOSTS_PER_EXCHANGE = 100;
 
-    final int FOCUS = (int) Tune.get("focus", 11.5),
-            MAXU = (int) Tune.get("maxu", 8.10),
-            OSTEPS = (int) Tune.get("osteps", 78.0),
-            FSTEPS = (int) Tune.get("fsteps", 11.0);
     final PriceUpdate priceUpdate;
-    double cyclePenalty, sizePenalty;
-    final MoveGraph graph;
-    double[] cyclePenalties;
-
-    void setCyclePenalty(double p, double s) {
-        if (p == cyclePenalty && s == sizePenalty) return;
-        cyclePenalty = p;
-        sizePenalty = s;
-        cyclePenalties = new double[offers.length];
-        for (int i = 0; i < offers.length; i++)
-            cyclePenalties[i] = p + s * Math.min(CMAX, StrictMath.pow(sizeFactors[i], CE / SIZE_EXPONENT));
-    }
-
-    final double CE = Tune.get("ce", 0.675), CMAX = 5;
     /** By item, the active hosts that hold it. */
     final int[] coverCounts;
 
@@ -76,7 +58,8 @@ final class Bidding {
     /** By item, what it is worth to a further host: its price, plus the penalty that this saves or less the one that it adds. */
     private final double[] offers;
 
-    final double[] sizeFactors;
+    private final double[] sizeFactors;
+    private final MoveGraph graph;
     private final double pairsPerItem;
     private double penalty;
     private int sweep;
@@ -92,7 +75,6 @@ final class Bidding {
         int hostLimit = Indexes.findHostLimit(hostOrder, 0);
         patterns = Indexes.groupIndexes(start.hostByItem, hostLimit);
         stayCounts = new int[hostLimit];
-        graph = new MoveGraph(model, hostLimit);
         isActive = new boolean[hostLimit];
         coverCounts = new int[fleet.getItemCount()];
         offers = new double[coverCounts.length];
@@ -104,6 +86,7 @@ final class Bidding {
         relaxation.addCurrentPatterns();
         pairsPerItem = Math.max(MIN_PAIRS_PER_ITEM, budget.getRemaining() / WORK_PER_PAIR / offers.length);
         sizeFactors = computeSizeFactors();
+        graph = new MoveGraph(model, sizeFactors, hostLimit);
         priceUpdate = new PriceUpdate(relaxation, sizeFactors);
         priceUpdate.initializePrices(FIRST_MEAN_PRICE);
     }
@@ -134,56 +117,38 @@ final class Bidding {
         BundlePricer pricer = sweep++ % SWEEPS_PER_SEARCH == 0
                 ? new BundlePricer(relaxation, offers, pairsPerItem, PRICING_TOLERANCE, random, budget)
                 : null;
-        int errors = 0;
-        for (int c : coverCounts) errors += c == 0 ? 1 : 0;
-        boolean focus = pricer != null && errors > 0 && errors <= FOCUS * offers.length / 1000 + 5 && FOCUS > 0;
-        if (focus) {
-            RoomPricer rooms = new RoomPricer(relaxation, pricer.index, offers, random);
-            rooms.sweep = sweep;
-            for (int host : hostOrder)
-                if (isActive[host]) {
-                    addCover(host, -1);
-                    for (Column c : relaxation.getColumns(host))
-                        if (c.items == patterns[host] || c.weight > 0) {
-                            rooms.addRooms(c, 1, coverCounts);
-                            break;
-                        }
-                    addCover(host, 1);
-                }
-            int start = random.nextInt(offers.length), done = 0;
-            for (int i = 0; i < offers.length && done < MAXU; i++) {
-                int item = (i + start) % offers.length;
-                if (coverCounts[item] == 0) {
-                    rooms.searchItem(item);
-                    done++;
-                }
-            }
-            budget.charge(rooms.work);
-        }
         for (int host : hostOrder) {
             addCover(host, -1);
-            int[] old = patterns[host];
-            boolean cyc = cyclePenalty > 0 && isActive[host] && graph.findSuccessors(host);
-            if (cyc) graph.addToCyclicItems(offers, cyclePenalties, -1);
+            graph.removePattern(host, patterns[host]);
+            graph.applyPenalties(host, offers);
             rateColumns(host);
             if (pricer != null
                     && (isActive[host]
                             || sweep < OPENING_SWEEP_COUNT
                             || random.nextInt(INACTIVE_SEARCH_INTERVAL) == 0)) {
-                boolean over = false;
-                for (int item : patterns[host]) over |= coverCounts[item] > 0;
-                pricer.searchHost(host, !focus ? PRICING_STEP_COUNT : over ? OSTEPS : FSTEPS);
+                pricer.searchHost(host, PRICING_STEP_COUNT);
             }
             selectColumn(host);
-            if (cyc) graph.addToCyclicItems(offers, cyclePenalties, 1);
-            graph.removePattern(host, old);
-            if (isActive[host]) graph.addPattern(host, patterns[host]);
+            budget.charge(graph.revertPenalties(offers));
+            if (isActive[host]) {
+                graph.addPattern(host, patterns[host]);
+            }
             addCover(host, 1);
         }
-        budget.charge(graph.work);
-        graph.work = 0;
         if (pricer != null) {
             exchangeHosts(exchangeThreshold * penalty * offers.length / relaxation.hostLimit);
+        }
+    }
+
+    /** See {@link MoveGraph#setPenalty}. */
+    void setCyclePenalty(double cyclePenalty) {
+        graph.setPenalty(cyclePenalty);
+    }
+
+    /** Changes each price at random by up to {@code range}, for an item of the mean size. Complete patterns would otherwise never change. */
+    void perturbPrices(double range) {
+        for (int item : relaxation.items) {
+            relaxation.prices[item] += range * sizeFactors[item] * (2 * random.nextDouble() - 1);
         }
     }
 

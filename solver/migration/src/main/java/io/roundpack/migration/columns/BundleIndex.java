@@ -16,9 +16,9 @@ final class BundleIndex {
 
     private static final double MAX_PAIR_COUNT = 100_000;
     /** The chance of an item that no column moves to be paired, relative to one that moves for certain. */
-    private final double BASE_MOBILITY = (double) Tune.get("bmob", 0.0234);
+    private static final double BASE_MOBILITY = 0.026;
 
-    private final double COLUMN_MOBILITY = (double) Tune.get("cmob", 0.105);
+    private static final double COLUMN_MOBILITY = 0.14;
     private static final double UNPLACED_MOBILITY = 20;
 
     private static final int LEVEL_COUNT = 64;

@@ -13,21 +13,21 @@ import java.util.List;
  */
 final class BundlePricer {
     private static final int NONE = BundleIndex.NONE;
-    private final int STEPS_PER_START = (int) Tune.get("spst", 40);
-    private final double FORCED_START_SHARE = (double) Tune.get("fss", 0.0814);
+    private static final int STEPS_PER_START = 40;
+    private static final double FORCED_START_SHARE = 0.08;
     private static final int MAX_NEW_COLUMN_COUNT = 3;
     /** A start is at most this many moves below the host's best column. */
-    private final double START_RANGE = (double) Tune.get("srange", 1.10);
+    private static final double START_RANGE = 0.95;
     /** The shares of the steps that force in an own item, and a mobile one. */
-    private final double OWN_ITEM_SHARE = (double) Tune.get("ownsh", 0.448);
+    private static final double OWN_ITEM_SHARE = 0.39;
 
-    private final double MOBILE_ITEM_SHARE = (double) Tune.get("mob", 0.231);
+    private static final double MOBILE_ITEM_SHARE = 0.22;
     private static final int MOBILE_RANGE_COUNT = 6;
     private static final int MAX_REMOVED_COUNT = 4;
     /** With dense conflicts or many dimensions, most bundles pass the index and fail the exact test. */
     private static final int MAX_REJECTED_COUNT = 8;
     /** In moves: how much worse an accepted step may be, and how that grows with the price of a host. */
-    private final double NOISE = (double) Tune.get("noise", 0.160);
+    private static final double NOISE = 0.18;
 
     private static final double NOISE_PER_HOST_PRICE = 0.001;
 
@@ -43,7 +43,7 @@ final class BundlePricer {
     /** By item, its value on the host. */
     private final double[] profits;
 
-    final BundleIndex index;
+    private final BundleIndex index;
     private final List<Column> newColumns = new ArrayList<>();
     /** The members that the step removes, and the items that it adds. */
     private final int[] removedItems = new int[MAX_REMOVED_COUNT];
@@ -78,8 +78,6 @@ final class BundlePricer {
         model = relaxation.model;
         table = model.fleet.getHosts();
         column = new MutableColumn(model);
-        column.heldHost = relaxation.heldHost;
-        column.heldShare = relaxation.heldShare;
         isBarred = new boolean[relaxation.prices.length];
         profits = prices;
         index = new BundleIndex(relaxation, prices, pairsPerItem, random);
@@ -269,10 +267,7 @@ final class BundlePricer {
     }
 
     private boolean isAllowed(int item) {
-        return !column.contains(item)
-                && !isBarred[item]
-                && table.acceptsItem(currentHost, item)
-                && relaxation.followsRanks(item, currentHost);
+        return !column.contains(item) && !isBarred[item] && table.acceptsItem(currentHost, item);
     }
 
     /** Completes the step with the best bundle above {@code minPrice}, and returns whether there is one. */

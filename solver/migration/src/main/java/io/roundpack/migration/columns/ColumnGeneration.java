@@ -13,6 +13,8 @@ public final class ColumnGeneration {
     /** The last step stays near the prices that were priced, where the estimate is right. */
     private static final double FINAL_PROXIMITY = 1;
 
+    private static final double ADJUSTMENT_PROXIMITY = 3;
+
     private static final int MASTER_STEP_COUNT = 30;
     private static final int MIN_PRICING_STEP_COUNT = 10;
     private static final int MAX_PRICING_STEP_COUNT = 400;
@@ -28,6 +30,12 @@ public final class ColumnGeneration {
     private static final double MIN_HOST_PRICE_LIMIT = 5;
 
     private ColumnGeneration() {}
+
+    /** Moves the prices just far enough that the columns which exact pricing has added gain little. */
+    public static void adjustPrices(Relaxation relaxation, SeededRandom random, WorkBudget budget) {
+        relaxation.improvePrices(FINAL_TEMPERATURE, ADJUSTMENT_PROXIMITY, MASTER_STEP_COUNT, budget);
+        relaxation.generateColumns(MIN_PRICING_STEP_COUNT, FINAL_TEMPERATURE, random, budget);
+    }
 
     /** Uses up about {@code totalBudget}. */
     public static void improveRelaxation(Relaxation relaxation, SeededRandom random, WorkBudget totalBudget) {

@@ -34,6 +34,7 @@ public final class HostModel {
      */
     final double[] minPrices;
 
+    final ItemClasses classes;
     /** The items that some host type does not accept. */
     final int[] restrictedItems;
 
@@ -56,6 +57,7 @@ public final class HostModel {
             demands[index] = node.getDemand(index / dimensionCount, index % dimensionCount);
             shares[index] = (double) demands[index] / meanCapacities[index % dimensionCount];
         }
+        classes = new ItemClasses(shares, dimensionCount);
         List<Multiset<Integer>> itemsByHost = Stream.<Multiset<Integer>>generate(LinkedHashMultiset::create)
                 .limit(fleet.getHosts().getListedCount())
                 .toList();

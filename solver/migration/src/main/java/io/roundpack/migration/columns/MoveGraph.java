@@ -4,80 +4,86 @@ import io.roundpack.migration.fleet.Fleet;
 import java.util.Arrays;
 
 /**
- * The moves of a {@link Bidding} as edges from an item's origin to the host that holds it. A full host can receive an item
- * only after its own have left, so a cycle is usually a deadlock: one of its items must wait on a third host.
+ * The moves of a {@link Bidding}, as edges from an item's origin to the host that holds it. A full host can receive an item
+ * only after its own have left, so a cycle is usually a deadlock: one of its items must wait on a third host. See
+ * journal/move-completion.md.
  */
 final class MoveGraph {
     private final HostModel model;
+    /** By item, its relative penalty. A large item is less likely to find a host to wait on. */
+    private final double[] weights;
     /** By item: a host other than its origin that holds it, or {@link Fleet#NO_HOST}. */
     private final int[] targetHosts;
 
     private final boolean[] isReached;
-    /** The hosts of the last {@link #findSuccessors}, after its argument. */
-    private final int[] queue;
+    /** The host of {@link #applyPenalties}, and then those to which a path leads from it. */
+    private final int[] reachedHosts;
 
-    private int queueLength;
-    long work;
+    private int reachedCount;
+    private double penalty;
 
-    MoveGraph(HostModel model, int hostLimit) {
+    /** @param sizeFactors by item, the relative penalty for an error in its cover */
+    MoveGraph(HostModel model, double[] sizeFactors, int hostLimit) {
         this.model = model;
-        targetHosts = new int[model.fleet.getItemCount()];
+        weights = Arrays.stream(sizeFactors).map(Math::sqrt).toArray();
+        targetHosts = new int[sizeFactors.length];
         Arrays.fill(targetHosts, Fleet.NO_HOST);
         isReached = new boolean[hostLimit];
-        queue = new int[hostLimit];
+        reachedHosts = new int[hostLimit];
+    }
+
+    /** Sets what an item of the mean size loses, in moves, on a host on which it closes a cycle. The graph ignores all patterns while that is 0. */
+    void setPenalty(double newPenalty) {
+        if (newPenalty == 0 && penalty > 0) {
+            Arrays.fill(targetHosts, Fleet.NO_HOST);
+        }
+        penalty = newPenalty;
     }
 
     void addPattern(int host, int[] pattern) {
-        for (int item : pattern) {
-            if (model.fleet.getOrigin(item) != host) {
-                targetHosts[item] = host;
+        for (int index = 0; penalty > 0 && index < pattern.length; index++) {
+            if (model.fleet.getOrigin(pattern[index]) != host) {
+                targetHosts[pattern[index]] = host;
             }
         }
     }
 
     void removePattern(int host, int[] pattern) {
-        for (int item : pattern) {
-            if (targetHosts[item] == host) {
-                targetHosts[item] = Fleet.NO_HOST;
+        for (int index = 0; penalty > 0 && index < pattern.length; index++) {
+            if (targetHosts[pattern[index]] == host) {
+                targetHosts[pattern[index]] = Fleet.NO_HOST;
             }
         }
     }
 
-    /** Finds the hosts to which a path leads from {@code host}, and returns whether there is one. */
-    boolean findSuccessors(int host) {
-        for (int index = 0; index < queueLength; index++) {
-            isReached[queue[index]] = false;
-        }
-        queue[0] = host;
-        isReached[host] = true;
-        queueLength = 1;
-        for (int index = 0; index < queueLength; index++) {
-            int[] ownItems = model.getOwnItems(queue[index]);
-            for (int item : ownItems) {
+    /** Lowers the {@code values} of the items whose move to {@code host} would close a cycle. */
+    void applyPenalties(int host, double[] values) {
+        reachedCount = penalty > 0 ? 1 : 0;
+        reachedHosts[0] = host;
+        isReached[host] = penalty > 0;
+        for (int index = 0; index < reachedCount; index++) {
+            for (int item : model.getOwnItems(reachedHosts[index])) {
+                values[item] -= index > 0 ? penalty * weights[item] : 0;
                 int target = targetHosts[item];
                 if (target != Fleet.NO_HOST && !isReached[target]) {
                     isReached[target] = true;
-                    queue[queueLength++] = target;
+                    reachedHosts[reachedCount++] = target;
                 }
             }
+        }
+    }
+
+    /** Undoes {@link #applyPenalties}, and returns the work of both. */
+    long revertPenalties(double[] values) {
+        long work = 0;
+        for (int index = 0; index < reachedCount; index++) {
+            int[] ownItems = model.getOwnItems(reachedHosts[index]);
+            for (int item : ownItems) {
+                values[item] += index > 0 ? penalty * weights[item] : 0;
+            }
+            isReached[reachedHosts[index]] = false;
             work += 20 + 4L * ownItems.length;
         }
-        isReached[host] = false;
-        return queueLength > 1;
-    }
-
-    /** Returns whether the move of {@code item} to the host of the last {@link #findSuccessors} closes a cycle. */
-    boolean closesCycle(int item) {
-        int origin = model.fleet.getOrigin(item);
-        return origin != Fleet.NO_HOST && origin < isReached.length && isReached[origin];
-    }
-
-    /** Adds {@code change} to the {@code values} of the items whose move {@link #closesCycle}. */
-    void addToCyclicItems(double[] values, double[] changes, int sign) {
-        for (int index = 1; index < queueLength; index++) {
-            for (int item : model.getOwnItems(queue[index])) {
-                values[item] += sign * changes[item];
-            }
-        }
+        return work;
     }
 }

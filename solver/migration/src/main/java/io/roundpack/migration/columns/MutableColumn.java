@@ -13,8 +13,6 @@ final class MutableColumn {
     int[] members = new int[16];
 
     int size;
-    int heldHost = -1;
-    double heldShare;
     private long conflictWork;
     private final HostModel model;
     private final int dimensionCount;
@@ -37,7 +35,6 @@ final class MutableColumn {
             isMember[members[--size]] = false;
         }
         System.arraycopy(model.fleet.getHosts().getCapacities(host), 0, residuals, 0, dimensionCount);
-        if (host == heldHost) for (int d = 0; d < dimensionCount; d++) residuals[d] *= 1 - heldShare;
     }
 
     boolean canAdd(int item) {

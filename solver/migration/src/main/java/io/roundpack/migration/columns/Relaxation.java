@@ -1,7 +1,6 @@
 package io.roundpack.migration.columns;
 
 import com.google.common.primitives.Ints;
-import io.roundpack.migration.fleet.Fleet;
 import io.roundpack.migration.fleet.HostTable;
 import io.roundpack.migration.fleet.Indexes;
 import io.roundpack.model.HostSupply;
@@ -10,6 +9,7 @@ import io.roundpack.search.WorkBudget;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
@@ -41,13 +41,10 @@ public final class Relaxation {
     /** By item. A price may be slightly below its floor. */
     final double[] prices;
 
-    /** By host; empty for no order. New columns then take only items whose origins have a lower rank than their host. */
-    double[] hostRanks = {};
-
-    int heldHost = -1;
-    double heldShare;
     double hostPrice;
     double maxHostPrice = MAX_PRICE;
+    /** The {@link #estimateBound} before {@link #limitHostPrice}, or 0. */
+    double unlimitedEstimate;
 
     /** By host; null for one that does not take part. */
     private final List<@Nullable List<Column>> columnsByHost;
@@ -114,16 +111,12 @@ public final class Relaxation {
         return objective;
     }
 
-    boolean followsRanks(int item, int host) {
-        if (hostRanks.length == 0) {
-            return true;
-        }
-        int origin = model.fleet.getOrigin(item);
-        return origin == Fleet.NO_HOST || hostRanks[origin] <= hostRanks[host];
-    }
-
     public boolean hasPrices() {
         return Arrays.stream(prices).anyMatch(price -> price != 0);
+    }
+
+    public double getUnlimitedEstimate() {
+        return unlimitedEstimate;
     }
 
     public double getHostPrice() {
@@ -132,6 +125,7 @@ public final class Relaxation {
 
     /** A limit weakens the bound, and makes the knapsacks easier. */
     public void limitHostPrice(double limit) {
+        unlimitedEstimate = Math.max(unlimitedEstimate, hasPrices() ? estimateBound() : 0);
         maxHostPrice = limit;
         double scale = Math.min(1, limit / Math.max(limit, hostPrice));
         Arrays.setAll(prices, item -> scale * prices[item]);
@@ -216,6 +210,24 @@ public final class Relaxation {
         }
     }
 
+    /** As {@link #addColumn(int, int[])}, for a pattern that the heuristic pricing is unlikely to find again. */
+    public void addPermanentColumn(int host, int[] pattern) {
+        // A host that does not take part is empty, so the one of its type with the least value gains most by the
+        // pattern.
+        int target = findColumns(host) != null
+                ? host
+                : Arrays.stream(hosts)
+                        .filter(other -> model.fleet.getHosts().getType(other)
+                                == model.fleet.getHosts().getType(host))
+                        .boxed()
+                        .min(Comparator.comparingDouble(this::findBestValue))
+                        .orElse(host);
+        List<Column> columns = getColumns(target);
+        int count = columns.size();
+        addColumn(target, pattern);
+        columns.subList(count, columns.size()).forEach(column -> column.isPermanent = true);
+    }
+
     void addColumn(Column column) {
         if (!hasColumn(column.host, column.hash)) {
             column.value = computeValue(column);
@@ -259,7 +271,7 @@ public final class Relaxation {
                 // An unused host keeps its best column, from which its pricing starts.
                 column.age = column.weight > MIN_WEIGHT || column.value == maxValue ? 0 : column.age + 1;
             }
-            columns.removeIf(column -> column.age > MAX_COLUMN_AGE);
+            columns.removeIf(column -> column.age > MAX_COLUMN_AGE && !column.isPermanent);
         }
     }
 

@@ -1,6 +1,5 @@
 package io.roundpack.migration.columns;
 
-import com.google.common.collect.Iterables;
 import io.roundpack.migration.proto.RelaxationRecord;
 import java.util.List;
 
@@ -10,19 +9,23 @@ public final class RelaxationRecords {
 
     private RelaxationRecords() {}
 
-    /** Keeps the columns that have a weight, and the best of each host. */
+    /** Keeps the columns that have a weight or are permanent, and the best of each host. */
     public static RelaxationRecord toRecord(Relaxation relaxation) {
         RelaxationRecord.Builder record = RelaxationRecord.newBuilder()
                 .setHostCount(relaxation.objective)
                 .setHostPrice((float) relaxation.hostPrice)
                 .setEstimate((float) relaxation.estimateBound());
+        if (relaxation.maxHostPrice < Relaxation.MAX_PRICE) {
+            record.setMaxHostPrice((float) relaxation.maxHostPrice)
+                    .setUnlimitedEstimate((float) relaxation.unlimitedEstimate);
+        }
         for (double price : relaxation.prices) {
             record.addPrices((float) price);
         }
         for (int host : relaxation.hosts) {
             double bestValue = relaxation.findBestValue(host);
             for (Column column : relaxation.getColumns(host)) {
-                if (column.weight > MIN_WEIGHT || column.value == bestValue) {
+                if (column.weight > MIN_WEIGHT || column.value == bestValue || column.isPermanent) {
                     record.addColumnHosts(host).addColumnSizes(column.items.length);
                     for (int item : column.items) {
                         record.addColumnItems(item);
@@ -48,6 +51,10 @@ public final class RelaxationRecords {
 
     private static Relaxation loadRecord(Relaxation relaxation, RelaxationRecord record) {
         relaxation.hostPrice = record.getHostPrice();
+        if (record.hasMaxHostPrice() && record.getHostCount() == relaxation.objective) {
+            relaxation.maxHostPrice = record.getMaxHostPrice();
+            relaxation.unlimitedEstimate = record.getUnlimitedEstimate();
+        }
         for (int item = 0; item < record.getPricesCount(); item++) {
             relaxation.prices[item] = record.getPrices(item);
         }
@@ -62,25 +69,13 @@ public final class RelaxationRecords {
         return relaxation;
     }
 
-    /** Returns the mean prices of {@code records}, which must not be empty, with their columns and those of {@code others}. */
-    public static RelaxationRecord mergeRecords(List<RelaxationRecord> records, List<RelaxationRecord> others) {
-        RelaxationRecord.Builder merged = RelaxationRecord.newBuilder();
-        float[] prices = new float[records.get(0).getPricesCount()];
-        for (RelaxationRecord record : records) {
-            for (int item = 0; item < prices.length; item++) {
-                prices[item] += record.getPrices(item) / (float) records.size();
-            }
-            merged.setHostCount(record.getHostCount())
-                    .setHostPrice(merged.getHostPrice() + record.getHostPrice() / (float) records.size())
-                    .setEstimate(merged.getEstimate() + record.getEstimate() / (float) records.size());
-        }
-        for (RelaxationRecord record : Iterables.concat(records, others)) {
+    /** Returns the first of {@code records}, with the columns of all. */
+    public static RelaxationRecord mergeRecords(List<RelaxationRecord> records) {
+        RelaxationRecord.Builder merged = records.get(0).toBuilder();
+        for (RelaxationRecord record : records.subList(1, records.size())) {
             merged.addAllColumnHosts(record.getColumnHostsList())
                     .addAllColumnSizes(record.getColumnSizesList())
                     .addAllColumnItems(record.getColumnItemsList());
-        }
-        for (float price : prices) {
-            merged.addPrices(price);
         }
         return merged.build();
     }

@@ -1,0 +1,51 @@
+# Completing an auction on tight nights, and cycles of moves
+
+**Problem.** On about one night of 1,000 VMs in twelve, the [auction](move-auction.md) left a VM out. Such a night then took four to seven rounds and 300 to 540
+worker-seconds, and its first plan moved nearly every VM. In all nights, VMs that wait on a third host added 4% to the rows.
+
+"Work" is in work units, as seconds. The tuning set is 34 nights with many moves from `bench/generate-midnight --nights 200 --clients 1 --seed 6102`, each from a stored incumbent.
+A plan's *cost* is its rows plus ten for each temporary host.
+
+## Where the moves go
+
+Where it completes, an auction of 0.25 s was within about 5% of one of 3 s, and that within 4% to 10% of the relaxation. So little search is needed there, and little can be gained.
+
+The others have less than a quarter of a host of slack in their pattern LP, and no small VMs. A trace of `analytics` shows the moved VMs plus the price of what is missing, which would be
+constant if errors cancelled for free:
+
+| VMs left out | 70 | 40 | 16 | 5 | 2 |
+|---|---|---|---|---|---|
+| Moves, with the missing price | 275 | 297 | 315 | 345 | 365 |
+
+The relaxation is at 276. The last errors cost four to seven moves each, because a VM rarely matches a hole in five resources. That cost is paid as wasted capacity, so the auction needs
+a reserve of that size from the start: 30 to 60 moves here, and 2 to 5 on other nights. With too little it fails, and with too much it moves 20% more.
+
+## Options
+
+The commit "Try subset chains, a pricer for left-out VMs and held capacity in the auction" has the designs that lost. The figures with four digits are the summed mean costs of the tuning set, with its six hardest nights twice,
+from about 18 auctions of 1.2 s for each entry. A failure counts 1.2 times the night's usual cost or more. Their noise is about 25.
+
+| Change | Effect by itself | Kept |
+|---|---|---|
+| Up to three cycles of the penalty. A failure doubles the reserve and adds 30% of the missing price, and a success lowers it. The reserve grows with the mean price | Of 30 auctions of 1.2 s on the three tightest nights, 26 to 28 complete. With the first auction's fixed reserve, none of 6 had | Yes |
+| About 50 parameters fitted by simultaneous perturbation, in two series of 9,000 and 5,600 auctions | 2.4% in the first series, which had no gradient on the tight nights because all its auctions failed there; from about 5,100 to 4,656 in the second. The largest changes: a host keeps 10 patterns and not 18, large VMs settle much earlier, and the step toward the resources doubles | Yes |
+| Steps for classes of similar VMs (`ItemClasses`) | 4,714 without, nearly all from one night's failures. It also saved 8% of a proof's work | Yes |
+| The reserve also in each resource and class | 4,677 without | Yes |
+| A penalty for closing a cycle of moves (`MoveGraph`) | 4,692 without. Plans with a temporary host fall from 38% to 28% of this set | Yes, instead of the ranks |
+| That penalty from the first sweep | A fifth of the time, for 1% of the rows at 0.5 moves, and nothing at 1.5. Among 60 errors most cycles are transient | No |
+| Chains that exchange subsets of up to three VMs, with 500 expansions and not 25 | 4,655 without. They turned six errors into one at no cost in moves, but the last was a large VM that no subset makes room for | No |
+| For each VM left out, a search of all hosts' subsets for room | 4,703 without, and no difference in 30 further auctions on the tight nights | No |
+| A fifth of one host held back until the end, as the reserve | Equal or worse: 4 of 9 complete, against 7 of 9 with a reserve in moves | No |
+
+**Wrong guesses.** The end of an auction looked like wasted work, since 95% of the hosts do nothing in a sweep. But three designs that attend only to the errors gained nothing. Three times the work lowers the
+cost of the last errors by 30%, whether it goes into sweeps or into searches, and four times the patterns for each host raise it.
+
+**The kernel.** A sweep takes 0.4 ms at 1,000 VMs, and its profile is flat: no method has more than 9%. Counting its loads gives about 0.1 ms for flat arrays. By the scaling above, that factor would save
+about 1% of midnight's moves, so it was not built.
+
+## Temporary hosts
+
+Random ranks and the penalty both failed on most of the eight nights that needed one: 3 and 5 of 24 attempts succeeded. The penalty needs no separate search, so the ranks are gone.
+
+What remains has two causes. On small nights, drift makes two VMs of 45% to 95% of a host trade places, and no host has room for either; no plan without that cycle was found within ten more moves. Moving
+several small VMs out of the way and back would make the room, and is untried. On tight nights, a quarter of the VMs move, and the cycles are entangled: 30 to 45 VMs wait, on one to three temporary hosts.
