@@ -18,6 +18,13 @@ import java.util.Map;
 final class HostLoads {
     private static final int GROUPS_PER_CHECK = 32;
 
+    private static final int CHECK_WORK = 40;
+    /** In a larger fleet, most checks miss the processor's caches. */
+    private static final int MAX_CACHED_VM_COUNT = 10_000;
+
+    private static final int UNCACHED_CHECK_WORK = 300;
+
+    private final long checkWork;
     private final HostTable hosts;
     private final int dimensionCount;
     /** By host. The last entry is for all hosts that do not exist. */
@@ -38,6 +45,7 @@ final class HostLoads {
     private long checkCount;
 
     HostLoads(Fleet fleet) {
+        checkWork = fleet.getVms().size() > MAX_CACHED_VM_COUNT ? UNCACHED_CHECK_WORK : CHECK_WORK;
         hosts = fleet.getHosts();
         dimensionCount = fleet.getInstance().getDimensionCount();
         usableCapacities = new long[fleet.getHosts().getListedCount() + 1][];
@@ -170,6 +178,6 @@ final class HostLoads {
 
     /** Returns the work of all checks so far. */
     long getWorkUnits() {
-        return 40 * checkCount;
+        return checkWork * checkCount;
     }
 }

@@ -1,8 +1,8 @@
 package io.roundpack.migration.order;
 
-import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import io.roundpack.migration.fleet.Fleet;
 import io.roundpack.migration.fleet.RunningVm;
 import io.roundpack.packing.node.SeededRandom;
@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -29,10 +31,15 @@ import java.util.stream.IntStream;
  */
 final class MoveSequencer {
     private static final int MAX_CANDIDATE_COUNT = 256;
+    /** With more units, the candidates become fewer in proportion, since the deadlocks become more. */
+    private static final int MAX_FULLY_SAMPLED_UNIT_COUNT = 10_000;
     /** Once the budget is exhausted. */
     private static final int MIN_CANDIDATE_COUNT = 8;
 
-    private static final int HOSTS_PER_CANDIDATE = 32;
+    /** The hosts that are tried first for a staged unit, both of the final ones and of those that end empty. */
+    private static final int SAMPLED_HOST_COUNT = 256;
+    /** All pairs of 10,000 units and 2,000 hosts. Beyond that, a search through all units would miss any deadline. */
+    private static final long MAX_EXHAUSTIVE_CHECK_COUNT = 20_000_000;
     /** What leaving a whole host's volume staged costs, in completed moves. */
     private static final double STAGED_VOLUME_COST = 10;
     /** The reward for making room where a staged unit must go. */
@@ -53,6 +60,11 @@ final class MoveSequencer {
 
     private final int finalHostCount;
     private final int permanentHostCount;
+    /** The hosts that accept VMs and are not among {@link #stagingHosts}. */
+    private final List<Integer> offHosts;
+
+    private int nextNewHost;
+    private long exhaustiveCheckCount;
     private final List<Transfer> transfers = new ArrayList<>();
     /** A host is added each time that a VM leaves it. */
     private final List<Integer> releasedHosts = new ArrayList<>();
@@ -112,6 +124,14 @@ final class MoveSequencer {
                 .boxed()
                 .toList());
         permanentHostCount = stagingHosts.size();
+        Set<Integer> permanentHosts = new HashSet<>(stagingHosts);
+        offHosts = IntStream.range(0, fleet.getHosts().getListedCount())
+                .filter(host -> fleet.getHosts().acceptsVms(host) && !permanentHosts.contains(host))
+                .boxed()
+                .collect(Collectors.toCollection(ArrayList::new));
+        nextNewHost = Math.max(
+                fleet.getHosts().getListedCount(),
+                stagingHosts.stream().mapToInt(host -> host + 1).max().orElse(0));
     }
 
     /** Returns the moves in order. An exhausted {@code budget} only makes the choice of staged units worse. */
@@ -123,18 +143,22 @@ final class MoveSequencer {
             headroomHosts.add(host);
             releasedHosts.add(host);
         };
+        int maxCandidateCount = Ints.constrainToRange(
+                MAX_CANDIDATE_COUNT * MAX_FULLY_SAMPLED_UNIT_COUNT / Math.max(1, pendingUnits.size()),
+                MIN_CANDIDATE_COUNT,
+                MAX_CANDIDATE_COUNT);
         long chargedWork = 0;
         while (true) {
             for (Unit unit : completeUnits(changedHosts, false, hostListener)) {
                 transfers.add(new Transfer(unit.vms, unit.target, false));
             }
             if (!moveIntoHeadroom(headroomHosts, changedHosts)) {
-                int candidateCount = budget.isExhausted() ? MIN_CANDIDATE_COUNT : MAX_CANDIDATE_COUNT;
+                int candidateCount = budget.isExhausted() ? MIN_CANDIDATE_COUNT : maxCandidateCount;
                 List<Unit> units = sampleUnits(candidateCount);
                 if (units.isEmpty()) {
                     break;
                 }
-                stageUnit(units, HOSTS_PER_CANDIDATE * candidateCount, changedHosts);
+                stageUnit(units, changedHosts);
             }
             long work = loads.getWorkUnits() + reservedLoads.getWorkUnits();
             budget.charge(work - chargedWork);
@@ -203,43 +227,39 @@ final class MoveSequencer {
     /** Returns at most {@code count} random units that are neither staged nor done. */
     private List<Unit> sampleUnits(int count) {
         int sampledCount = 0;
-        while (sampledCount < Math.min(count, pendingUnits.size())) {
-            int index = sampledCount + random.nextInt(pendingUnits.size() - sampledCount);
-            Unit unit = pendingUnits.get(index);
-            if (unit.done || unit.stagingHost != Fleet.NO_HOST) {
-                Collections.swap(pendingUnits, index, pendingUnits.size() - 1);
-                pendingUnits.remove(pendingUnits.size() - 1);
-            } else {
-                Collections.swap(pendingUnits, index, sampledCount++);
-            }
+        while (sampledCount < count && sampleUnit(sampledCount)) {
+            sampledCount++;
         }
         return pendingUnits.subList(0, sampledCount);
     }
 
+    /** Swaps a random one of the pending units from {@code start} on to that index, and returns whether there is one. */
+    private boolean sampleUnit(int start) {
+        while (start < pendingUnits.size()) {
+            int index = start + random.nextInt(pendingUnits.size() - start);
+            Unit unit = pendingUnits.get(index);
+            if (!unit.done && unit.stagingHost == Fleet.NO_HOST) {
+                Collections.swap(pendingUnits, index, start);
+                return true;
+            }
+            Collections.swap(pendingUnits, index, pendingUnits.size() - 1);
+            pendingUnits.remove(pendingUnits.size() - 1);
+        }
+        return false;
+    }
+
     /** Stages the best of {@code units} that has room on a host, or else on one that is off, or else the best of all on a new host. */
-    private void stageUnit(List<Unit> units, int hostLimit, Deque<Integer> changedHosts) {
+    private void stageUnit(List<Unit> units, Deque<Integer> changedHosts) {
         List<Candidate> candidates = rankUnits(units);
-        if (tryStaging(candidates, sampleStagingHosts(hostLimit), changedHosts)) {
+        if (tryStaging(candidates, sampleStagingHosts(), changedHosts)) {
             return;
         }
-        // Other samples cost far less than the searches below, which read all units and hosts.
-        for (int attempt = 0; attempt < permanentHostCount / (2 * hostLimit); attempt++) {
-            if (tryStaging(rankUnits(sampleUnits(MIN_CANDIDATE_COUNT)), sampleStagingHosts(hostLimit), changedHosts)) {
-                return;
-            }
+        if (!tryStaging(candidates, offHosts, changedHosts) && !tryAllUnits(changedHosts)) {
+            moveToStagingHost(candidates.get(0).unit(), nextNewHost, false, changedHosts);
+            stagingHosts.add(nextNewHost++);
         }
-        int listedCount = fleet.getHosts().getListedCount();
-        Set<Integer> knownHosts = Set.copyOf(stagingHosts);
-        List<Integer> offHosts = IntStream.range(0, listedCount)
-                .filter(host -> fleet.getHosts().acceptsVms(host) && !knownHosts.contains(host))
-                .boxed()
-                .toList();
-        if (!tryStaging(candidates, offHosts, changedHosts) && !tryAllUnits(offHosts, changedHosts)) {
-            int newHost = Math.max(listedCount, Collections.max(knownHosts) + 1);
-            moveToStagingHost(candidates.get(0).unit(), newHost, false, changedHosts);
-        }
-        int host = transfers.get(transfers.size() - 1).targetHost();
-        if (!knownHosts.contains(host)) {
+        Integer host = transfers.get(transfers.size() - 1).targetHost();
+        if (offHosts.remove(host)) {
             stagingHosts.add(host);
         }
     }
@@ -251,34 +271,43 @@ final class MoveSequencer {
         return candidates;
     }
 
-    /** The first missing host makes a plan unexecutable, so no sample and no budget decides that it is needed. */
-    private boolean tryAllUnits(List<Integer> offHosts, Deque<Integer> changedHosts) {
+    /** The first missing host makes a plan unexecutable, so only {@link #MAX_EXHAUSTIVE_CHECK_COUNT} limits this search. */
+    private boolean tryAllUnits(Deque<Integer> changedHosts) {
         if (!fleet.getRecord().getGoal().hasExistingHostLimit()
-                || Collections.max(stagingHosts) >= fleet.getHosts().getListedCount()) {
+                || nextNewHost > fleet.getHosts().getListedCount()) {
             return false;
         }
         // The hosts that end empty come first, since they have the most room.
-        List<Integer> hosts = ImmutableList.copyOf(Iterables.concat(Lists.reverse(stagingHosts), offHosts));
+        Iterable<Integer> hosts = Iterables.concat(Lists.reverse(stagingHosts), offHosts);
         List<Unit> units = new ArrayList<>();
-        for (Unit unit : sampleUnits(pendingUnits.size())) {
+        for (int index = 0;
+                units.size() < MIN_CANDIDATE_COUNT
+                        && exhaustiveCheckCount < MAX_EXHAUSTIVE_CHECK_COUNT
+                        && sampleUnit(index);
+                index++) {
             WorkBudget.checkInterrupt();
-            List<Integer> possibleHosts = unit.stuckReleaseCount < 0
+            Unit unit = pendingUnits.get(index);
+            Iterable<Integer> possibleHosts = unit.stuckReleaseCount < 0
                     ? hosts
                     : releasedHosts.subList(unit.stuckReleaseCount, releasedHosts.size());
-            if (possibleHosts.stream()
-                    .noneMatch(host -> fleet.getHosts().acceptsVms(host) && canStage(unit, host, true))) {
+            int position = Iterables.indexOf(
+                    possibleHosts, host -> fleet.getHosts().acceptsVms(host) && canStage(unit, host, true));
+            exhaustiveCheckCount += 1
+                    + (position >= 0
+                            ? position
+                            : unit.stuckReleaseCount < 0
+                                    ? stagingHosts.size() + offHosts.size()
+                                    : releasedHosts.size() - unit.stuckReleaseCount);
+            if (position < 0) {
                 unit.stuckReleaseCount = releasedHosts.size();
             } else {
                 units.add(unit);
-            }
-            if (units.size() == MIN_CANDIDATE_COUNT) {
-                break;
             }
         }
         return tryStaging(rankUnits(units), hosts, changedHosts);
     }
 
-    private boolean tryStaging(List<Candidate> candidates, List<Integer> hosts, Deque<Integer> changedHosts) {
+    private boolean tryStaging(List<Candidate> candidates, Iterable<Integer> hosts, Deque<Integer> changedHosts) {
         for (Candidate candidate : candidates) {
             WorkBudget.checkInterrupt();
             for (boolean usesHeadroom : new boolean[] {false, true}) {
@@ -293,21 +322,18 @@ final class MoveSequencer {
         return false;
     }
 
-    /** Returns up to {@code limit} consecutive final hosts, as many of those that end empty, and the temporary ones. */
-    private List<Integer> sampleStagingHosts(int limit) {
-        if (permanentHostCount <= 2 * limit) {
-            return stagingHosts;
-        }
-        List<Integer> hosts = new ArrayList<>(sampleRange(0, finalHostCount, limit));
-        // Staged units fill any fixed range of them.
-        hosts.addAll(sampleRange(finalHostCount, permanentHostCount, limit));
-        hosts.addAll(stagingHosts.subList(permanentHostCount, stagingHosts.size()));
-        return hosts;
+    /** Returns some of the final hosts, some of those that end empty, and the temporary ones. */
+    private Iterable<Integer> sampleStagingHosts() {
+        return Iterables.concat(
+                sampleHosts(0, finalHostCount),
+                sampleHosts(finalHostCount, permanentHostCount),
+                stagingHosts.subList(permanentHostCount, stagingHosts.size()));
     }
 
-    private List<Integer> sampleRange(int start, int end, int limit) {
-        int first = start + random.nextInt(Math.max(0, end - start - limit) + 1);
-        return stagingHosts.subList(first, Math.min(end, first + limit));
+    private List<Integer> sampleHosts(int start, int end) {
+        int excessCount = end - start - SAMPLED_HOST_COUNT;
+        int first = excessCount > 0 ? start + random.nextInt(excessCount + 1) : start;
+        return stagingHosts.subList(first, Math.min(end, first + SAMPLED_HOST_COUNT));
     }
 
     /** Simulates the moves that become possible once {@code unit} has left its hosts. */
@@ -337,8 +363,8 @@ final class MoveSequencer {
 
     private boolean canStage(Unit unit, int host, boolean usesHeadroom) {
         return host != unit.target
-                && loads.canReceive(host, unit.vms, usesHeadroom)
                 && reservedLoads.canReceive(host, unit.vms, true)
+                && loads.canReceive(host, unit.vms, usesHeadroom)
                 && unit.vms.stream().noneMatch(vm -> vm.host == host);
     }
 
