@@ -47,3 +47,16 @@ Without a stated link speed the estimate assumes one, but `--window` is refused:
 
 The window ranks plans like `--max-moves`, so the same search narrows down the host count. A plan that exceeds it is first ordered again for an early end. With six moves at once, emptying
 three hosts and then a fourth leaves four slots idle for half of the time.
+
+## The order of a region's incumbent
+
+An incumbent of 100,000 VMs moves 80,000 of them and meets thousands of deadlocks. Ordering it missed a deadline of 70 s by 76 s, and first fit's placement on full hosts took 375 s.
+CPU seconds on a busy machine, for one incumbent with no budget left and with the whole budget:
+
+| Change | No budget | Whole budget | Moves with the budget |
+|---|---|---|---|
+| Before | 35.8 | 21.9 | 82,642 |
+| A random range of the emptied hosts for staging instead of the last 256, no copies of all hosts and units at a deadlock, and no second test of a move whose target is unchanged | 3.5 | 12.6 | 82,898 |
+| Fewer candidates for each deadlock above 10,000 units | 3.7 | 6.0 | 84,459 |
+
+The search through all units for an existing staging host now ends after 20 million checks, which takes first fit's placement to about 7 s. What remains is one thread that misses the caches on every check.
