@@ -8,13 +8,25 @@ import io.roundpack.runtime.TaskCode;
 import io.roundpack.service.client.ClusterClient;
 import io.roundpack.service.client.ClusterUnreachableException;
 import io.roundpack.service.proto.LeaderStatus;
+import io.roundpack.service.proto.RunDefinition;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Locale;
 
 /** A run whose worker count and launch cost still depend on its backend. */
-record NewRun(String runId, Workload workload, SolveOptions options, long deadlineUnixMillis) {
+record NewRun(RunDefinition draft, Workload workload, SolveOptions options, long deadlineUnixMillis) {
     private static final double BYTES_PER_MIB = 1 << 20;
+
+    /** Few threads at once get past this, so a burst of runs does not link the cold code that follows in each of them. */
+    static NewRun create(Workload workload, SolveOptions options, long deadlineUnixMillis) {
+        try (CpuPermit unused = acquirePermit(workload, deadlineUnixMillis)) {
+            return new NewRun(
+                    RunFiles.createDraft(RunFiles.generateRunId(), workload, options),
+                    workload,
+                    options,
+                    deadlineUnixMillis);
+        }
+    }
 
     /** Configures the run for this machine's cores unless the options set a worker count. */
     RunFile configureWithoutLeader(Backend backend) {
@@ -50,6 +62,10 @@ record NewRun(String runId, Workload workload, SolveOptions options, long deadli
     }
 
     CpuPermit acquirePermit() {
+        return acquirePermit(workload, deadlineUnixMillis);
+    }
+
+    private static CpuPermit acquirePermit(Workload workload, long deadlineUnixMillis) {
         return CpuPermit.acquire(
                 Duration.ofMillis(deadlineUnixMillis - System.currentTimeMillis()),
                 workload.getVms().size());
@@ -58,16 +74,14 @@ record NewRun(String runId, Workload workload, SolveOptions options, long deadli
     private RunFile createRunFile(Backend backend, int knownWorkerCount, Duration launchCost) {
         int workerCount = options.workerCount.orElse(
                 knownWorkerCount > 0 ? knownWorkerCount : Runtime.getRuntime().availableProcessors());
-        try (CpuPermit unused = acquirePermit()) {
-            return RunFiles.createRunFile(
-                            RunFiles.createDefinition(runId, workload, options, workerCount, launchCost),
-                            backend,
-                            deadlineUnixMillis,
-                            options.maxRounds.orElse(Integer.MAX_VALUE),
-                            options.maxWorkerSeconds.orElse(0))
-                    .toBuilder()
-                    .setFleetReserveMillis(options.fleetReserve.toMillis())
-                    .build();
-        }
+        return RunFiles.createRunFile(
+                        RunFiles.completeDefinition(draft, workload, options, workerCount, launchCost),
+                        backend,
+                        deadlineUnixMillis,
+                        options.maxRounds.orElse(Integer.MAX_VALUE),
+                        options.maxWorkerSeconds.orElse(0))
+                .toBuilder()
+                .setFleetReserveMillis(options.fleetReserve.toMillis())
+                .build();
     }
 }

@@ -9,6 +9,7 @@ import io.roundpack.check.ProofBudget;
 import io.roundpack.engine.RoundReport;
 import io.roundpack.engine.StopReason;
 import io.roundpack.engine.plan.PlanningOptions;
+import io.roundpack.model.Outcome;
 import io.roundpack.model.Workload;
 import io.roundpack.output.Delivery;
 import io.roundpack.output.OutputDirectory;
@@ -18,10 +19,13 @@ import io.roundpack.output.Stop;
 import io.roundpack.records.ledger.RunSpec;
 import io.roundpack.service.client.ClusterClient;
 import io.roundpack.service.proto.RunDefinition;
+import io.roundpack.verifier.ledger.AuditedRun;
+import io.roundpack.verifier.ledger.LedgerAudit;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -84,8 +88,55 @@ final class ResultProducer {
                             + " holds no committed round (" + stop.formatReason() + "). " + stop.cause())
                     .strip());
         }
+        return buildResult(
+                definition,
+                rounds,
+                directory.getRoundLog().getAuditedRun(),
+                stop,
+                backend,
+                backendReleaser,
+                isStopRequested);
+    }
+
+    /**
+     * Returns the result of a run that its cluster continues. A new incumbent restarts the migration phase, so until that
+     * has a plan, this is the result of the latest round that had one.
+     */
+    Delivery buildInterimResult(RunDefinition definition, Stop stop) throws IOException {
+        Delivery latest = buildResult(definition, stop);
+        OptionalInt round = latest.reported().getOutcome() == Outcome.MOVES_NOT_SEARCHED
+                ? new ResultBuilder(directory, workload).findEarlierPlanRound()
+                : OptionalInt.empty();
+        if (round.isEmpty()) {
+            return latest;
+        }
+        Delivery earlier = buildEarlierResult(definition, round.getAsInt());
+        return earlier.reported().getOutcome() == Outcome.EXECUTABLE || earlier.refutesBound() ? earlier : latest;
+    }
+
+    /** Returns the result that the run had after {@code round}, which must not precede that of the published result. */
+    Delivery buildEarlierResult(RunDefinition definition, int round) throws IOException {
+        return buildResult(
+                definition,
+                directory.getRoundLog().getReports().subList(0, round + 1),
+                new LedgerAudit(directory.getStore()).auditRounds(round + 1),
+                new Stop(StopReason.DETACHED),
+                Optional.empty(),
+                () -> {},
+                () -> false);
+    }
+
+    private Delivery buildResult(
+            RunDefinition definition,
+            List<RoundReport> rounds,
+            AuditedRun auditedRun,
+            Stop stop,
+            Optional<BatchBackend> backend,
+            Runnable backendReleaser,
+            BooleanSupplier isStopRequested)
+            throws IOException {
         RoundReport round = rounds.get(rounds.size() - 1);
-        ResultBuilder builder = new ResultBuilder(directory, workload);
+        ResultBuilder builder = new ResultBuilder(directory, workload, rounds);
         Optional<JobRunner> jobRunner =
                 client == null ? backend.map(JobRunner::forBackend) : Optional.of(client::runJob);
         Optional<CheckedBound> earlierVerdict = builder.findEarlierVerdict(round.lowerBound());
@@ -97,7 +148,7 @@ final class ResultProducer {
         } else {
             try (BoundCheck check = new BoundCheck(
                     workload,
-                    directory.getRoundLog().getAuditedRun(),
+                    auditedRun,
                     round.lowerBound(),
                     earlierVerdict.isPresent(),
                     selectBudget(definition.getSpec(), round, stop),

@@ -103,7 +103,9 @@ final class RunFetcher {
             ResultBuilder results = new ResultBuilder(directory, workload);
             DeliveredResult earlier = results.readLastRoundResult().orElse(null);
             if (earlier == null) {
-                return producer.buildResult(definition, stop);
+                return stop.reason() == StopReason.DETACHED
+                        ? producer.buildInterimResult(definition, stop)
+                        : producer.buildResult(definition, stop);
             }
             RunResult result = earlier.result();
             if (results.isUpToDate(earlier)

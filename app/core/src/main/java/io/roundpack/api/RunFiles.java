@@ -11,6 +11,7 @@ import io.roundpack.model.Workload;
 import io.roundpack.output.ClaimLimits;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.proto.RunFile;
+import io.roundpack.records.ledger.RunSpec;
 import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.records.packing.SolverParameters;
 import io.roundpack.runtime.ParallelSteps;
@@ -46,8 +47,8 @@ final class RunFiles {
         return parameters.mergeFrom(options.solverParameters).build();
     }
 
-    static RunDefinition createDefinition(
-            String runId, Workload workload, SolveOptions options, int workerCount, Duration launchCost) {
+    /** Returns the costly part of a definition, which does not depend on the backend. Its spec has only the problem. */
+    static RunDefinition createDraft(String runId, Workload workload, SolveOptions options) {
         Supplier<ByteString> attachment =
                 ParallelSteps.startStep(workload, () -> ByteString.copyFrom(InstanceJson.formatWorkload(workload)));
         ProblemRecord problem =
@@ -57,18 +58,6 @@ final class RunFiles {
                         .setHeuristicsDisabled(options.heuristicsDisabled)
                         .setParameters(createParameters(options))
                         .build();
-        PlanningOptions planning = options.planningOverride.apply(PlanningOptions.forLaunchCost(launchCost));
-        if (options.maxHosts.isPresent() && !options.sharesLimits) {
-            planning = planning.withObjectiveTarget(
-                    OptionalInt.of(options.maxHosts.getAsInt() - workload.getSpareHostCount()));
-            int usableHostCount = (int)
-                    workload.getInventory().stream().filter(Host::acceptsVms).count();
-            if (!workload.getInventory().isEmpty() && usableHostCount < options.maxHosts.getAsInt()) {
-                // A placement on more hosts answers the question, but cannot be executed.
-                planning = planning.withSecondObjectiveTarget(
-                        OptionalInt.of(usableHostCount - workload.getSpareHostCount()));
-            }
-        }
         RunDefinition.Builder definition = RunDefinition.newBuilder();
         options.maxGap.ifPresent(definition::setMaxGap);
         if (!options.labels.isEmpty() || !options.submissionId.isEmpty()) {
@@ -83,9 +72,28 @@ final class RunFiles {
         }
         return ClaimLimits.setFields(definition, problem, workload)
                 .setRunId(runId)
-                .setSpec(new RunOptions(problem.toByteString(), options.seed, workerCount, planning)
-                        .toSpec(TaskCode.getVersion()))
+                .setSpec(RunSpec.newBuilder().setProblem(problem.toByteString()))
                 .setAttachment(attachment.get())
+                .build();
+    }
+
+    static RunDefinition completeDefinition(
+            RunDefinition draft, Workload workload, SolveOptions options, int workerCount, Duration launchCost) {
+        PlanningOptions planning = options.planningOverride.apply(PlanningOptions.forLaunchCost(launchCost));
+        if (options.maxHosts.isPresent() && !options.sharesLimits) {
+            planning = planning.withObjectiveTarget(
+                    OptionalInt.of(options.maxHosts.getAsInt() - workload.getSpareHostCount()));
+            int usableHostCount = (int)
+                    workload.getInventory().stream().filter(Host::acceptsVms).count();
+            if (!workload.getInventory().isEmpty() && usableHostCount < options.maxHosts.getAsInt()) {
+                // A placement on more hosts answers the question, but cannot be executed.
+                planning = planning.withSecondObjectiveTarget(
+                        OptionalInt.of(usableHostCount - workload.getSpareHostCount()));
+            }
+        }
+        return draft.toBuilder()
+                .setSpec(new RunOptions(draft.getSpec().getProblem(), options.seed, workerCount, planning)
+                        .toSpec(TaskCode.getVersion()))
                 .build();
     }
 

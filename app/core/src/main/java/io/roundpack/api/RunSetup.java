@@ -68,7 +68,9 @@ record RunSetup(
         }
         OutputDirectory.checkAvailable(outputDirectory);
         Backend backend = options.backendSelector.selectBackend(Backend.createDefault());
-        NewRun newRun = new NewRun(RunFiles.generateRunId(), workload, options.copyOptions(), deadlineMillis);
+        long draftStartNanos = System.nanoTime();
+        NewRun newRun = NewRun.create(workload, options.copyOptions(), deadlineMillis);
+        long draftNanos = System.nanoTime() - draftStartNanos;
         return createWithClient(backend, client -> {
             // Without the start-up time, since a new run has no round to collect.
             Deadline connectDeadline = AttachWindow.createConnectDeadline(Duration.ZERO);
@@ -94,7 +96,7 @@ record RunSetup(
                 }
             }
             // With the waits for permits, which show the load from the other runs of this process.
-            long writeStartNanos = System.nanoTime();
+            long writeStartNanos = System.nanoTime() - (runFile == null ? draftNanos : 0);
             NewRun unconfiguredRun = client != null && runFile == null ? newRun : null;
             runFile = runFile == null ? newRun.configureWithoutLeader(backend) : runFile;
             try (CpuPermit unused = newRun.acquirePermit()) {

@@ -34,6 +34,7 @@ import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Derives the next result of a locked directory from its rounds and its current result. It writes no file. */
 public final class ResultBuilder {
@@ -60,7 +61,12 @@ public final class ResultBuilder {
 
     /** Considers the rounds that {@code directory} has reported so far. */
     public ResultBuilder(OutputDirectory directory, Workload workload) throws IOException {
-        this(directory, workload, directory.getRoundLog().getReports(), /* readsCurrentResult= */ true);
+        this(directory, workload, directory.getRoundLog().getReports());
+    }
+
+    /** Considers only {@code rounds}, the first ones of {@code directory}. They must include that of its published result. */
+    public ResultBuilder(OutputDirectory directory, Workload workload, List<RoundReport> rounds) throws IOException {
+        this(directory, workload, rounds, /* readsCurrentResult= */ true);
     }
 
     private ResultBuilder(
@@ -93,6 +99,20 @@ public final class ResultBuilder {
         return builder.buildResult(
                         builder.preparePlan(Duration.ZERO), new Stop(StopReason.DETACHED), bound, round.totalWallTime())
                 .reported();
+    }
+
+    /**
+     * Returns the latest round before the last that may have an executable plan: the last one of an earlier incumbent
+     * that the migration phase has searched, or that of the published result. No result goes back behind the latter.
+     */
+    public OptionalInt findEarlierPlanRound() {
+        int lastObjective = rounds.get(rounds.size() - 1).incumbentObjective();
+        int minRound = current.map(ResultRecord::getRound).orElse(0);
+        return IntStream.range(minRound, rounds.size() - 1)
+                .filter(round -> (current.isPresent() && round == minRound)
+                        || (rounds.get(round).incumbentObjective() > lastObjective
+                                && rounds.get(round).refinement().getContent().getSize() > 0))
+                .max();
     }
 
     /** Returns the published result, which may be that of an earlier round. */
