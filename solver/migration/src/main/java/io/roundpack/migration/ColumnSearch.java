@@ -95,6 +95,11 @@ final class ColumnSearch {
         ColumnGeneration.improveRelaxation(relaxation, random, budget);
     }
 
+    /** Adjusts the prices to the trees of as many hosts as {@code budget} allows, for a pass of up to {@code maxPassWork}. */
+    void stabilizePrices(SeededRandom random, long maxPassWork, WorkBudget budget) {
+        var unused = new ProofPass(relaxation, createPricing(budget), maxPassWork, random, budget).proveHosts();
+    }
+
     /** Proves the bound of the prices if {@code budget} suffices, and otherwise prepares them for the parts of a later proof. */
     void proveBound(WorkBudget budget) {
         long adjustmentWork = (long) (ADJUSTMENT_SHARE * budget.getRemaining());

@@ -42,6 +42,7 @@ final class TaskRunner {
     private static final double LIMIT_MARGIN_SHARE = 0.005;
 
     private static final double COLUMN_SHARE = 0.3;
+    private static final double STABILIZATION_SHARE = 0.3;
 
     private static final int OPENING_ATTEMPT = 2;
     private static final double UNSTABLE_PRICE_FACTOR = 0.4;
@@ -283,7 +284,10 @@ final class TaskRunner {
         }
         ColumnSearch search = new ColumnSearch(findings, relaxation);
         if (state.getRelaxation().getPassWork() == 0) {
-            search.generateColumns(new SeededRandom(task.getRound()), sliceBudget(budget, COLUMN_SHARE));
+            SeededRandom random = new SeededRandom(task.getRound());
+            search.generateColumns(random, sliceBudget(budget, COLUMN_SHARE));
+            search.stabilizePrices(
+                    random, task.getPartCount() * budget.getRemaining(), sliceBudget(budget, STABILIZATION_SHARE));
         }
         // The trees lower the estimate by the columns that they find, but adjusted prices would restore it.
         double estimate = relaxation.estimateBound();
