@@ -56,6 +56,24 @@ migrations, and `apply` waits 15 s beyond the timeout for an abort to show. With
 Disabling a host at its first move would keep new VMs off it. But a night that is killed and never continued would leave many occupied hosts disabled, and the next one would read
 them as in maintenance. So a host is disabled only once it is empty, and a VM that arrives earlier costs a further plan. This was decided without a measurement.
 
+## The order under a window
+
+A plan that fills its window has the longest moves of all hosts first ([plan-in-time.md](plan-in-time.md)). That is the plan most likely to be cut short, and it then frees
+almost nothing. The order only makes the moves of a step equally long, and `apply` awaits no step, so `StartOrder` gives the free slots to one host after another.
+
+The table has single runs through the command driver, on a simulated estate of four clusters with `--max-total-parallel-moves 4`, at a load above 60. Each share of the time
+refers to the host's own cluster.
+
+| Plan | Order | Freed hosts | Empty at 50%, 80% and 90% | Seconds of the clusters |
+|---|---|---|---|---|
+| `--window 30m`, which it fills | The file's | 33 | 0, 9, 9 | 25, 45, 60, 49 |
+| The same | By hosts | 33 | 15, 27, 28 | 28, 43, 67, 49 |
+| `--window 3h`, which has room | The file's | 54 | 24, 44, 48 | 28, 63, 66, 139 |
+| The same | By hosts | 54 | 24, 44, 48 | 28, 62, 66, 137 |
+
+Two clusters took 12% longer, because their last host uses only two of the four slots. If the estimates are exact, that can cost the last host. Sorting within groups of hosts in
+the planner was not built: each group lengthens the steps, so the window would hold fewer hosts.
+
 ## Affinity groups
 
 A further plan would join a group whose member has failed, but only if the window, `--max-moves` and the solver allow one. The queue therefore does it by itself: it tries

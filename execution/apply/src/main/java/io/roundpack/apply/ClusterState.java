@@ -140,9 +140,13 @@ final class ClusterState {
 
     /** Returns whether a part of the VM's affinity group has left its host and cannot return, so that only its own move joins them. */
     boolean isStranded(VmRow row) {
+        return row.host != null && getHostState(row.host) != Host.State.ON && isSplit(row);
+    }
+
+    /** Returns whether a member of the VM's affinity group is on another host. */
+    boolean isSplit(VmRow row) {
         return row.affinityGroup != null
                 && row.host != null
-                && getHostState(row.host) != Host.State.ON
                 && getAffinityGroup(row.affinityGroup).stream().anyMatch(other -> !row.host.equals(other.host));
     }
 

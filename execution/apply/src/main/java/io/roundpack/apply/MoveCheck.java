@@ -12,6 +12,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Decides whether moves may start in the present state. The rules on order of docs/planning.md are checked without the plan.
@@ -109,16 +111,32 @@ record MoveCheck(ClusterState state, History history, MoveQueue queue) {
         List<Resource> resources = state.workload.getHostResources(target);
         for (int dimension = 0; dimension < resources.size(); dimension++) {
             Resource resource = resources.get(dimension);
-            BigDecimal limit = isFinal ? resource.computeUsableQuantity() : resource.computeLimitQuantity();
             if (sumDemands(arrivals, dimension).signum() > 0
-                    && sumDemands(Iterables.concat(arrivals, occupants), dimension)
-                                    .compareTo(limit.multiply(new BigDecimal(resource.scale())))
-                            > 0) {
+                    && exceedsCapacity(Iterables.concat(arrivals, occupants), resource, dimension, isFinal)) {
                 return Optional.of("Host " + quoteText(target) + " has too little " + resource.formatName()
                         + (isFinal ? " beside its headroom." : "."));
             }
         }
         return Optional.empty();
+    }
+
+    /** Returns whether {@code host} is above its usable capacity, or has a VM that a rule on hosts or groups excludes there. */
+    static boolean violatesRule(ClusterState state, String host) {
+        List<VmRow> rows =
+                state.getOccupants(host).stream().filter(VmRow::isPlaced).toList();
+        List<String> groups =
+                rows.stream().flatMap(row -> row.antiAffinityGroups.stream()).toList();
+        List<Resource> resources = state.workload.getHostResources(host);
+        return Set.copyOf(groups).size() < groups.size()
+                || rows.stream().anyMatch(row -> !row.mayRunOn(host) || state.isSplit(row))
+                || IntStream.range(0, resources.size())
+                        .anyMatch(dimension ->
+                                exceedsCapacity(rows, resources.get(dimension), dimension, /* isFinal= */ true));
+    }
+
+    private static boolean exceedsCapacity(Iterable<VmRow> rows, Resource resource, int dimension, boolean isFinal) {
+        BigDecimal limit = isFinal ? resource.computeUsableQuantity() : resource.computeLimitQuantity();
+        return sumDemands(rows, dimension).compareTo(limit.multiply(new BigDecimal(resource.scale()))) > 0;
     }
 
     private static BigDecimal sumDemands(Iterable<VmRow> rows, int dimension) {

@@ -51,7 +51,7 @@ final class MoveDispatcher {
     void dispatchMoves(boolean isStopping, Optional<Duration> remainingTime) {
         // First, so that no check counts on the departure of a VM whose move is skipped.
         queue.getBatches().forEach(this::classifyBatch);
-        for (Batch batch : queue.getBatches()) {
+        for (Batch batch : queue.getStartOrder()) {
             if (!openBatches.contains(batch)) {
                 continue;
             }

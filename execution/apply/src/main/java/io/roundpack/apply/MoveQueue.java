@@ -53,6 +53,7 @@ final class MoveQueue {
     private final List<Batch> batchByMove = new ArrayList<>();
     private final ListMultimap<String, PlannedMove> movesByVm = ArrayListMultimap.create();
     private final ListMultimap<String, PlannedMove> movesByHost = ArrayListMultimap.create();
+    private final List<Batch> startOrder;
     private final int moveCount;
     /** Those of the moves, and then those of their rollbacks. */
     private final State[] states;
@@ -81,6 +82,7 @@ final class MoveQueue {
                     /* isStopped= */ false);
         }
         plan.listUnplannedActions().forEach(action -> addRelocation(action, usesIds));
+        startOrder = limits.window().isPresent() ? StartOrder.sortBatches(batches, plan, usesIds) : batches;
         moveCount = batchByMove.size();
         states = new State[2 * moveCount];
         Arrays.fill(states, State.PENDING);
@@ -141,6 +143,11 @@ final class MoveQueue {
 
     List<Batch> getBatches() {
         return batches;
+    }
+
+    /** Returns the batches in the order in which they get free slots. A batch may precede its dependencies. */
+    List<Batch> getStartOrder() {
+        return startOrder;
     }
 
     int countMoves() {

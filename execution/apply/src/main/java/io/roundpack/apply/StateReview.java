@@ -85,9 +85,7 @@ record StateReview(ClusterState state, History history, MoveQueue queue) {
             if (!row.isPlaced() || row.host == null || !history.movedVms.contains(row.id)) {
                 continue;
             }
-            if (row.affinityGroup != null
-                    && state.getAffinityGroup(row.affinityGroup).stream()
-                            .anyMatch(other -> !row.host.equals(other.host))) {
+            if (row.affinityGroup != null && state.isSplit(row)) {
                 texts.add("The affinity_group " + quoteText(row.affinityGroup) + " is on several hosts.");
             }
             for (String group : row.spreadGroups) {

@@ -15,6 +15,7 @@ import io.roundpack.formats.output.ApplyResult.Status;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.Outcome;
+import io.roundpack.model.ScheduleLimits;
 import io.roundpack.output.DirectoryBusyException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,7 +23,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.concurrent.CancellationException;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -240,6 +245,45 @@ class ApplicationTest {
         }
         assertThat(other.calls).isEmpty();
         assertThat(apply().getStatus()).isEqualTo(Status.ALL);
+    }
+
+    @Test
+    void aPlanThatFillsItsWindowStillEmptiesOneHostAfterAnother() throws IOException, InterruptedException {
+        platform.getVm("base").memory = 1;
+        platform.getVm("web").memory = 24;
+        platform.getVm("db").memory = 25;
+        platform.addVm("cache", "b", 1);
+        platform.addVm("queue", "c", 2);
+        // At 1 Gbit/s, the two long moves fit into the window only if they share a step.
+        ScheduleLimits limits = new ScheduleLimits(
+                Optional.of(Duration.ofSeconds(1000)), OptionalInt.of(2), OptionalLong.of(125_000_000));
+        solve(Nights.INPUT, new SolveOptions().setScheduleLimits(limits));
+        assertThat(Files.readAllLines(run.resolve("migrations.csv"))
+                        .subList(1, 3)
+                        .toString())
+                .contains("web", "db");
+
+        assertThat(listStartedVms()).containsExactly("web", "cache", "db", "queue");
+    }
+
+    @Test
+    void withAWindowTheMovesFromAnOverloadedHostStillComeFirst() throws IOException, InterruptedException {
+        platform.getVm("web").memory = 1;
+        platform.getVm("db").memory = 30;
+        platform.getHost("c").memory = 24;
+        ScheduleLimits limits =
+                new ScheduleLimits(Optional.of(Duration.ofHours(1)), OptionalInt.of(1), OptionalLong.of(125_000_000));
+        solve(Nights.INPUT, new SolveOptions().setScheduleLimits(limits));
+
+        assertThat(listStartedVms()).containsExactly("db", "web");
+    }
+
+    private List<String> listStartedVms() throws IOException, InterruptedException {
+        assertThat(apply().getStatus()).isEqualTo(Status.ALL);
+        return Journal.readEvents(run.resolve("apply").resolve(Journal.FILE_NAME)).stream()
+                .filter(event -> event.kind() == ApplyEvent.Kind.STARTED)
+                .flatMap(event -> event.action() instanceof Migration move ? Stream.of(move.vmId()) : Stream.empty())
+                .toList();
     }
 
     @Test
