@@ -9,7 +9,7 @@ final class BranchGains {
     private final double[] sums;
 
     private final int[] counts;
-    private final boolean isPathLocal;
+    final boolean isPathLocal;
     private final List<Change> trail = new ArrayList<>();
 
     private record Change(int index, double previousSum) {}

@@ -10,6 +10,9 @@ final class BranchSelector {
     private static final int MAX_KNOWN_TRIAL_COUNT = 8;
     private static final int MAX_TRIAL_ITERATION_COUNT = 6;
 
+    /** Neighboring columns are similar, so the best of each of this many ranges stands for the others in a trial. */
+    private static final int CORE_SIZE = 128;
+
     /** Keeps a child that gains nothing from hiding the gain of its sibling. A share of the distance to the cutoff. */
     private static final double MIN_GAIN_SHARE = 1e-4;
 
@@ -26,6 +29,7 @@ final class BranchSelector {
 
     private final CountModel model;
     private final NodeLp trial;
+    private final @Nullable NodeLp core;
     private final int[] candidates;
 
     /** By branching index: the part of its count that comes from fractional columns. All 0 between selections. */
@@ -41,7 +45,9 @@ final class BranchSelector {
     private final BranchGains gains;
     long work;
 
-    BranchSelector(CountModel model, NodeLp trial, BranchGains gains) {
+    /** Both LPs are scratch space. Without {@code core}, trials have all columns of their node. */
+    BranchSelector(CountModel model, NodeLp trial, @Nullable NodeLp core, BranchGains gains) {
+        this.core = core;
         this.gains = gains;
         this.model = model;
         this.trial = trial;
@@ -67,7 +73,13 @@ final class BranchSelector {
 
     /** Returns a branching that cuts off {@code solution}, or null if that is integral. */
     @Nullable
-    Choice selectBranching(NodeLp lp, LpSolution solution, double cutoff) {
+    Choice selectBranching(NodeLp nodeLp, LpSolution solution, double cutoff) {
+        NodeLp lp = nodeLp;
+        if (core != null && nodeLp.columns.size() > 2 * CORE_SIZE) {
+            lp = core;
+            lp.copyFrom(nodeLp);
+            lp.reduceToCore(CORE_SIZE);
+        }
         int count = collectCandidates(solution);
         double gap = Math.max(MIN_GAP, lp.objective - cutoff);
         for (int index = 0; index < count; index++) {

@@ -87,7 +87,7 @@ public final class CountRepair {
 
     /** Returns the claim that {@code prices} prove {@code bound}, with the rows of its count tree. */
     public static BoundCertificate createCertificate(PriceVector prices, int bound, WorkBudget budget) {
-        return toCertificate(prices, bound, describeTree(new SizeClasses(prices, budget)));
+        return toCertificate(prices, bound, describeTree(new SizeClasses(prices, HOST_DUAL_VALUE, null, budget)));
     }
 
     private static BoundCertificate toCertificate(PriceVector prices, int bound, PriceArgument.Builder argument) {

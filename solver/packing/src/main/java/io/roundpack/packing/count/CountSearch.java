@@ -112,7 +112,7 @@ final class CountSearch {
         exactBound = new ExactBound(model.size());
         propagator = new LoadPropagator(model.dimensionCount, exactBound);
         this.gains = gains;
-        selector = new BranchSelector(model, createLp(), gains);
+        selector = new BranchSelector(model, createLp(), gains.isPathLocal ? createLp() : null, gains);
         solution = new LpSolution(model);
         root = createLp();
         root.solve(Double.NEGATIVE_INFINITY, MAX_ITERATION_COUNT);

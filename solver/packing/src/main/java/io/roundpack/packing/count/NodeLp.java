@@ -286,6 +286,29 @@ final class NodeLp {
         }
     }
 
+    /** Drops the nonbasic columns at 0 but the best one in each of {@code blockCount} ranges. The LP then bounds nothing. */
+    void reduceToCore(int blockCount) {
+        int blockSize = (columns.size() + blockCount - 1) / blockCount;
+        for (int start = 0; start < columns.size(); start += blockSize) {
+            int best = -1;
+            int bestUpperBound = 0;
+            for (int column = start; column < Math.min(columns.size(), start + blockSize); column++) {
+                if (directions[column] > 0 && nonbasicValues[column] == 0) {
+                    if (best < 0 || reducedCosts[column] > reducedCosts[best]) {
+                        best = column;
+                        bestUpperBound = upperBounds[column];
+                    }
+                    upperBounds[column] = 0;
+                }
+            }
+            if (best >= 0) {
+                upperBounds[best] = bestUpperBound;
+            }
+        }
+        ratioTest.work += 2L * columns.size();
+        compactColumns();
+    }
+
     /** Drops the nonbasic columns whose upper bound is 0. */
     void compactColumns() {
         for (int index = 0; index < rowCount; index++) {

@@ -1,5 +1,6 @@
 package io.roundpack.packing.count;
 
+import java.util.BitSet;
 import com.google.common.math.LongMath;
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.SeededRandom;
@@ -63,8 +64,9 @@ final class SizeClasses {
 
     private record Cluster(double meanSize, int copyCount) {}
 
+    /** For trees whose prices differ from {@code prices}, so that the rows do not follow their details. */
     SizeClasses(PriceVector prices, WorkBudget budget) {
-        this(prices, PriceVector.HOST_DUAL_VALUE, null, budget);
+        this(prices, PriceVector.HOST_DUAL_VALUE, /* followsPrices= */ false, null, budget);
     }
 
     /**
@@ -73,6 +75,11 @@ final class SizeClasses {
      * @param hostValue about the dual value of a full host
      */
     SizeClasses(PriceVector prices, long hostValue, @Nullable SeededRandom random, WorkBudget budget) {
+        this(prices, hostValue, /* followsPrices= */ true, random, budget);
+    }
+
+    private SizeClasses(
+            PriceVector prices, long hostValue, boolean followsPrices, @Nullable SeededRandom random, WorkBudget budget) {
         this.random = random;
         node = prices.node;
         this.budget = budget;
@@ -96,13 +103,78 @@ final class SizeClasses {
             features.add(listSizes(type -> weight * node.getRelativeDemand(type, dimension)));
         }
         splitClass(0, order.length);
+        if (followsPrices) {
+            separateOutliers(PriceOutliers.findPositions(prices, hostValue, order, features.get(0), budget));
+        }
+        float[] relativePrices = listSizes(type -> (double) prices.getPrice(type) / (double) hostValue);
         for (int dimension : dimensions) {
             if (dimension == dimensions.get(0) || utilizations[dimension] > MIN_UNIT_UTILIZATION) {
                 addDivisorRow(dimension);
-                hasCatalogue |= addUnitRows(listSizes(type -> node.getRelativeDemand(type, dimension)));
+                float[] sizes = listSizes(type -> node.getRelativeDemand(type, dimension));
+                boolean isCatalogue = addUnitRows(sizes, /* isSmallestOnly= */ false);
+                hasCatalogue |= isCatalogue;
+                if (isCatalogue && followsPrices) {
+                    addUnitRows(listMedianPrices(sizes, relativePrices), /* isSmallestOnly= */ true);
+                }
             }
         }
-        addUnitRows(listSizes(type -> (double) prices.getPrice(type) / (double) hostValue));
+        addUnitRows(relativePrices, /* isSmallestOnly= */ false);
+    }
+
+    /** Moves the types at the positions {@code outliers} to the front of the order, as a class with subclasses of its own. */
+    private void separateOutliers(BitSet outliers) {
+        if (outliers.isEmpty()) {
+            return;
+        }
+        int[] previousOrder = order.clone();
+        int outlierCount = outliers.cardinality();
+        int[] newStarts = new int[order.length + 1];
+        newStarts[0] = outlierCount;
+        for (int position = 0, outlierIndex = 0; position < order.length; position++) {
+            boolean isOutlier = outliers.get(position);
+            order[isOutlier ? outlierIndex++ : newStarts[position]] = previousOrder[position];
+            newStarts[position + 1] = newStarts[position] + (isOutlier ? 0 : 1);
+        }
+        List<CountRow> remainingClasses = rows.stream()
+                .map(row -> createClass(newStarts[row.getStart()], newStarts[row.getEnd()]))
+                .filter(row -> row.getEnd() - row.getStart() > 1)
+                .distinct()
+                .toList();
+        rows.clear();
+        rows.add(createClass(0, order.length));
+        splitClass(0, outlierCount);
+        rows.addAll(remainingClasses);
+        budget.charge(100L * order.length);
+    }
+
+    private static CountRow createClass(int start, int end) {
+        return CountRow.newBuilder().setStart(start).setEnd(end).build();
+    }
+
+    /**
+     * Returns by type the median price of its cluster of {@code sizes}. With an overhead for each VM, those count a host's units
+     * where the sizes do not. Unlike the prices themselves, they also do so for the few types that are cheaper than their cluster.
+     */
+    private float[] listMedianPrices(float[] sizes, float[] prices) {
+        int[] sorted = sortTypes(order, sizes);
+        float[] medians = new float[sizes.length];
+        for (int start = 0, end; start < sorted.length; start = end) {
+            end = findClusterEnd(start, sorted, sizes);
+            int[] cluster = sortTypes(Arrays.copyOfRange(sorted, start, end), prices);
+            for (int type : cluster) {
+                medians[type] = prices[cluster[cluster.length / 2]];
+            }
+        }
+        return medians;
+    }
+
+    private static int findClusterEnd(int start, int[] sortedTypes, float[] sizes) {
+        int end = start + 1;
+        while (!isGapBefore(end, sortedTypes, sizes)
+                && sizes[sortedTypes[end]] <= CLUSTER_WIDTH * sizes[sortedTypes[start]]) {
+            end++;
+        }
+        return end;
     }
 
     /** Lists a class and its subclasses. It is split where that removes the most variance of one dimension. */
@@ -110,7 +182,7 @@ final class SizeClasses {
         if (end - start < 2) {
             return;
         }
-        rows.add(CountRow.newBuilder().setStart(start).setEnd(end).build());
+        rows.add(createClass(start, end));
         int[] types = Arrays.copyOfRange(order, start, end);
         int bestSize = types.length / 2;
         double bestGain = 0;
@@ -183,16 +255,13 @@ final class SizeClasses {
     }
 
     /** Adds a row for each of the largest clusters of {@code sizes}, which are shares of a host by type. Returns whether they hold most VMs. */
-    private boolean addUnitRows(float[] sizes) {
+    private boolean addUnitRows(float[] sizes, boolean isSmallestOnly) {
         int[] sorted = sortTypes(order, sizes);
         double[] clusterSizes = new double[sizes.length];
         List<Cluster> clusters = new ArrayList<>();
         int minCopyCount = (int) (MIN_UNIT_SHARE * node.countItems());
         for (int start = 0, end; start < sorted.length; start = end) {
-            end = start + 1;
-            while (!isGapBefore(end, sorted, sizes) && sizes[sorted[end]] <= CLUSTER_WIDTH * sizes[sorted[start]]) {
-                end++;
-            }
+            end = findClusterEnd(start, sorted, sizes);
             double totalSize = 0;
             int copyCount = 0;
             for (int index = start; index < end; index++) {
@@ -213,7 +282,7 @@ final class SizeClasses {
                 .toList();
         double minSize = units.stream().mapToDouble(Cluster::meanSize).min().orElse(0);
         for (Cluster unit : units) {
-            if (random != null && unit.meanSize() > minSize && random.nextInt(2) == 0) {
+            if (unit.meanSize() > minSize && (isSmallestOnly || (random != null && random.nextInt(2) == 0))) {
                 continue;
             }
             CountRow.Builder row = CountRow.newBuilder().setEnd(order.length);

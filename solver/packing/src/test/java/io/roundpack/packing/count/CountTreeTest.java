@@ -102,6 +102,31 @@ class CountTreeTest {
         assertThat(result.nodeCount()).isLessThan(10);
     }
 
+    @Test
+    void overheadsAndOutliersNeedFewNodes() {
+        // A host holds 45 units with their overheads. An outlier fills the second dimension, and so a host.
+        SeededRandom random = new SeededRandom(1);
+        long[][] demands = new long[2000][];
+        double[] prices = new double[demands.length];
+        for (int item = 0; item < demands.length; item++) {
+            int unitCount = 1 << item % 5;
+            boolean isOutlier = item % 101 == 0;
+            demands[item] = new long[] {2175L * unitCount + 110, isOutlier ? 99_000 - item : 5000 + item * 3L};
+            // A few types are cheaper than their cluster, by less than a unit.
+            prices[item] = isOutlier ? 1 : (unitCount - (random.nextInt(50) == 0 ? 0.6 : 0)) / 45;
+        }
+        PackingNode node = new RootTypes(new Instance(new long[] {100_000, 100_000}, demands)).getNode();
+        PriceVector priceVector = PriceVector.roundPrices(node, prices);
+        int bound = priceVector.computeBound(HOST_DUAL_VALUE + HOST_DUAL_VALUE / 10_000);
+        BoundCertificate certificate = CountRepair.createCertificate(priceVector, bound, budget);
+
+        BoundTreeResult result = new CountTree(node, certificate).search(Subtree.ROOT, budget, pattern -> {});
+
+        assertThat(result).isInstanceOf(BoundTreeResult.Searched.class);
+        assertThat(result.nodeCount()).isLessThan(100);
+        assertThat(certificate.getPrices().getOrderList().subList(0, 20)).allMatch(type -> prices[type] == 1);
+    }
+
     /** Returns whether the tree closes when each search has {@code sliceWork} and a new searcher. */
     private static boolean searchInSlices(
             PackingNode node, BoundCertificate certificate, long sliceWork, Consumer<Pattern> counterexamples) {
