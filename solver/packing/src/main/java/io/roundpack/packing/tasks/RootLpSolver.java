@@ -15,10 +15,14 @@ import java.util.Optional;
 
 /** One task's copy of the shared root LP. */
 final class RootLpSolver {
-    private static final double RESTART_STEP_SIZE = 0.25;
+    /** With shorter steps, value takes seconds to shift from one resource or size class to another. */
+    private static final double LONG_STEP_SIZE = 1;
 
-    /** An estimate below the volume shows that the prices lag far behind. */
-    private static final double CATCH_UP_STEP_SIZE = 1;
+    /** From this number of items per host on, a long step can leave the prices several percent too low. */
+    private static final double MIN_DENSE_PATTERN_SIZE = 16;
+
+    private static final double SHORT_STEP_SIZE = 0.25;
+
     /** After this many iterations the LP lacks only rare patterns, and long steps would add noise to its prices. */
     private static final int MATURE_ITERATION_COUNT = 400;
 
@@ -50,10 +54,13 @@ final class RootLpSolver {
         if (iterationCount >= MATURE_ITERATION_COUNT) {
             return MATURE_STEP_SIZE;
         }
-        boolean isBelowVolume = iterationCount > 0
-                && !task.root.hasHostTypes()
-                && lp.getObjective() < Doubles.max(task.root.computeVolumes());
-        return isBelowVolume ? CATCH_UP_STEP_SIZE : RESTART_STEP_SIZE;
+        if (task.root.hasHostTypes()) {
+            return SHORT_STEP_SIZE;
+        }
+        boolean isDense = task.root.countItems() >= MIN_DENSE_PATTERN_SIZE * task.incumbent.getHostCount();
+        // An estimate below the volume shows that the prices lag far behind.
+        boolean isBelowVolume = iterationCount > 0 && lp.getObjective() < Doubles.max(task.root.computeVolumes());
+        return isDense && !isBelowVolume ? SHORT_STEP_SIZE : LONG_STEP_SIZE;
     }
 
     /** Offers the rounded solution as a placement. */
