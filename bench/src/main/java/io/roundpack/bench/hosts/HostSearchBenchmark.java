@@ -142,13 +142,12 @@ public final class HostSearchBenchmark implements Callable<Integer> {
     }
 
     private Measurement measureNight(Night night) throws IOException, InterruptedException {
-        ProblemRecord problem =
-                MigrationRecords.createProblemRecord(
-                                WorkloadReader.readWorkload(night.file(), night.options()), MoveLimits.DEFAULT)
-                        .toBuilder()
-                        .clearMigration()
-                        .setParameters(ParameterParser.parseAssignments(solverParameters))
-                        .build();
+        ProblemRecord problem = MigrationRecords.createProblemRecord(
+                        WorkloadReader.readWorkload(night.file(), night.options()), MoveLimits.DEFAULT)
+                .toBuilder()
+                .clearMigration()
+                .setParameters(ParameterParser.parseAssignments(solverParameters))
+                .build();
         List<RoundReport> rounds = new ArrayList<>();
         long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
         new InProcessBackend(TaskCode.createTaskFunction(), slotCount, InProcessBackend.Faults.NONE)
@@ -204,9 +203,15 @@ public final class HostSearchBenchmark implements Callable<Integer> {
         System.out.printf(
                 "%d nights, %d proven, %d hosts, bounds of %d%n",
                 measurements.size(),
-                measurements.stream().filter(night -> night.getLastRound().isOptimal()).count(),
-                measurements.stream().mapToLong(night -> night.getLastRound().incumbentObjective()).sum(),
-                measurements.stream().mapToLong(night -> night.getLastRound().lowerBound()).sum());
+                measurements.stream()
+                        .filter(night -> night.getLastRound().isOptimal())
+                        .count(),
+                measurements.stream()
+                        .mapToLong(night -> night.getLastRound().incumbentObjective())
+                        .sum(),
+                measurements.stream()
+                        .mapToLong(night -> night.getLastRound().lowerBound())
+                        .sum());
         printDistribution("work", measurements, Measurement::getWorkSeconds);
         printDistribution("path", measurements, Measurement::getPathSeconds);
         printDistribution("cpu", measurements, Measurement::cpuSeconds);

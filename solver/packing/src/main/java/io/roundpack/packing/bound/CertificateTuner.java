@@ -20,9 +20,14 @@ final class CertificateTuner {
     /** Tuning is serial and the tree is parallel, so tuning stops at this share of the tree's work. */
     private static final double MAX_TUNING_SHARE = 0.1;
 
-    private static final double DISCOUNT_SHARE = 0.75;
-    /** The share of the slack that pays for patterns which the LP did not know. */
-    private static final double REPAIR_SHARE = 0.15;
+    /**
+     * The shares of the slack. The rest raises the threshold.
+     *
+     * @param repair pays for patterns which the LP did not know
+     */
+    record SlackShares(double discount, double repair) {
+        static final SlackShares DEFAULT = new SlackShares(0.75, 0.15);
+    }
 
     private static final double MIN_REPAIR_WORK = 1e8;
     /** A tree shrinks with about the sixth power of the slack, so each step corrects a third of the excess work. */
@@ -30,6 +35,7 @@ final class CertificateTuner {
 
     private final PriceVector prices;
     private final DiscountShares shares;
+    private final SlackShares slackShares;
     private final CertificateDraft draft;
     /** The undiscounted price total, in hosts. */
     private final double total;
@@ -37,7 +43,8 @@ final class CertificateTuner {
     private long threshold;
 
     /** Creates a tuner that modifies {@code shares} and {@code prices}, by which no known pattern may be worth more than a host. */
-    CertificateTuner(PriceVector prices, DiscountShares shares, SeededRandom random) {
+    CertificateTuner(PriceVector prices, DiscountShares shares, SlackShares slackShares, SeededRandom random) {
+        this.slackShares = slackShares;
         this.shares = shares;
         this.prices = prices;
         draft = new CertificateDraft(prices, random);
@@ -91,8 +98,8 @@ final class CertificateTuner {
     }
 
     private void spendSlack(double slack, WorkBudget budget) {
-        draft.applyDiscount(shares, (long) (DISCOUNT_SHARE * slack * HOST_DUAL_VALUE), budget);
+        draft.applyDiscount(shares, (long) (slackShares.discount * slack * HOST_DUAL_VALUE), budget);
         threshold = (long)
-                (((double) prices.computeTotal() - 1 - REPAIR_SHARE * slack * HOST_DUAL_VALUE) / (total - slack));
+                (((double) prices.computeTotal() - 1 - slackShares.repair * slack * HOST_DUAL_VALUE) / (total - slack));
     }
 }

@@ -2,6 +2,8 @@ package io.roundpack.packing.bound;
 
 import static io.roundpack.packing.pricing.PriceVector.HOST_DUAL_VALUE;
 
+import com.google.common.primitives.Doubles;
+import io.roundpack.packing.bound.CertificateTuner.SlackShares;
 import io.roundpack.packing.lp.ColumnGeneration;
 import io.roundpack.packing.lp.WarmStart;
 import io.roundpack.packing.node.PackingNode;
@@ -30,6 +32,23 @@ public final class RootProver {
     private static final int MOVE_COUNT = 10;
     /** Above the rounding errors of a pattern whose LP dual value is exactly 1. */
     static final long PRICING_THRESHOLD = HOST_DUAL_VALUE + 32;
+
+    /** The shares of a budget for the LP and for rebalancing its prices. Discounts and a repair get the rest. */
+    private static final double ANNEALING_SHARE = 0.12;
+
+    private static final double REBALANCING_SHARE = 0.55;
+
+    /** The hosts of slack that rebalanced prices leave to the threshold, within two shares of the slack. */
+    private static final double EXPECTED_RESERVE = 0.06;
+
+    private static final double MIN_RESERVE_SHARE = 0.25;
+    private static final double MAX_RESERVE_SHARE = 0.6;
+
+    /** What remains of that reserve in a repair pass, which needs the rest for the prices that it lowers. */
+    private static final double THRESHOLD_RESERVE_SHARE = 0.2;
+
+    /** The share of the other slack that rebalancing spends. Discounts get the rest, since they only ever shrink a tree. */
+    private static final double REBALANCING_LOSS_SHARE = 0.75;
 
     private final PackingNode root;
     private final Goal goal;
@@ -74,6 +93,27 @@ public final class RootProver {
         } while (budget.getRemaining() > lpWork / 4);
     }
 
+    /** Like {@link #runProximalLp}, with one attempt for the rounded-up LP whose prices a {@link PriceRebalancer} has tuned. */
+    public void runRebalancedLp(WarmStart start, WorkBudget budget) {
+        double work = (double) budget.getRemaining();
+        ColumnGeneration lp = new ColumnGeneration(root, start, random);
+        annealPrices(lp, budget.createSlice((long) (ANNEALING_SHARE * work)));
+        double objective = lp.getObjective();
+        int bound = Math.min(goal.maxBound(), (int) Math.ceil(objective));
+        if (bound < goal.minBound()) {
+            return;
+        }
+        double slack = objective - (bound - 1);
+        double reserve =
+                Doubles.constrainToRange(EXPECTED_RESERVE, MIN_RESERVE_SHARE * slack, MAX_RESERVE_SHARE * slack);
+        double loss = REBALANCING_LOSS_SHARE * (slack - reserve);
+        PriceRebalancer.rebalancePrices(
+                root, lp, loss, 1 + THRESHOLD_RESERVE_SHARE * reserve / objective, random, budget.createSlice((long)
+                        (REBALANCING_SHARE * work)));
+        double reserveShare = reserve / (slack - loss);
+        attemptProof(lp, new SlackShares(1 - reserveShare, (1 - THRESHOLD_RESERVE_SHARE) * reserveShare), budget);
+    }
+
     /** Long steps cross the flat parts of the objective, and short ones leave few known patterns above a dual value of 1. */
     public static void annealPrices(ColumnGeneration lp, WorkBudget budget) {
         double totalWork = (double) budget.getRemaining();
@@ -90,6 +130,10 @@ public final class RootProver {
 
     /** Proposes the highest bound that is cheap enough, and returns whether the prices of {@code lp} promise no higher one. */
     public boolean attemptProof(ColumnGeneration lp, WorkBudget budget) {
+        return attemptProof(lp, SlackShares.DEFAULT, budget);
+    }
+
+    private boolean attemptProof(ColumnGeneration lp, SlackShares slackShares, WorkBudget budget) {
         PriceVector prices = PriceVector.roundPrices(root, lp.copyPrices());
         int promisedBound = Math.min(goal.maxBound(), prices.computeBound(PRICING_THRESHOLD));
         List<WarmStart.Column> columns = lp.createSnapshot(2).getColumns();
@@ -98,7 +142,7 @@ public final class RootProver {
         Goal remaining =
                 new Goal(getBound() + 1, Math.min(promisedBound, prices.computeBound(HOST_DUAL_VALUE)), goal.maxWork());
         if (remaining.minBound() <= remaining.maxBound()) {
-            new CertificateTuner(prices, shares, random)
+            new CertificateTuner(prices, shares, slackShares, random)
                     .tuneCertificate(remaining, budget, violatedPatterns.andThen(lp::addViolatedPattern))
                     .filter(proposal -> proposal.certificate().getBound() > getBound())
                     .ifPresent(proposal -> best = proposal);

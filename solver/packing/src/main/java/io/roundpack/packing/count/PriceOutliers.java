@@ -35,7 +35,9 @@ final class PriceOutliers {
             return outliers;
         }
         double[] unitPrices = new double[order.length];
-        Arrays.setAll(unitPrices, position -> (double) prices.getPrice(order[position]) / (MIN_SIZE + sizes[order[position]]));
+        Arrays.setAll(
+                unitPrices,
+                position -> (double) prices.getPrice(order[position]) / (MIN_SIZE + sizes[order[position]]));
         double[] excesses = new double[order.length];
         for (int position = 0; position < order.length; position++) {
             int start = Math.max(0, Math.min(order.length - window.length, position - NEIGHBOR_COUNT));

@@ -1,6 +1,5 @@
 package io.roundpack.packing.count;
 
-import java.util.BitSet;
 import com.google.common.math.LongMath;
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.SeededRandom;
@@ -9,6 +8,7 @@ import io.roundpack.records.packing.CountRow;
 import io.roundpack.search.WorkBudget;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -79,7 +79,11 @@ final class SizeClasses {
     }
 
     private SizeClasses(
-            PriceVector prices, long hostValue, boolean followsPrices, @Nullable SeededRandom random, WorkBudget budget) {
+            PriceVector prices,
+            long hostValue,
+            boolean followsPrices,
+            @Nullable SeededRandom random,
+            WorkBudget budget) {
         this.random = random;
         node = prices.node;
         this.budget = budget;

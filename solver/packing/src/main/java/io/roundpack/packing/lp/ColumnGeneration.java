@@ -86,6 +86,11 @@ public final class ColumnGeneration {
         }
     }
 
+    /** Adds {@code penalties} to all later solves of the proximal master. Its solution then no longer covers the types with patterns. */
+    public void addPenalties(PenaltyColumns penalties) {
+        master.penalties = penalties;
+    }
+
     /** Returns the patterns of {@link #addViolatedPattern}, oldest first. */
     public List<Pattern> getViolatedPatterns() {
         return List.copyOf(violatedPatterns);

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ProximalMaster {
     private static final int INNER_PASS_COUNT = 6;
+    private static final int PASSES_PER_PENALTY_PASS = 2;
     private static final int FULL_SWEEP_PERIOD = 3;
     private static final double MIN_STEP_SHARE = 0.3;
 
@@ -31,6 +32,10 @@ final class ProximalMaster {
     /** Null unless single prices have limits. */
     @Nullable
     PriceLimits priceLimits;
+
+    /** Null unless the prices are tuned for a small tree. */
+    @Nullable
+    PenaltyColumns penalties;
 
     /** Creates a master that updates {@code prices}, {@code thresholds} and the values of {@code columns} in place. */
     ProximalMaster(PackingNode node, MasterColumns columns, double[] prices, double[] thresholds, SeededRandom random) {
@@ -53,6 +58,9 @@ final class ProximalMaster {
         if (priceLimits != null) {
             priceLimits.resetSlacks(unclippedPrices, budget);
         }
+        if (penalties != null) {
+            penalties.initializeSteps(unclippedPrices, steps);
+        }
         ActiveColumns active = new ActiveColumns(columns, steps, hostRows);
         for (int update = 0; update < updateCount; update++) {
             WorkBudget.checkInterrupt();
@@ -73,13 +81,22 @@ final class ProximalMaster {
     }
 
     private void updateValues(ActiveColumns active, WorkBudget budget) {
-        if (priceLimits == null) {
+        if (priceLimits == null && penalties == null) {
             active.updateValues(unclippedPrices, INNER_PASS_COUNT, budget);
             return;
         }
-        priceLimits.updateSlacks(unclippedPrices, budget);
+        updateSlacks(budget);
         for (int pass = 0; pass < INNER_PASS_COUNT; pass++) {
+            if (penalties != null && pass % PASSES_PER_PENALTY_PASS == 0) {
+                penalties.updateValues(unclippedPrices, steps, budget);
+            }
             active.updateValues(unclippedPrices, 1, budget);
+            updateSlacks(budget);
+        }
+    }
+
+    private void updateSlacks(WorkBudget budget) {
+        if (priceLimits != null) {
             priceLimits.updateSlacks(unclippedPrices, budget);
         }
     }

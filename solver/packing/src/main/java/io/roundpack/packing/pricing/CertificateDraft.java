@@ -1,10 +1,12 @@
 package io.roundpack.packing.pricing;
 
+import io.roundpack.packing.node.FractionalPattern;
 import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.records.packing.BoundCertificate;
 import io.roundpack.search.WorkBudget;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -21,10 +23,10 @@ public final class CertificateDraft {
     /** A tree this small costs less than another batch of multipliers saves. */
     private static final double NEGLIGIBLE_WORK = 5e7;
 
-    private final PriceVector prices;
     private final int stratumSize;
     private final long[] discounts;
     private final SeededRandom random;
+    private PriceVector prices;
     private Knapsack knapsack;
     private List<LagrangianBound> bounds = List.of();
 
@@ -78,11 +80,7 @@ public final class CertificateDraft {
      * @return the estimated work of the tree before the step
      */
     public double improveDiscountShares(DiscountShares shares, long threshold, WorkBudget budget) {
-        if (bounds.size() >= MAX_MULTIPLIER_COUNT) {
-            selectMultipliers(threshold, budget);
-        }
-        TreeSample sample = sampleTree(threshold, stratumSize, budget);
-        addMultipliers(1, List.of(), threshold, sample.getNodes(), budget);
+        TreeSample sample = sampleAndAddMultiplier(threshold, budget);
         double[] frequencies = new double[discounts.length];
         for (TreeSample.Node node : sample.getNodes()) {
             for (int position : node.path()) {
@@ -91,6 +89,32 @@ public final class CertificateDraft {
         }
         shares.addSample(frequencies);
         return sample.getWork();
+    }
+
+    /** Returns the LP solutions of about {@code count} random nodes of the tree, and adds a multiplier vector. */
+    public List<FractionalPattern> sampleSolutions(long threshold, int count, WorkBudget budget) {
+        KnapsackRelaxation relaxation = new KnapsackRelaxation(knapsack);
+        return TreeSample.resampleNodes(
+                        sampleAndAddMultiplier(threshold, budget).getNodes(), count, random)
+                .stream()
+                .map(node -> relaxation.computeSolution(node.path(), budget))
+                .toList();
+    }
+
+    private TreeSample sampleAndAddMultiplier(long threshold, WorkBudget budget) {
+        if (bounds.size() >= MAX_MULTIPLIER_COUNT) {
+            selectMultipliers(threshold, budget);
+        }
+        TreeSample sample = sampleTree(threshold, stratumSize, budget);
+        addMultipliers(1, List.of(), threshold, sample.getNodes(), budget);
+        return sample;
+    }
+
+    /** Continues with the present multipliers and {@code newPrices}, which have no discounts and which it modifies. */
+    public void replacePrices(PriceVector newPrices, WorkBudget budget) {
+        prices = newPrices;
+        Arrays.fill(discounts, 0);
+        reloadPrices(budget);
     }
 
     /** Replaces the present discounts with ones that lower the price total by about {@code totalDiscount}. */

@@ -1,7 +1,12 @@
 package io.roundpack.packing.pricing;
 
+import com.google.common.primitives.Doubles;
+import com.google.common.primitives.Ints;
+import io.roundpack.packing.node.FractionalPattern;
 import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * The LP relaxation of a knapsack's suffix, by the bounded-variable primal simplex method with an explicit inverse. A
@@ -71,6 +76,28 @@ final class KnapsackRelaxation {
         Arrays.setAll(multipliers, row -> (long) Math.ceil(Math.max(0, duals[row]) * scale));
         budget.charge(100 + (long) size * (2 + rowCount / 2));
         return new LagrangianBound(knapsack, multipliers);
+    }
+
+    /** Returns the non-empty pattern {@code path} with its best fractional extension. */
+    FractionalPattern computeSolution(int[] path, WorkBudget budget) {
+        int start = knapsack.findFirstChild(path);
+        solveLp(path, start, budget);
+        SortedMap<Integer, Double> copyCounts = new TreeMap<>();
+        for (int position : path) {
+            copyCounts.merge(knapsack.types[position], 1.0, Double::sum);
+        }
+        for (int position = start; position < size; position++) {
+            if (directions[position] < 0) {
+                copyCounts.merge(knapsack.types[position], upperLimits[position], Double::sum);
+            }
+        }
+        for (int row = 0; row < rowCount; row++) {
+            if (basis[row] < size && basicValues[row] > TOLERANCE) {
+                copyCounts.merge(knapsack.types[basis[row]], basicValues[row], Double::sum);
+            }
+        }
+        budget.charge(500L + size - start);
+        return new FractionalPattern(Ints.toArray(copyCounts.keySet()), Doubles.toArray(copyCounts.values()));
     }
 
     /** Solves the LP of extending the pattern {@code path} with positions from {@code start} on. */

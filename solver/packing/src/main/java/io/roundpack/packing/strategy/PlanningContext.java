@@ -35,6 +35,24 @@ public record PlanningContext(
     /** From this number of items per host on, the opening's local search often ends the run, so shards do not precede it. */
     private static final double MIN_DENSE_PATTERN_SIZE = 14;
 
+    /** From these sizes on, an untuned pricing tree takes seconds. */
+    private static final int MIN_LARGE_TYPE_COUNT = 150;
+
+    private static final int MIN_LARGE_DIMENSION_COUNT = 3;
+    private static final int MIN_LARGE_PATTERN_SIZE = 4;
+
+    /** Returns whether an instance with identical hosts has too many patterns for plain nodes to close quickly. */
+    public static boolean hasManyPatterns(PackingNode root, int hostCount) {
+        return !root.hasHostTypes()
+                && root.getTypeCount() >= MIN_LARGE_TYPE_COUNT
+                && root.getDimensionCount() >= MIN_LARGE_DIMENSION_COUNT
+                && root.countItems() >= MIN_LARGE_PATTERN_SIZE * hostCount;
+    }
+
+    public boolean hasManyPatterns() {
+        return hasManyPatterns(root, getHostCount());
+    }
+
     /** Returns whether {@code root} is too large for the LP of one task, so that the search runs on shards. */
     public static boolean isRegion(PackingNode root, SolverParameters parameters) {
         return root.countItems() >= parameters.getMinRegionItemCount();
@@ -160,6 +178,16 @@ public record PlanningContext(
     /** Returns whether launches cost more than narrow rounds save. */
     boolean hasSlowLaunches() {
         return limits.minBudget() > parameters.getMaxBudget() / 2 * WorkBudget.UNITS_PER_SECOND;
+    }
+
+    /** Returns whether the run saves no slots, because of its options or because they cost less than launches. */
+    public boolean usesAllSlots() {
+        return hasSlowLaunches() || parameters.getUseAllWorkers();
+    }
+
+    /** Returns {@code slotCount}, but at most the {@code usefulCount} of a kind that gains little from more. */
+    public int limitSlots(int slotCount, int usefulCount) {
+        return usesAllSlots() ? slotCount : Math.min(slotCount, usefulCount);
     }
 
     /**

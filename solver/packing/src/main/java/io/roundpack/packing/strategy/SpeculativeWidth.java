@@ -19,6 +19,14 @@ final class SpeculativeWidth {
     /** The share of the stalled work that a search without such a distance may take, at 1,000 VMs. */
     private static final double MIN_STALLED_WORK_SHARE = 1.0 / 32;
 
+    /** Lowers that share where the nodes of the packing tree take seconds, so that only a few levels can close it. */
+    private static final double MANY_PATTERNS_SHARE_FACTOR = 0.25;
+
+    /** From this work on, the width grows with the square root of the work, since rounds build on each other. */
+    private static final double BASE_WORK_SECONDS = 20;
+    /** At 1,000 VMs. More slots end a stalled search where these do. */
+    private static final int MAX_SLOT_COUNT = 32;
+
     private SpeculativeWidth() {}
 
     static int countSlots(PlanningContext context) {
@@ -28,12 +36,14 @@ final class SpeculativeWidth {
     /** Returns the slots that the work so far justifies, whether or not the search has stalled. */
     static int countEarnedSlots(PlanningContext context) {
         int slotCount = context.limits().slotCount();
-        if (context.hasSlowLaunches()
-                || context.isShardedRound()
-                || context.parameters().getUseAllWorkers()) {
+        if (context.usesAllSlots() || context.isShardedRound()) {
             return slotCount;
         }
-        double earnedCount = WORK_GROWTH * context.hints().getTotalWork() / context.getRoundBudget();
+        double work = (double) context.hints().getTotalWork();
+        double earnedCount = Doubles.min(
+                WORK_GROWTH * work / context.getRoundBudget(),
+                BASE_SLOT_COUNT * Math.sqrt(work / (BASE_WORK_SECONDS * WorkBudget.UNITS_PER_SECOND)),
+                MAX_SLOT_COUNT * computeSize(context));
         return (int) Math.min(slotCount, Math.max(BASE_SLOT_COUNT, earnedCount));
     }
 
@@ -50,7 +60,8 @@ final class SpeculativeWidth {
         double share = computeStalledWorkShare(context);
         double baseWork = BASE_SLOT_COUNT * context.parameters().getHorizonSeconds() * WorkBudget.UNITS_PER_SECOND;
         double ratio = share * baseWork / (1 + context.hints().getStalledWork());
-        double slotCount = Math.max(MIN_SLOT_COUNT, BASE_SLOT_COUNT * Math.max(share, ratio * ratio));
+        double slotCount = Math.max(
+                context.hasManyPatterns() ? 1 : MIN_SLOT_COUNT, BASE_SLOT_COUNT * Math.max(share, ratio * ratio));
         return (int) Math.min(context.limits().slotCount(), Math.round(slotCount));
     }
 
@@ -58,7 +69,16 @@ final class SpeculativeWidth {
     private static double computeStalledWorkShare(PlanningContext context) {
         double distance = Math.abs(context.getHostCount() - 1 - context.getLpEstimate()) / context.getMeanCost();
         double ratio = distance / PROMISING_DISTANCE;
-        double size = Math.max(1, (double) context.scaleBudget(1) / WorkBudget.UNITS_PER_SECOND);
-        return Doubles.constrainToRange(ratio * ratio, Math.min(1, size * MIN_STALLED_WORK_SHARE), 1);
+        double minShare = computeSize(context) * MIN_STALLED_WORK_SHARE;
+        if (context.hasManyPatterns()) {
+            ratio *= Math.sqrt(ratio);
+            minShare *= MANY_PATTERNS_SHARE_FACTOR;
+        }
+        return Doubles.constrainToRange(ratio * ratio, Math.min(1, minShare), 1);
+    }
+
+    /** Returns the length of the instance's rounds relative to those at 1,000 VMs, at least 1. */
+    private static double computeSize(PlanningContext context) {
+        return Math.max(1, (double) context.scaleBudget(1) / WorkBudget.UNITS_PER_SECOND);
     }
 }

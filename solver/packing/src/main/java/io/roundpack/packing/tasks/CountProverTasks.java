@@ -35,6 +35,9 @@ final class CountProverTasks implements TaskKind {
 
     private static final int MIN_TASK_COUNT = 2;
 
+    /** The best of this many random trees is about as small as the best of hundreds. */
+    private static final int USEFUL_SLOT_COUNT = 8;
+
     /** Most trees fit once the LP has had this many rounds. */
     private static final int NARROW_ROUND_COUNT = 3;
 
@@ -78,7 +81,7 @@ final class CountProverTasks implements TaskKind {
             // The task only settles the LP, which more tasks would not speed up.
             maxCount = 1;
         } else if (needsMoreAttempts(context)) {
-            maxCount = slotCount;
+            maxCount = context.limitSlots(slotCount, USEFUL_SLOT_COUNT);
             // The limit grows with the provers' rounds, so a tree of any size is searched in the end.
             goal.setMaxRoundCount(history.getFailedRoundCount() > 0 ? NARROW_ROUND_COUNT + history.getRoundCount() : 0);
         }

@@ -75,6 +75,8 @@ public final class Escalation {
     /** With more types, a task creates too few children. */
     private static final int MAX_RECOMBINATION_TYPE_COUNT = 2500;
 
+    private static final int MAX_EARLY_PRICING_TYPE_COUNT = 4000;
+
     /** With more host types, the LP takes many rounds to settle. */
     private static final int MAX_LP_HOST_TYPE_COUNT = 200;
 
@@ -113,9 +115,12 @@ public final class Escalation {
 
     private static boolean needsPricingProver(PlanningContext context) {
         CountProverRecord countProver = context.hints().getCountProver();
+        // At this size, count provers that still raise the bound are nearly always the ones that finish it.
+        boolean isLarge = context.root().getTypeCount() > MAX_EARLY_PRICING_TYPE_COUNT;
+        int roundCount = isLarge ? countProver.getFailedRoundCount() - 1 : countProver.getRoundCount();
         boolean hasCountProverFailed = countProver.getLacksCatalogue()
-                || (countProver.getHasUnfinishedTree() && countProver.getRoundCount() > 1)
-                || isLateSearch(context);
+                || (countProver.getHasUnfinishedTree() && roundCount > 1)
+                || (isLateSearch(context) && (!isLarge || countProver.getFailedRoundCount() > 0));
         boolean isPromising =
                 context.hints().getPricingProver().getFailedRoundCount() < 2 * PlanningContext.RETRY_PERIOD
                         || context.isRetryRound();
@@ -160,7 +165,7 @@ public final class Escalation {
         int roundCount = context.hints().getSearchRoundCount();
         int typeCount = context.root().getTypeCount();
         if (typeCount <= context.parameters().getMaxSmallTypeCount()) {
-            if (!PackingTreeTasks.hasManyPatterns(context.root(), context.getHostCount())) {
+            if (!context.hasManyPatterns()) {
                 return roundCount == 0 ? 0 : 2.3;
             }
             // Branching hardly moves such an LP, and each split on early prices doubles the tree.

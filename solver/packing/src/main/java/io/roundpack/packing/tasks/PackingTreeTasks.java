@@ -15,11 +15,6 @@ public final class PackingTreeTasks implements TaskKind {
     private static final double MAX_STRONG_BRANCHING_DISTANCE = 0.04;
     /** With more types, a node with count trees takes longer than a round. */
     private static final int MAX_COUNT_TREE_TYPE_COUNT = 3000;
-    /** From these sizes on, an untuned pricing tree takes seconds. */
-    private static final int MIN_LARGE_TYPE_COUNT = 150;
-
-    private static final int MIN_LARGE_DIMENSION_COUNT = 3;
-    private static final int MIN_LARGE_PATTERN_SIZE = 4;
 
     PackingTreeTasks() {}
 
@@ -31,7 +26,9 @@ public final class PackingTreeTasks implements TaskKind {
             return Optional.empty();
         }
         if (root.getTypeCount() <= parameters.getMaxSmallTypeCount()) {
-            return hasManyPatterns(root, hostCount) ? Optional.of(NodePricing.TUNED_PRICING_TREES) : Optional.empty();
+            return PlanningContext.hasManyPatterns(root, hostCount)
+                    ? Optional.of(NodePricing.TUNED_PRICING_TREES)
+                    : Optional.empty();
         }
         return hints.getCountProver().getHasProofOnClasses() && root.getTypeCount() <= MAX_COUNT_TREE_TYPE_COUNT
                 ? Optional.of(NodePricing.COUNT_TREES)
@@ -41,14 +38,6 @@ public final class PackingTreeTasks implements TaskKind {
     static boolean usesStrongBranching(PlanningContext context) {
         return selectNodePricing(context.root(), context.parameters(), context.hints(), context.getHostCount())
                 .isPresent();
-    }
-
-    /** Returns whether an instance with identical hosts has too many patterns for plain nodes to close quickly. */
-    static boolean hasManyPatterns(PackingNode root, int hostCount) {
-        return !root.hasHostTypes()
-                && root.getTypeCount() >= MIN_LARGE_TYPE_COUNT
-                && root.getDimensionCount() >= MIN_LARGE_DIMENSION_COUNT
-                && root.countItems() >= MIN_LARGE_PATTERN_SIZE * hostCount;
     }
 
     @Override

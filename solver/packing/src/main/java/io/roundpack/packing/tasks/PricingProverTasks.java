@@ -26,6 +26,11 @@ final class PricingProverTasks implements TaskKind {
     /** Each attempt admits a tree that is this many times larger, up to {@code max_tree_seconds}. */
     private static final double TREE_GROWTH = 3;
 
+    /** A tree may take this many times the work of the run so far. Later prices often have a far smaller one. */
+    private static final double MAX_TREE_WORK_RATIO = 3;
+
+    private static final double REBALANCING_BUDGET_FACTOR = 2;
+
     /** With more hosts between bound and LP, trees grow from the last proposal's size, so that a run ends on a proven step. */
     private static final double MIN_STEPWISE_EXCESS = 2;
 
@@ -67,7 +72,14 @@ final class PricingProverTasks implements TaskKind {
 
     @Override
     public long getMinBudget(PlanningContext context) {
-        return context.scaleBudget(context.parameters().getMinPricingProverBudget());
+        double factor = needsRebalancing(context) ? REBALANCING_BUDGET_FACTOR : 1;
+        return context.scaleBudget(factor * context.parameters().getMinPricingProverBudget());
+    }
+
+    /** Returns whether discounts alone have had their attempt, and at most the last hosts are left to prove. */
+    private static boolean needsRebalancing(PlanningContext context) {
+        return context.hints().getPricingProver().getRoundCount() > 0
+                && context.getLpEstimate() - context.state().lowerBound() <= MIN_STEPWISE_EXCESS;
     }
 
     @Override
@@ -79,16 +91,19 @@ final class PricingProverTasks implements TaskKind {
                     .setMaxWork(estimateTreeWork(context) / REPLACEMENT_SPEEDUP);
             maxCount = 1;
         }
-        round.addTasks(TaskInput.newBuilder().setPricingProver(goal), Math.min(slotCount, maxCount));
+        // Discounts alone are the better choice where one region of small items fills the tree.
+        for (int index = 0; index < Math.min(slotCount, maxCount); index++) {
+            goal.setRebalancesPrices(
+                    needsRebalancing(context) && (index + context.limits().round()) % 2 == 0);
+            round.addTasks(TaskInput.newBuilder().setPricingProver(goal), 1);
+        }
     }
 
     /** Returns the goal of any bound above the proven one, with a tree of the size that this attempt admits. */
     private static ProofGoal.Builder createGoal(PlanningContext context, RoundDraft round) {
         PricingProverRecord history = context.hints().getPricingProver();
         int lowerBound = context.getClaimedBound();
-        double workPerSlot = Math.min(
-                context.parameters().getMaxTreeSeconds() * WorkBudget.UNITS_PER_SECOND,
-                round.getMaxTaskBudget() * StrictMath.pow(TREE_GROWTH, history.getRoundCount()) / 2);
+        double workPerSlot = round.getMaxTaskBudget() * StrictMath.pow(TREE_GROWTH, history.getRoundCount()) / 2;
         // Prices that still move have trees hundreds of times larger than the final ones, and refuted ones too.
         double excess = context.getLpEstimate() - lowerBound;
         boolean isStepwise = excess > MIN_STEPWISE_EXCESS;
@@ -101,11 +116,20 @@ final class PricingProverTasks implements TaskKind {
         }
         boolean needsCheapBound =
                 history.getFailedRoundCount() == 0 && context.getLpEstimate() > (1 + MAX_INITIAL_GAP) * lowerBound + 1;
+        double maxWork = Math.min(
+                context.getProverSlotCount() * workPerSlot,
+                context.parameters().getMaxTreeSeconds()
+                        * WorkBudget.UNITS_PER_SECOND
+                        * context.limits().slotCount());
+        if (!context.usesAllSlots()) {
+            double earnedWork = MAX_TREE_WORK_RATIO * context.hints().getTotalWork();
+            maxWork = Math.min(
+                    maxWork, Math.max(earnedWork, context.getProverSlotCount() * round.getMaxTaskBudget() / 2.0));
+        }
         return ProofGoal.newBuilder()
                 .setMinBound(lowerBound + 1)
                 .setMaxBound(context.getHostCount())
-                .setMaxWork(
-                        needsCheapBound ? round.getMaxTaskBudget() / 4.0 : context.getProverSlotCount() * workPerSlot);
+                .setMaxWork(needsCheapBound ? round.getMaxTaskBudget() / 4.0 : maxWork);
     }
 
     @Override
@@ -116,10 +140,15 @@ final class PricingProverTasks implements TaskKind {
         RootProver prover = new RootProver(
                 task.root,
                 new RootProver.Goal(goal.getMinBound(), goal.getMaxBound(), goal.getMaxWork()),
-                shares,
+                // Rebalanced prices need other discounts, so they neither use nor change the shared ones.
+                goal.getRebalancesPrices() ? new DiscountShares(task.root.getTypeCount(), List.of()) : shares,
                 task.random,
                 task::addRootColumn);
-        prover.runProximalLp(task.getRootStart(), budget);
+        if (goal.getRebalancesPrices()) {
+            prover.runRebalancedLp(task.getRootStart(), budget);
+        } else {
+            prover.runProximalLp(task.getRootStart(), budget);
+        }
         task.summary.addAllDiscountShares(shares.copyShares());
         prover.getProposal().ifPresent(task::reportProposal);
     }

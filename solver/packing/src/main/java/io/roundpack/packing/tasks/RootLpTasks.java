@@ -23,6 +23,9 @@ import java.util.stream.Stream;
 final class RootLpTasks implements TaskKind {
     private static final int SHARED_COLUMNS_PER_TYPE = 6;
 
+    /** The merge keeps the columns of about this many tasks. */
+    private static final int USEFUL_SLOT_COUNT = 8;
+
     private static final long MIN_DIVIDED_WORK_PER_TYPE = 1_200_000;
 
     /** The part of a task's budget that is left for rounding. */
@@ -37,7 +40,7 @@ final class RootLpTasks implements TaskKind {
     public void planTasks(PlanningContext context, int slotCount, RoundDraft round) {
         round.addDividedTasks(
                 TaskInput.newBuilder().setRootLp(NoInput.getDefaultInstance()),
-                slotCount,
+                context.limitSlots(slotCount, USEFUL_SLOT_COUNT),
                 MIN_DIVIDED_WORK_PER_TYPE * context.root().getTypeCount());
     }
 

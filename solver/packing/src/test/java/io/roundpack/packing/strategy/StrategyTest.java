@@ -78,8 +78,9 @@ class StrategyTest {
             2 | 1 | 0 | 8
             3 | 5 | 0 | 8
             3 | 1000 | 0 | 32
-            5 | 20 | 0 | 30
-            5 | 1000 | 0 | 400
+            5 | 20 | 0 | 8
+            5 | 80 | 0 | 16
+            5 | 1000 | 0 | 32
             2 | 1 | 30 | 400
             """)
     void roundsWidenWithTheWorkSoFarUnlessLaunchesAreSlow(
@@ -116,8 +117,8 @@ class StrategyTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             # stalled seconds | parameters | slots
-            1000 | | 400
-            4000 | | 104
+            1000 | | 32
+            10000 | | 17
             14400 | | 8
             1000000 | | 8
             14400 | horizon_seconds: 3601 | 32
@@ -134,7 +135,7 @@ class StrategyTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"198.7, 400", "198.875, 26", "198.99, 2", "199.01, 2", "199.3, 400"})
+    @CsvSource({"198.7, 32", "198.875, 6", "198.99, 1", "199.01, 1", "199.3, 32"})
     void aSearchNarrowsEarlierWithTheLpNextToAnInteger(double lpEstimate, int expectedSlotCount) throws IOException {
         RoundRequest request = planStalledRound(2000, 199, "root_lp {objective: %s}".formatted(lpEstimate));
 
@@ -142,8 +143,7 @@ class StrategyTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"work: 1e10 used_work: 2e10, 400", "work: 1e9 used_work: 2e10, 30", "work: 1e10 max_round_count: 7, 30"
-    })
+    @CsvSource({"work: 1e10 used_work: 2e10, 400", "work: 1e9 used_work: 2e10, 8", "work: 1e10 max_round_count: 7, 8"})
     void aTreeOfUnknownSizeWidensLikeAHeuristic(String proof, int expectedSlotCount) throws IOException {
         RoundRequest request = planRound(
                 8,
@@ -219,7 +219,7 @@ class StrategyTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"2, 1, false, 7, 0", "3, 0, false, 29, 0", "4, 3, false, 29, 7", "4, 3, true, 1, 0"})
+    @CsvSource({"2, 1, false, 2, 0", "3, 0, false, 8, 0", "4, 3, false, 8, 7", "4, 3, true, 1, 0"})
     void countProversWithSizeClassesWidenAndProposeUnfinishedTreesAfterFailures(
             int roundCount,
             int failedRoundCount,
@@ -245,12 +245,14 @@ class StrategyTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"190, 3e10", "199, 9.72e11"})
-    void pricingTreesGrowStepwiseWhileWeakerBoundsRemain(int lowerBound, double expectedMaxWork) throws IOException {
-        RoundRequest request = planRound(10, 8, 0, lowerBound, """
+    @CsvSource({"190, 1000, 3e10", "199, 1000, 1.944e12", "199, 100, 3e11"})
+    void pricingTreesGrowStepwiseAndWithTheWorkSoFar(int lowerBound, long totalSeconds, double expectedMaxWork)
+            throws IOException {
+        RoundRequest request =
+                planRound(10, 8, 0, lowerBound, """
                 phase: SEARCH root_lp {objective: 199.5 previous_objective: 199.5} count_prover {lacks_catalogue: true}
-                pricing_prover {round_count: 5 step_work: 3e10}
-                """);
+                pricing_prover {round_count: 5 step_work: 3e10} total_work: %s
+                """.formatted(totalSeconds * WorkBudget.UNITS_PER_SECOND));
 
         TaskInput input = TaskInput.parseFrom(request.heuristics().get(0).input());
         assertThat(input.getPricingProver().getMaxWork()).isEqualTo(expectedMaxWork);
@@ -285,6 +287,22 @@ class StrategyTest {
                 """.formatted(lpEstimate, hasProofOnClasses));
 
         assertThat(request.mainTreeSlotCount() > 0).isEqualTo(expectsTree);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"199, 0, 0", "199, 1, 1", "190, 1, 0"})
+    void everySecondPricingProverRebalancesForTheLastHosts(int lowerBound, int roundCount, int expectedTaskCount)
+            throws IOException {
+        RoundRequest request = planRound(10, 8, 0, lowerBound, """
+                phase: SEARCH root_lp {objective: 199.5 previous_objective: 199.5} count_prover {lacks_catalogue: true}
+                pricing_prover {round_count: %s}
+                """.formatted(roundCount));
+
+        int taskCount = 0;
+        for (var task : request.heuristics()) {
+            taskCount += TaskInput.parseFrom(task.input()).getPricingProver().getRebalancesPrices() ? 1 : 0;
+        }
+        assertThat(taskCount).isEqualTo(expectedTaskCount);
     }
 
     @Test
