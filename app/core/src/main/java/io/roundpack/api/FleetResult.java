@@ -3,6 +3,7 @@ package io.roundpack.api;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.math.IntMath;
+import io.roundpack.formats.output.FleetLimitBound;
 import io.roundpack.migration.MoveSummary;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Outcome;
@@ -29,6 +30,46 @@ public record FleetResult(List<RunResult> clusterResults, SiteLimits limits) {
     /** Returns a number of hosts that every placement that keeps the VMs in their clusters needs. */
     public int getLowerBound() {
         return clusterResults.stream().mapToInt(RunResult::getLowerBound).sum();
+    }
+
+    /** Returns a number of hosts that every plan within the limit on the total moves needs, if each cluster has such a bound. */
+    public OptionalInt getLowerBoundWithinMaxMoves() {
+        return limits.maxMoves().isPresent()
+                        && clusterResults.stream()
+                                .allMatch(result ->
+                                        result.getLowerBoundWithinMaxMoves().isPresent())
+                ? OptionalInt.of(FleetLimitBound.computeBound(
+                        clusterResults.stream().map(FleetResult::collectBounds).toList(),
+                        limits.maxMoves().getAsInt()))
+                : OptionalInt.empty();
+    }
+
+    private static FleetLimitBound.Cluster collectBounds(RunResult result) {
+        return new FleetLimitBound.Cluster(
+                result.getHostCount(),
+                result.getLowerBoundWithinMaxMoves().orElseThrow(),
+                result.getCost().isPresent()
+                        ? List.of()
+                        : result.moves().orElseThrow().tradeOffs().stream()
+                                .map(row -> new FleetLimitBound.Row(row.hostCount(), row.lowerBound()))
+                                .toList());
+    }
+
+    /** As {@link #getLowerBoundWithinMaxMoves}, for the cost, if every cluster minimizes it. */
+    public Optional<BigDecimal> getCostLowerBoundWithinMaxMoves() {
+        return RunResult.sumCosts(clusterResults, RunResult::getCostLowerBoundWithinMaxMoves);
+    }
+
+    /** Returns what is proven about the hosts within the limit on moves, if that limit may cost hosts and the plan meets it. */
+    public Optional<String> describeLimitBound() {
+        return getLowerBoundWithinMaxMoves().stream()
+                .filter(bound -> getHostCount() > getLowerBound()
+                        && countMoves() <= limits.maxMoves().orElseThrow()
+                        && clusterResults.stream()
+                                .allMatch(result -> result.getCost().isEmpty()))
+                .mapToObj(bound ->
+                        MoveText.formatLimitBound(listPlans(), limits.maxMoves().orElseThrow(), bound))
+                .findFirst();
     }
 
     /** Returns the clusters of the input that have no result, with their errors. No total includes them. */

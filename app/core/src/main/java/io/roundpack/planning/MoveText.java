@@ -63,13 +63,21 @@ public final class MoveText {
                 || plan.listMigrations().size() > moves.limits().maxMoves().orElseThrow()) {
             return Optional.empty();
         }
-        int bound = Math.max(moves.objectiveBound().getAsInt(), result.bound().hostCount());
-        ObjectiveUnit unit = plan.getWorkload().getObjectiveUnit();
-        return Optional.of(
-                "Every plan within --max-moves " + moves.limits().maxMoves().getAsInt()
-                        + (unit.isCost() ? " costs at least " : " needs at least ") + unit.formatQuantity(bound)
-                        + (unit.isCost() ? "" : " hosts") + qualifySize(List.of(plan))
-                        + (bound == plan.getObjective() ? ", so this plan is optimal for that limit." : "."));
+        return Optional.of(formatLimitBound(
+                List.of(plan),
+                moves.limits().maxMoves().getAsInt(),
+                Math.max(moves.objectiveBound().getAsInt(), result.bound().hostCount())));
+    }
+
+    /** States {@code bound} on the total objective of {@code plans}, which have one unit. */
+    public static String formatLimitBound(List<Plan> plans, int maxMoves, int bound) {
+        ObjectiveUnit unit = plans.get(0).getWorkload().getObjectiveUnit();
+        return "Every plan within --max-moves " + maxMoves
+                + (unit.isCost() ? " costs at least " : " needs at least ") + unit.formatQuantity(bound)
+                + (unit.isCost() ? "" : " hosts") + qualifySize(plans)
+                + (bound == plans.stream().mapToInt(Plan::getObjective).sum()
+                        ? ", so this plan is optimal for that limit."
+                        : ".");
     }
 
     /** Says how to get the plan of {@code row} instead of {@code plan}, or why it was passed over. */

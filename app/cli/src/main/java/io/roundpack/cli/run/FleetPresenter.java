@@ -92,6 +92,7 @@ record FleetPresenter(RunPresenter presenter, Path directory) {
                         + RunPresenter.explainAnswer(
                                 answer, fleet.limits().maxHosts().orElseThrow())));
         if (hasCurrentHosts) {
+            fleet.describeLimitBound().ifPresent(text -> presenter.printLine("Move limit:   " + text));
             MoveText.describeMemory(fleet.listPlans()).ifPresent(text -> presenter.printLine("Memory moved: " + text));
             fleet.describeDuration().ifPresent(text -> presenter.printLine("Duration:     " + text));
             presenter.printLine(PlanRisks.describeFailures(fleet.listPlans()));

@@ -51,6 +51,7 @@ public final class FleetFiles {
             "lower_bound",
             "cost",
             "cost_lower_bound",
+            "cost_lower_bound_within_max_moves",
             "gap",
             "spare_hosts",
             "migrations",
@@ -236,6 +237,7 @@ public final class FleetFiles {
             // Hosts and units of cost have no sum.
             total.remove("gap");
         }
+        FleetLimitBound.findBound(results).ifPresent(bound -> total.put(FleetLimitBound.FIELD_NAME, bound));
         MAXIMIZED_FIELDS.forEach(name -> combineField(results, name, BigDecimal::max, total));
         combineField(results, "tolerated_failures", BigDecimal::min, total);
         if (results.stream().anyMatch(result -> result.hasField("exempt_vms"))) {

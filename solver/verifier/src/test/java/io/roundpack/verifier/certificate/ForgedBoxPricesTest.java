@@ -79,7 +79,10 @@ class ForgedBoxPricesTest {
     private static MoveBoundCheck proveCertificate(Workload workload, MoveCertificate.Builder certificate) {
         MoveBoundCheck check = new MoveBoundCheck(
                 workload,
-                MoveCertificates.newBuilder().addCertificates(certificate).build().toByteString());
+                MoveCertificates.newBuilder()
+                        .addCertificates(certificate)
+                        .build()
+                        .toByteString());
         check.listClaims().forEach(claims -> BoxProofs.proveClaims(workload.getInstance(), claims));
         return check;
     }
@@ -196,11 +199,13 @@ class ForgedBoxPricesTest {
             int[] usedCounts = new int[workload.getInstance().getHostSupply().getTypeCount()];
             IntStream.range(0, HOST_COUNT + VM_COUNT)
                     .filter(host -> hosts.contains(host)
-                            || (host < HOST_COUNT && workload.getHosts().get(host).mustBeOn()))
+                            || (host < HOST_COUNT
+                                    && workload.getHosts().get(host).mustBeOn()))
                     .forEach(host -> usedCounts[host < HOST_COUNT ? workload.getTypeOfHost(host) : 0]++);
             int moveCount = (int) IntStream.range(0, VM_COUNT)
                     .filter(vm -> {
-                        int host = workload.findHostIndex(workload.getVms().get(vm).currentHost());
+                        int host =
+                                workload.findHostIndex(workload.getVms().get(vm).currentHost());
                         return host != Workload.NO_HOST && host != hosts.get(workload.getItemOfVm(vm));
                     })
                     .count();
@@ -224,9 +229,8 @@ class ForgedBoxPricesTest {
                 .boxed()
                 .flatMap(item -> workload.getVmsOfItem(item).stream())
                 .toList();
-        Host listed = host < HOST_COUNT
-                ? workload.getHosts().get(host)
-                : new Host("new", Host.State.ON).withLabels(LABELS);
+        Host listed =
+                host < HOST_COUNT ? workload.getHosts().get(host) : new Host("new", Host.State.ON).withLabels(LABELS);
         List<Resource> resources = workload.getHostResources(host);
         return listed.acceptsVms()
                 && vms.stream()

@@ -40,6 +40,7 @@ class ClusterClaimTest extends InProcessMasterTestBase {
         harness.runCommand("fetch", output);
         JsonNode result = output.readResult();
         assertThat(result.get("hosts").intValue()).isEqualTo(4);
+        assertThat(result.get("lower_bound_within_max_moves").intValue()).isEqualTo(4);
         JsonNode fetched = readStatus(output);
         assertThat(PLAN_FIELDS).allSatisfy(name -> assertThat(fetched.get(name)).isEqualTo(result.get(name)));
 
