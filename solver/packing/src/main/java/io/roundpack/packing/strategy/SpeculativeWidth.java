@@ -61,7 +61,7 @@ final class SpeculativeWidth {
         double baseWork = BASE_SLOT_COUNT * context.parameters().getHorizonSeconds() * WorkBudget.UNITS_PER_SECOND;
         double ratio = share * baseWork / (1 + context.hints().getStalledWork());
         double slotCount = Math.max(
-                context.hasManyPatterns() ? 1 : MIN_SLOT_COUNT, BASE_SLOT_COUNT * Math.max(share, ratio * ratio));
+                needsDeepBranching(context) ? 1 : MIN_SLOT_COUNT, BASE_SLOT_COUNT * Math.max(share, ratio * ratio));
         return (int) Math.min(context.limits().slotCount(), Math.round(slotCount));
     }
 
@@ -70,11 +70,16 @@ final class SpeculativeWidth {
         double distance = Math.abs(context.getHostCount() - 1 - context.getLpEstimate()) / context.getMeanCost();
         double ratio = distance / PROMISING_DISTANCE;
         double minShare = computeSize(context) * MIN_STALLED_WORK_SHARE;
-        if (context.hasManyPatterns()) {
+        if (needsDeepBranching(context)) {
             ratio *= Math.sqrt(ratio);
             minShare *= MANY_PATTERNS_SHARE_FACTOR;
         }
         return Doubles.constrainToRange(ratio * ratio, Math.min(1, minShare), 1);
+    }
+
+    /** Returns whether only a rare placement or a packing tree of slow nodes can close the gap. Better prices cannot. */
+    private static boolean needsDeepBranching(PlanningContext context) {
+        return context.hasManyPatterns() && context.getLpEstimate() <= context.getHostCount() - 1;
     }
 
     /** Returns the length of the instance's rounds relative to those at 1,000 VMs, at least 1. */

@@ -135,7 +135,7 @@ class StrategyTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"198.7, 32", "198.875, 6", "198.99, 1", "199.01, 1", "199.3, 32"})
+    @CsvSource({"198.7, 32", "198.875, 6", "198.99, 1", "199.01, 2", "199.3, 32"})
     void aSearchNarrowsEarlierWithTheLpNextToAnInteger(double lpEstimate, int expectedSlotCount) throws IOException {
         RoundRequest request = planStalledRound(2000, 199, "root_lp {objective: %s}".formatted(lpEstimate));
 

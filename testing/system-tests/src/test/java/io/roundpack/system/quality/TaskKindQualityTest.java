@@ -53,7 +53,7 @@ class TaskKindQualityTest {
             count_prover      | CATALOGUE    | 600 | 3      | 82 | 82 | opening pricing_prover
             root_lp           | HEAVY_TAILED | 300 | 2      | 87 | 81 | opening count_prover local_search
             pricing_prover    | HEAVY_TAILED | 300 | 8      | 86 | 86 | opening count_prover pool_tree packing_tree
-            repair            | HEAVY_TAILED | 275 | 4      | 79 | 79 |
+            repair            | HEAVY_TAILED | 268 | 4      | 78 | 77 |
             root_tree         | HEAVY_TAILED | 300 | 6      | 87 | 86 | opening count_prover local_search backtracking_dive recombination
             pool_tree         | SPARSE       | 316 | 5      | 122 | 122 |
             packing_tree      | ODD_CYCLES   | 6   | 4      | 4 | 4 |
