@@ -37,6 +37,17 @@ from about 18 auctions of 1.2 s for each entry. A failure counts 1.2 times the n
 | For each VM left out, a search of all hosts' subsets for room | 4,703 without, and no difference in 30 further auctions on the tight nights | No |
 | A fifth of one host held back until the end, as the reserve | Equal or worse: 4 of 9 complete, against 7 of 9 with a reserve in moves | No |
 
+**First nights.** The fitted parameters had seen only steady nights. On the first nights of [move-bound.md](move-bound.md), which empty a third of their hosts, they moved 2.3% more than the first auction. The hosts to empty
+were fixed in the first sweeps, and the penalty rose too soon. On four such nights with two seeds:
+
+| Warm-up | Moves |
+|---|---|
+| As fitted, with the least pressure | 2,618 |
+| With a lower threshold for exchanging hosts | 2,587 |
+| Twice as long | 2,580 |
+| Both, and with a penalty that rises later. A fleet that empties a tenth of its hosts now gets this | 2,537 |
+| The first auction | 2,537 |
+
 **Wrong guesses.** The end of an auction looked like wasted work, since 95% of the hosts do nothing in a sweep. But three designs that attend only to the errors gained nothing. Three times the work lowers the
 cost of the last errors by 30%, whether it goes into sweeps or into searches, and four times the patterns for each host raise it.
 

@@ -30,6 +30,8 @@ On eight nights of 1,000 VMs whose estimates add up to 506, with 4 s each:
 
 A proof then takes about three passes' work in all, and reaches 97% of the estimate. Parts in several tasks cannot adjust common prices, so they follow a task that has seen 16 trees in a row confirm them.
 
+The parts of a proof beside the shards have no such task before them, so each repeats the same short series of restarts. On `memory-optimized` with 3,000 VMs, 0.6 s of that raised the bound from 64 and 102 to 196 and 195, with two seeds.
+
 **One tree for all hosts.** At high prices every host is worth about as much as an empty one, so all trees seemed to repeat that host's search. Splitting each claim by its first own VM, and leaving the rest to the empty host's tree, took
 0.4 to 1.0 times the work on four nights with large trees, and twice the work on two with small ones. That does not pay for a new proof rule.
 

@@ -26,10 +26,10 @@ record Forecast(List<RoundOutcome> outcomes, int cost, int bound, double estimat
     /** The first auctions come as near to the estimate as any, and a later round closes about this share of the rest. */
     private static final double LATER_GAIN_SHARE = 0.25;
 
-    /** The best plans are about this factor and this many moves above the estimate. A later round is only for a poor one. */
-    private static final double REACHABLE_RATIO = 1.04;
+    /** The best plans are above the estimate by about this multiple of its square root. */
+    private static final double REACHABLE_GAP_FACTOR = 0.55;
 
-    private static final double REACHABLE_GAP = 2;
+    /** A later round is only for a plan above this multiple of the estimate. */
     private static final double POOR_PLAN_RATIO = 1.25;
 
     /** In moves: what a proof must be able to add to the bound to get a round, and to join one. */
@@ -65,7 +65,7 @@ record Forecast(List<RoundOutcome> outcomes, int cost, int bound, double estimat
         double gain = LATER_GAIN_SHARE * (cost - POOR_PLAN_RATIO * limit);
         if (outcomes.size() <= auctionRoundCount) {
             gain = estimate > 0 || cost - limit >= MIN_UNPRICED_GAP
-                    ? cost - REACHABLE_RATIO * limit - REACHABLE_GAP
+                    ? cost - limit - REACHABLE_GAP_FACTOR * Math.sqrt(limit)
                     : 0;
         } else if (outcomes.size() > auctionRoundCount + 1) {
             gain = Math.min(gain, outcomes.get(outcomes.size() - 2).getCost() - cost);

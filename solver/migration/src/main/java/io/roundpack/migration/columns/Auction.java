@@ -1,9 +1,11 @@
 package io.roundpack.migration.columns;
 
+import com.google.common.primitives.Doubles;
 import io.roundpack.migration.fleet.Fleet;
 import io.roundpack.migration.fleet.Indexes;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.stream.IntStream;
 
@@ -37,13 +39,17 @@ public final class Auction {
     private static final double WARM_UP_SHARE = 0.3;
 
     private static final double CYCLE_SHARE = 0.33;
+    /** The warm-up is twice as long if the hosts to empty are this share of those that stay. */
+    private static final double FULL_WARM_UP_EMPTIED_SHARE = 0.1;
     /** A cycle goes on for this share of its length once its patterns have been a placement. */
     private static final double HOLD_SHARE = 0.07;
 
     private static final double PERTURBATION = 0.28;
     /** Above this mean price, moves matter less than the packing, and the penalties and steps grow with the prices. */
     private static final double MAX_UNSCALED_PRICE = 39;
-    /** That of {@link Bidding#runSweep} in the cycles. */
+    /** Those of {@link Bidding#runSweep} at the end of the warm-up, and in the cycles. */
+    private static final double WARM_UP_EXCHANGE_THRESHOLD = 1.5;
+
     private static final double EXCHANGE_THRESHOLD = 7;
 
     /** In moves: the penalty for a cycle of moves, and what each draft that needs one temporary host adds to it. */
@@ -154,12 +160,7 @@ public final class Auction {
         costFunction = function;
         offerDraft(best);
         double totalWork = (double) budget.getRemaining();
-        long initialWork = budget.getUsed();
-        for (double progress = 0; progress < 1 && !isFinished(); ) {
-            runSweep(FIRST_SETTING.interpolate(CYCLE_START, progress), EXCHANGE_THRESHOLD * progress);
-            offerPatterns(false);
-            progress = (double) (budget.getUsed() - initialWork) / (WARM_UP_SHARE * totalWork);
-        }
+        warmUp(totalWork);
         while (!isFinished()) {
             double remainingWork = (double) budget.getRemaining();
             runCycle(remainingWork / Math.max(1, Math.rint(remainingWork / (CYCLE_SHARE * totalWork))));
@@ -173,6 +174,23 @@ public final class Auction {
 
     private boolean isFinished() {
         return budget.isExhausted() || (best.isComplete() && bestCost <= moveBound);
+    }
+
+    /** The hosts to empty are selected here, which takes longer and a lower penalty than the repair of a fleet that keeps its hosts. */
+    private void warmUp(double totalWork) {
+        long usedCount = Arrays.stream(relaxation.hosts)
+                .filter(host -> relaxation.model.getOwnItems(host).length > 0)
+                .count();
+        double emptiedShare = (double) (usedCount - relaxation.hostLimit) / relaxation.hostLimit;
+        double factor = 1 + Doubles.constrainToRange(emptiedShare / FULL_WARM_UP_EMPTIED_SHARE, 0, 1);
+        long initialWork = budget.getUsed();
+        for (double progress = 0; progress < 1 && !isFinished(); ) {
+            runSweep(
+                    FIRST_SETTING.interpolate(CYCLE_START, StrictMath.pow(progress, factor)),
+                    WARM_UP_EXCHANGE_THRESHOLD * progress * progress * progress);
+            offerPatterns(false);
+            progress = (double) (budget.getUsed() - initialWork) / (factor * WARM_UP_SHARE * totalWork);
+        }
     }
 
     private void runCycle(double work) {
