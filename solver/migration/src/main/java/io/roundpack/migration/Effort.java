@@ -87,7 +87,16 @@ record Effort(int itemCount, boolean limitsMoves, boolean hasCosts) {
     /** That of a part of a proof beside the shards. */
     private static final long MIN_SHARD_PROOF_WORK = 3_000_000_000L;
 
-    private static final long SHARD_PROOF_WORK_PER_ITEM = 800_000;
+    private static final long SHARD_PROOF_WORK_PER_ITEM = 600_000;
+    /** The rest of a part's work is for its prices. */
+    private static final double TREE_SHARE = 0.5;
+    /** The work of one host's tree at the cheap price and 1,000 items: below this many items for each host, and from there on. */
+    private static final int MIN_DENSE_ITEM_COUNT = 6;
+
+    private static final double SPARSE_TREE_WORK = 14e6;
+    private static final double DENSE_TREE_WORK = 6e6;
+    /** After the auctions of the shards, annealing gains little. */
+    private static final long TOTAL_SHARDED_WORK_PER_ITEM = 50_000_000;
 
     Effort(Fleet fleet) {
         this(
@@ -176,7 +185,7 @@ record Effort(int itemCount, boolean limitsMoves, boolean hasCosts) {
             return LIMIT_PROOF_WORK * Math.min(itemCount, 2 * ITEMS_PER_PROOF_PART) / (2 * ITEMS_PER_PROOF_PART);
         }
         long budget = task.getMethod() == MigrationTask.Method.PROOF && usesShards()
-                ? Math.max(MIN_SHARD_PROOF_WORK, SHARD_PROOF_WORK_PER_ITEM * itemCount)
+                ? computeShardProofBudget()
                 : computeSearchBudget(task.getRound());
         if (task.getMethod() == MigrationTask.Method.PRICING) {
             budget = Math.max(budget, Math.min(PRICING_WORK_PER_ITEM * itemCount, MIN_PRICING_WORK));
@@ -201,7 +210,7 @@ record Effort(int itemCount, boolean limitsMoves, boolean hasCosts) {
 
     /** Returns the work that the rounds after {@code state} may still take. */
     long computeRemainingWork(MigrationState state) {
-        return TOTAL_WORK_PER_ITEM * Math.min(itemCount, MAX_UNSHARDED_ITEM_COUNT) - state.getWorkUnits();
+        return (usesShards() ? TOTAL_SHARDED_WORK_PER_ITEM : TOTAL_WORK_PER_ITEM) * itemCount - state.getWorkUnits();
     }
 
     int countProofParts() {
@@ -209,9 +218,17 @@ record Effort(int itemCount, boolean limitsMoves, boolean hasCosts) {
     }
 
     /** Returns how many of {@code freeSlotCount} slots prove a bound beside the shards: none, unless they are likely to suffice. */
-    int countShardProofParts(int freeSlotCount) {
-        int partCount = Math.min(freeSlotCount, Math.min(MAX_TASK_COUNT, 2 * countProofParts()));
-        return canProveBound() && 3 * partCount >= countProofParts() ? partCount : 0;
+    int countShardProofParts(int hostCount, float hostPrice, int freeSlotCount) {
+        double hostWork = itemCount < MIN_DENSE_ITEM_COUNT * hostCount ? SPARSE_TREE_WORK : DENSE_TREE_WORK;
+        double work =
+                hostCount * hostWork * Math.sqrt(itemCount / 1000.0) * hostPrice / computeCheapHostPrice(hostCount);
+        int partCount =
+                (int) Math.min(MAX_TASK_COUNT, 1 + Math.ceil(work / TREE_SHARE / (double) computeShardProofBudget()));
+        return canProveBound() && 2 * freeSlotCount >= partCount ? Math.min(partCount, freeSlotCount) : 0;
+    }
+
+    private long computeShardProofBudget() {
+        return Math.max(MIN_SHARD_PROOF_WORK, SHARD_PROOF_WORK_PER_ITEM * itemCount);
     }
 
     /** Returns the limit on the price of one of {@code hostCount} hosts for a proof that is likely to be in time. */

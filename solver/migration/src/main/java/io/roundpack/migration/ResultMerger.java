@@ -3,6 +3,7 @@ package io.roundpack.migration;
 import io.roundpack.migration.bound.ExactPricing;
 import io.roundpack.migration.bound.MoveBounds;
 import io.roundpack.migration.columns.RelaxationRecords;
+import io.roundpack.migration.proto.MigrationRecord;
 import io.roundpack.migration.proto.MigrationResult;
 import io.roundpack.migration.proto.MigrationState;
 import io.roundpack.migration.proto.MigrationTask;
@@ -30,6 +31,8 @@ final class ResultMerger {
     private static final long ORDERING_BUDGET = WorkBudget.UNITS_PER_SECOND / 5;
 
     private static final long SHARD_ORDERING_WORK_PER_ITEM = 20_000;
+    private static final int MAX_LIMIT_PASS_COUNT = 3;
+    private static final double MIN_USED_LIMIT_SHARE = 0.93;
     /** Further tasks add more size than quality to the warm start. */
     private static final int MAX_MERGED_RELAXATION_COUNT = 8;
 
@@ -113,10 +116,13 @@ final class ResultMerger {
         }
         next.setShardSearch(record);
         if (record.hasMoveLimit()) {
-            if (record.getIsFinished()) {
+            int correction = record.getIsFinished() ? computeLimitCorrection(record, placement) : 0;
+            if (record.getIsFinished() && correction == 0) {
                 return finishShards();
             }
-            next.setShardSearch(start.get().repeatPass(record).getRecord());
+            next.setShardSearch(start.get()
+                    .limitMoves(Math.max(0, record.getMoveLimit() + correction), record)
+                    .getRecord());
         } else if (passPlan.filter(plan -> !goal.isWithinLimits(plan)).isPresent()) {
             // Further passes would only add moves.
             findings.offerWithinLimit(placement, budget);
@@ -138,6 +144,32 @@ final class ResultMerger {
                 .clearCertificates()
                 .addAllCertificates(findings.getBounds().certificates())
                 .build();
+    }
+
+    /** Prices that have not converged miss the limit. Returns the moves that a further pass adds to its aim, or 0 for no such pass. */
+    private int computeLimitCorrection(ShardSearchRecord pass, int[] placement) {
+        PlanSet plans = findings.getPlans();
+        PlanRecord selected = plans.selectPlan();
+        MigrationRecord limits = findings.fleet.getRecord();
+        if (!limits.hasMaxMoves()
+                || limits.getSchedule().hasWindowSeconds()
+                || pass.getWholePassCount() >= MAX_LIMIT_PASS_COUNT
+                || findings.computeBound(Integer.MAX_VALUE) > limits.getMaxMoves()) {
+            return 0;
+        }
+        int hostCount = selected.getHostCount();
+        boolean isSettled = plans.isWithinLimit(selected)
+                && (selected.getMovesCount() >= MIN_USED_LIMIT_SHARE * limits.getMaxMoves()
+                        || new Effort(findings.fleet)
+                                .isNearLimitBound(
+                                        hostCount,
+                                        Math.max(
+                                                pass.getHostCount(),
+                                                findings.getBounds().computeHostBound(hostCount)),
+                                        findings.fleet.getHosts().getHostStep()));
+        return isSettled
+                ? 0
+                : limits.getMaxMoves() - Math.max(selected.getMovesCount(), findings.fleet.countMovedVms(placement));
     }
 
     /** The later rounds attend to the host count of the plan to deliver and above, instead of the incumbent's. */

@@ -40,7 +40,7 @@ final class TaskSelector {
     /** An auction on a larger fleet has too few sweeps in one task. */
     private static final int MAX_AUCTION_ITEM_COUNT = 20_000;
     /** The last pass of the shards, from 0, that a further proof joins. */
-    private static final int LAST_SHARD_PROOF_PASS = 2;
+    private static final int LAST_SHARD_PROOF_PASS = 1;
     /** Branching gains a move or two. */
     private static final int MAX_BRANCHING_GAP = 12;
 
@@ -306,12 +306,12 @@ final class TaskSelector {
         if (!isFirst && state.getShardSearch().getPassCount() > LAST_SHARD_PROOF_PASS) {
             return List.of();
         }
-        MigrationTask.Builder proof = createTask(Method.PROOF, minHostCount).toBuilder()
-                .setMaxHostPrice(
-                        isFirst
-                                ? effort.computeCheapHostPrice(minHostCount)
-                                : state.getProofEffort().getMaxHostPrice());
-        return createParts(proof, effort.countShardProofParts(freeSlotCount));
+        float price = isFirst
+                ? effort.computeCheapHostPrice(minHostCount)
+                : state.getProofEffort().getMaxHostPrice();
+        return createParts(
+                createTask(Method.PROOF, minHostCount).toBuilder().setMaxHostPrice(price),
+                effort.countShardProofParts(minHostCount, price, freeSlotCount));
     }
 
     private List<MigrationTask> selectAnnealings(int hostCount, int taskCount) {
@@ -337,11 +337,10 @@ final class TaskSelector {
             low += fleet.getHosts().getHostStep();
         }
         List<MigrationTask> tasks = new ArrayList<>();
-        if (low == high && plans.isWithinLimit(selected)) {
-            // Only one host count is left.
-            return round > LAST_LIMIT_AUCTION_ROUND || effort.usesShards()
-                    ? List.of()
-                    : List.of(createTask(Method.TRADE_OFF, high), createTask(Method.AUCTION, high));
+        if (plans.isWithinLimit(selected) && round > LAST_LIMIT_AUCTION_ROUND && !hasSavedHosts()) {
+            return List.of();
+        } else if (plans.isWithinLimit(selected) && low == high && !effort.usesShards()) {
+            return List.of(createTask(Method.TRADE_OFF, high), createTask(Method.AUCTION, high));
         }
         if (low < high && round <= LAST_LIMIT_AUCTION_ROUND && !effort.usesShards() && plans.isWithinLimit(selected)) {
             for (int attempt = 0; attempt < LIMIT_TASK_COUNT; attempt++) {

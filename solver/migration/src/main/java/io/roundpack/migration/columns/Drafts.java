@@ -35,6 +35,16 @@ public final class Drafts {
         return new Draft(fleet, assignment.copyHosts(), activeHosts);
     }
 
+    /** As {@link #keepItems}, for all listed hosts that accept VMs. */
+    public static Draft keepAllItems(Fleet fleet) {
+        HostTable table = fleet.getHosts();
+        return keepItems(
+                fleet,
+                IntStream.range(0, table.getListedCount())
+                        .filter(table::acceptsVms)
+                        .toArray());
+    }
+
     /** Returns the complete draft of the feasible {@code placement}. */
     public static Draft fromPlacement(Fleet fleet, int[] placement) {
         return new Draft(

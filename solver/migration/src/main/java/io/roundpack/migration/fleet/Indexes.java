@@ -21,6 +21,6 @@ public final class Indexes {
 
     /** Returns a number above every index in {@code hosts}, and at least {@code minLimit}. */
     public static int findHostLimit(int[] hosts, int minLimit) {
-        return Math.max(minLimit, Arrays.stream(hosts).max().orElseThrow() + 1);
+        return Math.max(minLimit, Arrays.stream(hosts).max().orElse(-1) + 1);
     }
 }

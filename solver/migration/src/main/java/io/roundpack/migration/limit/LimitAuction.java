@@ -18,7 +18,7 @@ public final class LimitAuction {
     private LimitAuction() {}
 
     /**
-     * Returns a draft on the listed hosts, of which one must accept VMs. It may move a few more than {@code moveLimit} VMs.
+     * Returns a draft for a fleet in which a listed host accepts VMs. It may move a few more than {@code moveLimit} VMs.
      *
      * @param minObjective it empties no hosts below that
      * @param attempt from 0

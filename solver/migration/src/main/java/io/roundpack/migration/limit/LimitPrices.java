@@ -4,6 +4,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.roundpack.migration.columns.Column;
 import io.roundpack.migration.columns.ColumnGeneration;
+import io.roundpack.migration.columns.Drafts;
 import io.roundpack.migration.columns.HostModel;
 import io.roundpack.migration.columns.PriceAveraging;
 import io.roundpack.migration.columns.Relaxation;
@@ -24,8 +25,14 @@ import java.util.stream.IntStream;
 public final class LimitPrices {
     /** The shares of the budget. */
     private static final double[] STEP_SHARES = {0.2, 0.3, 0.5};
-    /** Without prices, each item seems to find room at once, so the first step aims at this share of the moves. */
+    /** Without prices, each item seems to find room at once, so the first step aims at this share of the optional moves. */
     private static final double FIRST_AIM_SHARE = 0.6;
+
+    /** In hosts, for each host's load that cannot stay. */
+    private static final double ADDED_HOST_FACTOR = 2;
+
+    /** A step on more hosts that moves this many times as much is discarded. */
+    private static final double DIVERGENCE_RATIO = 1.3;
 
     private static final double AVERAGING_SHARE = 0.65;
     /** In moves. Lower prices are mostly noise, and each hole would collect them. */
@@ -36,7 +43,7 @@ public final class LimitPrices {
     private final HostTable table;
     private final Restrictions restrictions;
     private final int minObjective;
-    /** By listed host: the prices of its best known pattern, plus the VMs of it that stay. */
+    /** By host: the prices of its best known pattern, plus the VMs of it that stay. */
     private final double[] values;
 
     /** The VMs that move if every host stays on, extrapolated from the last step. */
@@ -49,22 +56,39 @@ public final class LimitPrices {
         fleet = model.fleet;
         table = fleet.getHosts();
         restrictions = Restrictions.createRoot(fleet);
-        values = new double[table.getListedCount()];
+        values = new double[countCandidateHosts(fleet)];
         Arrays.setAll(values, host -> IntStream.of(model.getStayCounts(host)).sum());
         baseMoveCount = fleet.getVms().size() - Arrays.stream(values).sum();
+    }
+
+    /** Returns the hosts among which to select: the listed ones, and where hosts may be added, enough new ones for the overloads. */
+    public static int countCandidateHosts(Fleet fleet) {
+        HostTable table = fleet.getHosts();
+        if (table.hasTypes() || fleet.getRecord().getGoal().hasExistingHostLimit()) {
+            return table.getListedCount();
+        }
+        return table.getListedCount() + (int) Math.ceil(ADDED_HOST_FACTOR * Drafts.keepAllItems(fleet).unplacedSize);
     }
 
     /** Converges the prices for the hosts that {@code moveCount} moves leave, and returns their relaxation. */
     public Relaxation computePrices(int moveCount, SeededRandom random, WorkBudget budget) {
         double work = (double) budget.getRemaining();
         Relaxation relaxation = new Relaxation(model, restrictions, 1);
+        double movedCount = Double.POSITIVE_INFINITY;
         for (int step = 0; step < STEP_SHARES.length; step++) {
-            int[] hosts = selectHosts(step == 0 ? FIRST_AIM_SHARE * moveCount : moveCount);
-            relaxation = relaxation.deriveRelaxation(restrictions, hosts.length);
-            baseMoveCount = PriceAveraging.refinePrices(
-                    relaxation, hosts, random, budget.createSlice((long) (STEP_SHARES[step] * work)));
+            int[] hosts =
+                    selectHosts(step == 0 ? baseMoveCount + FIRST_AIM_SHARE * (moveCount - baseMoveCount) : moveCount);
+            Relaxation next = relaxation.deriveRelaxation(restrictions, hosts.length);
+            double nextCount = PriceAveraging.refinePrices(
+                    next, hosts, random, budget.createSlice((long) (STEP_SHARES[step] * work)));
+            if (hosts.length > relaxation.hostLimit && nextCount > DIVERGENCE_RATIO * movedCount) {
+                // An item that the bidding cannot place keeps raising all prices.
+                break;
+            }
+            relaxation = next;
+            movedCount = nextCount;
             readValues(relaxation);
-            baseMoveCount -= sumEmptiedValues(hosts);
+            baseMoveCount = movedCount - sumEmptiedValues(hosts);
         }
         return relaxation;
     }
@@ -93,20 +117,25 @@ public final class LimitPrices {
         return restrictions.isRequired(host) ? Double.POSITIVE_INFINITY : values[host] / table.getCost(host);
     }
 
+    /** Few empty hosts take part in a relaxation. Each is worth as much as any pattern of its type without the VMs that stay. */
     private void readValues(Relaxation relaxation) {
-        for (int host = 0; host < values.length; host++) {
-            values[host] = 0;
-            for (Column column : relaxation.getColumns(host)) {
-                double value = column.stayCount;
-                for (int item : column.items) {
-                    value += relaxation.getPrice(item);
-                }
-                values[host] = Math.max(values[host], value);
+        double[] emptyValues = new double[table.getTypeCount()];
+        Arrays.fill(values, 0);
+        for (Column column : relaxation.listColumns()) {
+            double value = 0;
+            for (int item : column.items) {
+                value += restrictions.isFixed(item) ? 0 : relaxation.getPrice(item);
+            }
+            int type = table.getType(column.host);
+            emptyValues[type] = Math.max(emptyValues[type], value);
+            if (column.host < values.length) {
+                values[column.host] = Math.max(values[column.host], value + column.stayCount);
             }
         }
+        Arrays.setAll(values, host -> Math.max(values[host], emptyValues[table.getType(host)]));
     }
 
-    /** Returns, ascending, the listed hosts that stay on if {@code moveCount} moves empty those with the least value for their cost. */
+    /** Returns, ascending, the hosts that stay on if {@code moveCount} moves empty those with the least value for their cost. */
     public int[] selectHosts(double moveCount) {
         int[] ranking = table.rankHosts(values.length, this::getPriority);
         BitSet hosts = new BitSet();

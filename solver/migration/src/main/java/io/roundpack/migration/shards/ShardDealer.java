@@ -52,8 +52,11 @@ final class ShardDealer {
 
     private final int[][] itemsByCarrier;
 
-    /** @param keepsOrigins whether every item that is left out goes with its origin, as it must to be able to stay there */
-    ShardDealer(Fleet fleet, Draft draft, boolean keepsOrigins, SeededRandom random) {
+    /**
+     * @param hostLimit it deals the hosts below this, and the active ones
+     * @param keepsOrigins whether every item that is left out goes with its origin, as it must to be able to stay there
+     */
+    ShardDealer(Fleet fleet, Draft draft, int hostLimit, boolean keepsOrigins, SeededRandom random) {
         this.fleet = fleet;
         this.draft = draft;
         this.keepsOrigins = keepsOrigins;
@@ -68,9 +71,7 @@ final class ShardDealer {
                         : drawActiveHost(item);
             }
         }
-        itemsByCarrier = Indexes.groupIndexes(
-                carriers,
-                Indexes.findHostLimit(draft.activeHosts, fleet.getHosts().getListedCount()));
+        itemsByCarrier = Indexes.groupIndexes(carriers, Indexes.findHostLimit(draft.activeHosts, hostLimit));
     }
 
     /** Returns an active host, which can hold {@code item} if any can. */

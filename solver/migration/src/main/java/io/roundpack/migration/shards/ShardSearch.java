@@ -7,6 +7,7 @@ import io.roundpack.migration.columns.Draft;
 import io.roundpack.migration.columns.Drafts;
 import io.roundpack.migration.fleet.Fleet;
 import io.roundpack.migration.fleet.Indexes;
+import io.roundpack.migration.limit.LimitPrices;
 import io.roundpack.migration.proto.MigrationResult;
 import io.roundpack.migration.proto.MigrationTask;
 import io.roundpack.migration.proto.ShardResult;
@@ -49,7 +50,9 @@ public final class ShardSearch {
     /** That of the first pass. Each further one has twice as much, up to a limit. */
     private static final long WORK_PER_ITEM = 1_000_000;
 
-    private static final int MAX_WORK_FACTOR = 6;
+    private static final int MAX_WORK_FACTOR = 4;
+    /** No further pass gives a task more than this, or than the first pass has. */
+    private static final long MAX_TASK_WORK = 10_000_000_000L;
     /** A complete draft is searched again until its passes have had this share of the work of one. */
     private static final double MIN_WHOLE_PASS_COUNT = 0.3;
 
@@ -84,13 +87,13 @@ public final class ShardSearch {
         return new ShardSearch(fleet, record.toBuilder().setMoveLimit(moveLimit).build());
     }
 
-    /** Returns the search that repeats the {@code shortened} pass under a limit from this draft, and counts its work. */
-    public ShardSearch repeatPass(ShardSearchRecord shortened) {
+    /** As {@link #limitMoves(int)}, for a further pass under a limit after those of {@code previous}. */
+    public ShardSearch limitMoves(int moveLimit, ShardSearchRecord previous) {
         return new ShardSearch(
                 fleet,
                 record.toBuilder()
-                        .setMoveLimit(shortened.getMoveLimit())
-                        .setWholePassCount(shortened.getWholePassCount())
+                        .setMoveLimit(moveLimit)
+                        .setWholePassCount(previous.getWholePassCount())
                         .build());
     }
 
@@ -146,14 +149,16 @@ public final class ShardSearch {
     public List<HeuristicTask> planPass(int shardCount, RoundLimits limits) {
         int pass = record.getPassCount();
         int wholePassCount = (int) record.getWholePassCount();
-        List<Shard> shards = new ShardDealer(fleet, draft, pass == 0, new SeededRandom(pass))
+        int hostLimit = record.hasMoveLimit()
+                ? LimitPrices.countCandidateHosts(fleet)
+                : fleet.getHosts().getListedCount();
+        List<Shard> shards = new ShardDealer(fleet, draft, hostLimit, pass == 0, new SeededRandom(pass))
                 .dealShards(shardCount).stream()
                         .filter(shard -> pass == 0 || draft.isComplete() || hasUnplacedItem(shard))
                         .toList();
         int[][] vmsByItem = Indexes.groupIndexes(
                 fleet.getVms().stream().mapToInt(vm -> vm.item).toArray(), fleet.getItemCount());
-        int attemptCount =
-                Ints.constrainToRange(limits.slotCount() / shards.size(), 1, MAX_ATTEMPT_COUNT * (pass == 0 ? 1 : 2));
+        int attemptCount = Ints.constrainToRange(limits.slotCount() / shards.size(), 1, MAX_ATTEMPT_COUNT);
         int[] moveLimits = record.hasMoveLimit() ? divideLimit(shards, vmsByItem) : new int[0];
         List<HeuristicTask> tasks = new ArrayList<>();
         for (int index = 0; index < shards.size(); index++) {
@@ -162,8 +167,9 @@ public final class ShardSearch {
                     ? LIMITED_WORK_PER_ITEM * itemCount
                             + LIMITED_WORK_PER_MOVE * Math.min(moveLimits[index], itemCount / 2)
                     : WORK_PER_ITEM * itemCount;
+            long factor = record.hasMoveLimit() ? 1 : Math.min(1L << wholePassCount, MAX_WORK_FACTOR);
             long budget = Longs.constrainToRange(
-                    limits.minBudget(), Math.min(1L << wholePassCount, MAX_WORK_FACTOR) * work, MAX_WORK_FACTOR * work);
+                    limits.minBudget(), Math.max(work, Math.min(factor * work, MAX_TASK_WORK)), MAX_WORK_FACTOR * work);
             ShardTask.Builder task = shards.get(index)
                     .createTask(fleet, vmsByItem, draft)
                     .setTask(MigrationTask.newBuilder()
@@ -188,9 +194,7 @@ public final class ShardSearch {
 
     /** Each shard gets the moves that its overloads and rules take, and of the others a part in proportion to its items. */
     private int[] divideLimit(List<Shard> shards, int[][] vmsByItem) {
-        int[] keptHosts = Drafts.keepItems(
-                        fleet, fleet.getHosts().rankHosts(fleet.getHosts().getListedCount(), host -> 0))
-                .hostByItem;
+        int[] keptHosts = Drafts.keepAllItems(fleet).hostByItem;
         int[] limits = new int[shards.size()];
         double freeCount = record.getMoveLimit() - fleet.countMovedVms(keptHosts);
         double share = (shards.size() > 1 ? SHARED_LIMIT_SHARE : 1) / fleet.getItemCount();
