@@ -1,1 +1,48 @@
 # The serial ends of a large run
+
+## The problem
+
+400 workers spent 11 s before round 1 and 21 s after the last round of 100,000 VMs, and the command had 2.4 to 5.1 GiB resident. The input is 7 MB. A parser at 100 MB/s needs 0.07 s for it, and each of the about
+30 passes over the VMs and hosts needs 0.01 s even with a cache miss for each. So the limit of either end is about 0.5 s, plus a cold JVM's 1 s.
+
+## Where the time went
+
+Seconds of CPU on the critical thread, from a sampling profiler, for `solve --max-rounds 0` on `database-replicas` with its hosts table. These are single runs on a machine with twice as many busy threads as cores.
+
+| Step | 100,000 VMs, before | After | 250,000 VMs, with only the new index |
+|---|---|---|---|
+| Reading the hosts | 1.6 | 1.0 | 3.4 |
+| Reading the VMs, and building the instance | 4.9 | 4.5 | 14.5 |
+| The run's records and files | 1.3 | 0.7 | 4.1 |
+| Loading the problems, and round 0 | 1.8 | 1.8 | 4.2 |
+| The counting bound on moves | 0.5 | 0.3 | 1.3 |
+| Checking the plan | 2.3 | 1.1 | 6.0 |
+| The failure analysis | 8.2 | 0.5, beside the check | 1.2 |
+| The other files and the report | 0.9 | 0.6 | 2.4 |
+
+Only the failure analysis was quadratic: an item that fits few hosts scanned them all. A bitset for each of 64 levels of each dimension now excludes 64 hosts at a time, in the same order, so stored results still verify.
+
+Everything else grows linearly and has no hot spot. No leaf of the reader has more than 4% of its time. It makes dozens of passes over lists of cells, with maps keyed by names, in code that runs once and is compiled late.
+Skipping absent host columns, a shortcut for plain names and shared strings gained a sixth. The rest needs a reader on columns of integers and interned names, and a verifier on indexes instead of names, which were not built.
+
+Independent steps now overlap from 5,000 VMs on: `instance.json` beside the problem's record, the audits of the instance, the placement and the moves beside the failure analysis, and the report beside the tables.
+
+## The collector
+
+The same command on a quiet machine of 32 cores, with the new index only, three runs each:
+
+| JVM options | Seconds | Resident GiB |
+|---|---|---|
+| The launcher's | 21.9 to 22.3 | 2.8 to 3.6 |
+| Huge pages | 18.5 to 21.0 | 2.6 to 3.9 |
+| And the default thresholds of the optimizing compiler | 16.8 to 19.2 | 3.9 to 5.0 |
+| Huge pages, and only the baseline compiler | 18.2 to 24.9 | 3.3 to 3.9 |
+| Huge pages, and the parallel collector | 16.6 to 20.0 | 2.8 to 2.9 |
+| Huge pages, a young generation of 400 MB and a small initial heap | 20.0 to 20.5 | 1.6 to 1.7 |
+
+About 600 MB are live. The last row did not hold on a busy machine: G1 grows a heap that is far below its maximum as soon as pauses take 1% of the time, and had 2.0 to 2.7 GB. The parallel collector with the small young generation had 1.3 GB
+there. So a command with a large input now has that, huge pages and the default thresholds.
+
+## Whole runs
+
+@RUNS@

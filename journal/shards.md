@@ -139,3 +139,21 @@ Pins alone were worse than before on the shared lists. First fit places the rest
 Spreading makes round 0 about 75 hosts worse. The last two rows pinned in every task; 15% of the tasks do not, so that a restricted item can still move, and that share was not tuned.
 
 One opening task of the class bound took 19 s for its 3 s of work on the first input, and proved nothing. Both bounds now treat many types of one size as identical hosts. The waste bound proves 11,587 on the second input with 4 slots in 12 s.
+
+## Fewer, larger shards for many workers
+
+On 400 workers, a round of 100 shards with 0.4 s of work took 1.8 s: about 1 s for the driver and the dispatch, and then the slowest of 400 tasks. The table takes that as 1 s plus 2.8 times the work. It has single runs on the first 50,000 VMs of
+`analytics`, with one slot for each shard and without the bounds.
+
+| Items in a shard | Work in a round | Hosts after about 7 s | 13 s | 20 s | 27 s |
+|---|---|---|---|---|---|
+| 1,000 | 0.4 s | 10,512 | 10,482 | 10,475 | 10,472 |
+| 1,000 | 1.4 s | 10,556 | 10,503 | | |
+| 2,500 (chosen) | 1 s | 10,493 | 10,481 | 10,471 | 10,467 |
+| 5,000 | 2 s | 10,538 | 10,477 | 10,471 | 10,468 |
+
+The second row is what the least budget of the waste bound would have caused: more work does not make up for a small shard. The driver's time grows with the instance, so the rule is a limit of 40 shards. Further slots only try other seeds, and
+the placement cannot use more than about 60 workers for speed.
+
+With 8 workers, the bounds took three slots, and the other five got shards of 20,000 items with the work of 12,500. Four of those rounds gained nothing at all, while each round of twice the length gained 10 to 160 hosts. A region's rounds are now sized for 70% of its slots.
+With 6 workers and both bounds, only two slots had shards in round 1, and a short run ended 1,000 hosts higher than one pass would have. So with few workers, the bounds wait for that pass.

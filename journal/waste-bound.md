@@ -42,7 +42,7 @@ The master takes 2% of that work, so tasks with other samples add what one lacks
 
 ## The proof
 
-**Tables instead of trees**. For each tight dimension, one unbounded knapsack table over that and the binding dimension limits what partners add to any outlier. It would need no tree, and a check of about a second, but a new proof rule.
+**Tables instead of trees** (commit 17f066ed, removed by the next). For each tight dimension, one unbounded knapsack table over that and the binding dimension limits what partners add to any outlier. It would need no tree, and a check of about a second, but a new proof rule.
 
 | Model | `analytics` | `database-replicas` |
 |---|---|---|

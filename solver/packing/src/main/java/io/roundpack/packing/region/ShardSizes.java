@@ -26,6 +26,12 @@ final class ShardSizes {
     /** The dive of a much larger shard does not finish within the longest round, and gains nothing. See journal/shards.md. */
     private static final int MAX_SHARD_ITEM_COUNT = 20_000;
 
+    /** With more, the tasks are shorter than the driver's share of a round, and each round gains less. */
+    private static final int MAX_SHARD_COUNT = 40;
+
+    /** The bounds of a region take the other slots. A large shard that lacked their share of the work would gain nothing. */
+    private static final double REGION_SLOT_SHARE = 0.7;
+
     private static final int GROWTH_PERIOD = 5;
 
     private ShardSizes() {}
@@ -35,11 +41,16 @@ final class ShardSizes {
         return 1 << (context.hints().getRegion().getStalledRoundCount() % GROWTH_PERIOD);
     }
 
+    private static double estimateShardCount(PlanningContext context) {
+        double slotShare = PlanningContext.isRegion(context.root(), context.parameters()) ? REGION_SLOT_SHARE : 1;
+        return Math.min(MAX_SHARD_COUNT, slotShare * context.limits().slotCount());
+    }
+
     /** Returns the work units per slot with which a round covers all items, or else the most that a round may take. */
     static long selectBudget(PlanningContext context) {
         double shardSize = Math.max(
                         context.parameters().getMinShardItemCount(),
-                        (double) context.root().countItems() / context.limits().slotCount())
+                        (double) context.root().countItems() / estimateShardCount(context))
                 * selectGrowth(context);
         return (long) Doubles.constrainToRange(
                 Math.max(
@@ -60,6 +71,6 @@ final class ShardSizes {
         int minCount = IntMath.divide(itemCount, MAX_SHARD_ITEM_COUNT, RoundingMode.CEILING);
         int affordableCount = (int) (MIN_WORK_SHARE * MIN_WORK_PER_ITEM * itemCount / budget);
         return Ints.constrainToRange(
-                Ints.max(Math.min(slotCount, maxCount) / growth, affordableCount, minCount), 1, maxCount);
+                Ints.max(Ints.min(slotCount, maxCount, MAX_SHARD_COUNT) / growth, affordableCount, minCount), 1, maxCount);
     }
 }

@@ -115,6 +115,12 @@ public final class ShardTasks implements TaskKind {
         return PinnedShard.isSuitable(problem);
     }
 
+    /** Returns whether every host has been in a shard. */
+    public static boolean hasSearchedAllHosts(SearchHints hints) {
+        return hints.getRegion().hasPlacement()
+                && !hints.getRegion().getPlacement().getWastesList().contains(PricedHost.UNPRICED);
+    }
+
     /** Returns whether a region's bound has no work left, and its shards have long gained nothing. */
     public static boolean isStalled(SearchHints hints) {
         return hints.getRegion().getIdleRoundCount() >= MAX_IDLE_ROUND_COUNT;

@@ -14,6 +14,8 @@ import java.util.stream.Stream;
 
 /** Adds the search on shards to {@link Escalation}, or replaces that, by the size of the instance. See docs/regions.md. */
 public final class RegionRules {
+    private static final int MAX_ITEMS_PER_SHARED_SLOT = 6000;
+
     private RegionRules() {}
 
     /** Returns the rules in the order in which their kinds take slots and conclude a round. */
@@ -22,8 +24,8 @@ public final class RegionRules {
         if (PlanningContext.isRegion(root, parameters)) {
             WasteBoundTasks wasteBound = new WasteBoundTasks(instance, root);
             return List.of(
-                    new Rule(wasteBound, wasteBound::hasWork, 0.5),
-                    new Rule(new ClassBoundTasks(instance), ClassBoundTasks::hasWork, 0.5),
+                    new Rule(wasteBound, context -> !awaitsShards(context) && wasteBound.hasWork(context), 0.3),
+                    new Rule(new ClassBoundTasks(instance), context -> !awaitsShards(context) && ClassBoundTasks.hasWork(context), context -> wasteBound.hasWork(context) ? 0.25 : 0.5),
                     new Rule(new RootTreeTasks(), PlanningContext::hasOpenRootTree, 0.5),
                     new Rule(shards, context -> true, 1));
         }
@@ -39,6 +41,13 @@ public final class RegionRules {
                                         rule.weight())),
                         Stream.of(new Rule(shards, RegionRules::needsShards, 0.7)))
                 .toList();
+    }
+
+    /** The first pass of the shards gains far more hosts than any bound, so it takes all slots where they are few. */
+    private static boolean awaitsShards(PlanningContext context) {
+        return !ShardTasks.hasSearchedAllHosts(context.hints())
+                && context.root().countItems() > (long) MAX_ITEMS_PER_SHARED_SLOT * context.limits().slotCount()
+                && !context.parameters().getDisabledKindsList().contains(ShardTasks.NAME);
     }
 
     private static boolean needsShards(PlanningContext context) {
