@@ -23,6 +23,11 @@ final class ShardSizes {
     /** When other kinds of task take slots, the shards first grow until an item has only this share of its work. */
     private static final double MIN_WORK_SHARE = 0.6;
 
+    /** Pricing gets slower with the size of a shard, so one above this size needs this much work. */
+    private static final int LARGE_SHARD_ITEM_COUNT = 5000;
+
+    private static final double LARGE_SHARD_WORK_PER_ITEM = 500_000;
+
     /** The dive of a much larger shard does not finish within the longest round, and gains nothing. See journal/shards.md. */
     private static final int MAX_SHARD_ITEM_COUNT = 20_000;
 
@@ -69,8 +74,12 @@ final class ShardSizes {
     static int countShards(int itemCount, int slotCount, long budget, int minShardItemCount, int growth) {
         int maxCount = Math.max(1, itemCount / Math.max(1, minShardItemCount));
         int minCount = IntMath.divide(itemCount, MAX_SHARD_ITEM_COUNT, RoundingMode.CEILING);
-        int affordableCount = (int) (MIN_WORK_SHARE * MIN_WORK_PER_ITEM * itemCount / budget);
+        int affordableCount = (int) Math.max(
+                MIN_WORK_SHARE * MIN_WORK_PER_ITEM * itemCount / budget,
+                Math.min((double) itemCount / LARGE_SHARD_ITEM_COUNT, LARGE_SHARD_WORK_PER_ITEM * itemCount / budget));
         return Ints.constrainToRange(
-                Ints.max(Ints.min(slotCount, maxCount, MAX_SHARD_COUNT) / growth, affordableCount, minCount), 1, maxCount);
+                Ints.max(Ints.min(slotCount, maxCount, MAX_SHARD_COUNT) / growth, affordableCount, minCount),
+                1,
+                maxCount);
     }
 }

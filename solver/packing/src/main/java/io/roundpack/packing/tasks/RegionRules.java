@@ -25,7 +25,10 @@ public final class RegionRules {
             WasteBoundTasks wasteBound = new WasteBoundTasks(instance, root);
             return List.of(
                     new Rule(wasteBound, context -> !awaitsShards(context) && wasteBound.hasWork(context), 0.3),
-                    new Rule(new ClassBoundTasks(instance), context -> !awaitsShards(context) && ClassBoundTasks.hasWork(context), context -> wasteBound.hasWork(context) ? 0.25 : 0.5),
+                    new Rule(
+                            new ClassBoundTasks(instance),
+                            context -> !awaitsShards(context) && ClassBoundTasks.hasWork(context),
+                            context -> wasteBound.hasWork(context) ? 0.25 : 0.5),
                     new Rule(new RootTreeTasks(), PlanningContext::hasOpenRootTree, 0.5),
                     new Rule(shards, context -> true, 1));
         }
@@ -46,7 +49,8 @@ public final class RegionRules {
     /** The first pass of the shards gains far more hosts than any bound, so it takes all slots where they are few. */
     private static boolean awaitsShards(PlanningContext context) {
         return !ShardTasks.hasSearchedAllHosts(context.hints())
-                && context.root().countItems() > (long) MAX_ITEMS_PER_SHARED_SLOT * context.limits().slotCount()
+                && context.root().countItems()
+                        > (long) MAX_ITEMS_PER_SHARED_SLOT * context.limits().slotCount()
                 && !context.parameters().getDisabledKindsList().contains(ShardTasks.NAME);
     }
 
