@@ -78,7 +78,13 @@ final class PricingProverTasks implements TaskKind {
 
     /** Returns whether discounts alone have had their attempt, and at most the last hosts are left to prove. */
     private static boolean needsRebalancing(PlanningContext context) {
-        return context.hints().getPricingProver().getRoundCount() > 0
+        PricingProverRecord history = context.hints().getPricingProver();
+        // With size classes, a pricing tree that has never been small enough is out of reach by far more than
+        // rebalancing gains.
+        boolean isPromising = context.hints().getCountProver().getLacksCatalogue()
+                || history.getFailedRoundCount() < history.getRoundCount();
+        return isPromising
+                && history.getRoundCount() > 0
                 && context.getLpEstimate() - context.state().lowerBound() <= MIN_STEPWISE_EXCESS;
     }
 
