@@ -12,6 +12,7 @@ from harness.mixed.failures import add_spread_groups, add_tolerated_failure
 from harness.mixed.rules import add_rules
 
 LOAD_RANGE = (0.7, 0.9)
+FULL_LOAD_RANGE = (0.85, 0.9)
 # The factors by which a larger host type exceeds the smallest one in cpu, memory, iops, disk and network.
 LARGER_TYPE_FACTORS = [(1.25, 1.5, 1.25, 1.25, 1.25), (1.5, 1, 1.25, 1, 1.5), (1, 1.5, 1, 1.5, 1), (2, 2, 1.5, 2, 2)]
 LARGER_HOST_SHARE_RANGE = (0.3, 0.5)
@@ -44,7 +45,9 @@ class HostTypes:
         return Host(self.rng.choices(self.capacities, self.weights)[0])
 
 
-def create_hosting_cluster(name: str, type_count: int, vm_count: int, rng: random.Random) -> Cluster:
+def create_hosting_cluster(
+    name: str, type_count: int, vm_count: int, rng: random.Random, load_range: tuple[float, float] = LOAD_RANGE
+) -> Cluster:
     """Returns the VMs of a night of the hosting suite. That night's host is the smallest type."""
     night = next(night for night in read_nights() if night.name == name)
     rows, capacities = night.generate_table(vm_count, rng.randrange(2**31))
@@ -58,7 +61,7 @@ def create_hosting_cluster(name: str, type_count: int, vm_count: int, rng: rando
         dimension = max(range(len(larger)), key=lambda dimension: larger[dimension] / smallest[dimension])
         vm.demands[dimension] = int(smallest[dimension] * rng.uniform(1.02, 1.2))
     cluster = Cluster(list(capacities), vms, [Host(capacities) for capacities in types.capacities])
-    cluster.add_hosts(rng.uniform(*LOAD_RANGE), types.draw_host)
+    cluster.add_hosts(rng.uniform(*load_range), types.draw_host)
     cluster.spread_vms(types.draw_host, rng)
     return cluster
 
@@ -166,6 +169,11 @@ def list_nights(suite: str) -> Iterator[tuple[str, ClusterFactory]]:
         for index, name in enumerate(REGION_NIGHTS):
             for type_count in (1, 2 + index % 3):
                 yield f"{name}-t{type_count}", partial(create_hosting_cluster, name, type_count)
+        return
+    if suite == "full":
+        for index, name in enumerate(HOSTING_NIGHTS):
+            type_count = (1, 1, 3)[index % 3]
+            yield f"{name}-t{type_count}", partial(create_hosting_cluster, name, type_count, load_range=FULL_LOAD_RANGE)
         return
     if suite == "planted":
         factories = {
