@@ -43,10 +43,33 @@ At 100,000 VMs the driver takes 1 s to deal and 2.5 s to merge and order, both c
 ## When the count is out of reach
 
 With 14,863 hosts, 0.6% above the volume, four passes ended 58, 49, 46 and 42 hosts higher, at 34,300 to 41,033 moves. The incumbent's loads would move nearly all VMs, which is over a thousand moves for each of those hosts.
-So a region keeps a plan within 0.3% of an unproven incumbent. A smaller fleet, and one whose count is proven, still gets the fewest hosts.
+A region therefore first kept a plan within 0.3% of an unproven incumbent, and any large fleet its last plan at the deadline. That broke the promise to return the best placement, and the verifier's range check had been widened for it.
+
+The guess was that a better end would reach the count. These are single runs at 25,000 VMs, against incumbents of 11 or 12 rounds on 5 workers.
+
+| Attempt | `cloud-noise`, 3,716 hosts | On four types, 2,977 | `database-replicas`, 5,873 |
+|---|---|---|---|
+| One pass, 25 s of work | 3,722 hosts, 8,567 moves | | |
+| Five passes, 476 s | 3,718; 10,819 | | |
+| One pass at eight times the highest price | 3,720; 11,235 to 12,041 | | |
+| Shards of 6,000 at four times that price | 3,723; 10,172 | | |
+| One pass at 2.8 times that price | 3,720; 10,110 | 2,978; 10,082 | 5,905; 11,618 |
+| Then up to four shards of the hosts with the most waste and the left-out items | 3,720; 10,328 | 2,977; 10,375 | 5,904; 11,983 |
+| The incumbent on the nearest hosts | 3,716; 21,598 | 2,977; 23,206 | |
+
+The waste is spread over a third of the hosts, so collecting it helps only where less than a host is missing, which further passes solve as well. The incumbent's last hosts come from shards of up to 20,000 items, and with four VMs on a host its patterns
+hardly ever hold two VMs of one origin. Stopping the search for hosts early would hide those hosts, not find them.
+
+So **the state has a plan on the incumbent's count from the first pass on**, and the passes' plans are rows of the table until one reaches it. That is a real loss in moves on such nights: twice as many, for 0.05% to 0.5% of the hosts.
+In a region one task of the first pass orders that plan. Its first version took 36 s for 80,000 moves and missed a deadline, because waiting VMs filled the one range of emptied hosts that was sampled. With random ranges it takes 7 s.
+
+## Effort
+
+At a midnight of 2,000 nights, the 60 with 3,000 or 10,000 VMs spent 33,000 worker-seconds on their moves. Each of up to 32 parts of up to three proofs repeated the prices, while all trees of a night with seven or more VMs on a host
+take 2 to 3 s at 3,000 VMs, and 13 to 43 s with four. The parts now follow that work, a task has at most 10 s, and annealing ends after 50 ms for each item. The gain of each change alone was not measured.
 
 ## Not built
 
-- A bound above 12,000 items. Each host's count tree reads every item. It needs a proof rule that shares the knapsack of the incoming items among hosts.
 - Prices that pass from one pass to the next. Each auction starts cold, which takes about a tenth of its work.
-- A limit on moves as the auction's own target. A pass would then select its host count, where annealing and auctions on the whole fleet now bisect it.
+- Starting the search for hosts from the first pass, with a bonus for VMs that stay. It is the only design in sight that keeps the incumbent itself near the current placement.
+- Higher prices for the trees of dense nights. The bound grows about linearly with the mean price: 179, 275 and 607 at 0.7, 1.5 and 4 on `vps-resident`, for 8 to 15 s.
