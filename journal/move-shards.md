@@ -72,4 +72,4 @@ take 2 to 3 s at 3,000 VMs, and 13 to 43 s with four. The parts now follow that 
 
 - Prices that pass from one pass to the next. Each auction starts cold, which takes about a tenth of its work.
 - Starting the search for hosts from the first pass, with a bonus for VMs that stay. It is the only design in sight that keeps the incumbent itself near the current placement.
-- Higher prices for the trees of dense nights. The bound grows about linearly with the mean price: 179, 275 and 607 at 0.7, 1.5 and 4 on `vps-resident`, for 8 to 15 s.
+- Higher prices for the trees of dense nights. The bound grows about linearly with the mean price: 179, 275 and 607 at 0.7, 1.5 and 4 on `vps-resident`, for 8 to 15 s. But the parts' short pricing does not follow: at 2.5 times the price, three nights proved 176, 379 and 211 instead of 190, 289 and 219, for twice the work.

@@ -41,6 +41,8 @@ import java.util.stream.IntStream;
 public final class MoveCertificateCheck {
     /** The trees of one task share their rows, which take longer to derive than a small tree takes to check. */
     private static final int CLAIMS_PER_TASK = 16;
+    /** That work grows with the items, so a task of a large fleet has one claim for this many of them. */
+    private static final int ITEMS_PER_CLAIM = 200;
 
     /** With box prices, a claim or the price of an item takes microseconds. */
     private static final int BOX_CLAIMS_PER_TASK = 1000;
@@ -368,7 +370,7 @@ public final class MoveCertificateCheck {
         openClaims.forEach((key, claim) -> claimsByType
                 .computeIfAbsent(key.hostType, unused -> new ArrayList<>())
                 .add(claim));
-        claimsByType.forEach((hostType, typeClaims) -> Lists.partition(typeClaims, CLAIMS_PER_TASK)
+        claimsByType.forEach((hostType, typeClaims) -> Lists.partition(typeClaims, Math.max(CLAIMS_PER_TASK, itemCount / ITEMS_PER_CLAIM))
                 .forEach(part -> claims.add(leaf.toBuilder()
                         .setHostType(hostType)
                         .addAllClaims(part)
