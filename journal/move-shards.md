@@ -55,7 +55,7 @@ The guess was that a better end would reach the count. These are single runs at 
 | Shards of 6,000 at four times that price | 3,723; 10,172 | | |
 | One pass at 2.8 times that price | 3,720; 10,110 | 2,978; 10,082 | 5,905; 11,618 |
 | Then up to four shards of the hosts with the most waste and the left-out items | 3,720; 10,328 | 2,977; 10,375 | 5,904; 11,983 |
-| The incumbent on the nearest hosts | 3,716; 21,598 | 2,977; 23,206 | |
+| The incumbent on the nearest hosts | 3,716; 21,598 | | |
 
 The waste is spread over a third of the hosts, so collecting it helps only where less than a host is missing, which further passes solve as well. The incumbent's last hosts come from shards of up to 20,000 items, and with four VMs on a host its patterns
 hardly ever hold two VMs of one origin. Stopping the search for hosts early would hide those hosts, not find them.

@@ -370,7 +370,8 @@ public final class MoveCertificateCheck {
         openClaims.forEach((key, claim) -> claimsByType
                 .computeIfAbsent(key.hostType, unused -> new ArrayList<>())
                 .add(claim));
-        claimsByType.forEach((hostType, typeClaims) -> Lists.partition(typeClaims, Math.max(CLAIMS_PER_TASK, itemCount / ITEMS_PER_CLAIM))
+        claimsByType.forEach((hostType, typeClaims) -> Lists.partition(
+                        typeClaims, Math.max(CLAIMS_PER_TASK, itemCount / ITEMS_PER_CLAIM))
                 .forEach(part -> claims.add(leaf.toBuilder()
                         .setHostType(hostType)
                         .addAllClaims(part)

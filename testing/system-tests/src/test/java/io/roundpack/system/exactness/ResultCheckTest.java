@@ -285,10 +285,10 @@ class ResultCheckTest {
         return new RunForgery(DirectoryRunStore.openReadOnly(run.directory().resolve("store")), 1);
     }
 
-    /** The edit gives the plan one more host than the incumbent. A later check then finds that result.json differs. */
+    /** The edit gives the plan one more host than the incumbent. */
     @ParameterizedTest
-    @CsvSource({"2500, outside the ledger's range", "2501, hosts is 2500"})
-    void onlyALargeFleetMayDeliverMoreHostsThanItsIncumbent(int vmCount, String expectedMessage) throws Exception {
+    @CsvSource({"2500", "2501"})
+    void noFleetMayDeliverMoreHostsThanItsIncumbent(int vmCount) throws Exception {
         StringBuilder input = new StringBuilder("name,cpu,current_host\nsmall,1,h1\n");
         for (int vm = 1; vm < vmCount; vm++) {
             input.append("vm").append(vm).append(",9,h").append(vm).append('\n');
@@ -303,7 +303,7 @@ class ResultCheckTest {
         Path resultFile = run.directory().resolve("result.json");
         Files.writeString(resultFile, Files.readString(resultFile).replace(oldHash, newHash));
 
-        assertThatThrownBy(run::auditFiles).hasMessageContaining(expectedMessage);
+        assertThatThrownBy(run::auditFiles).hasMessageContaining("outside the ledger's range");
     }
 
     @Test
