@@ -60,3 +60,17 @@ Random ranks and the penalty both failed on most of the eight nights that needed
 
 What remains has two causes. On small nights, drift makes two VMs of 45% to 95% of a host trade places, and no host has room for either; no plan without that cycle was found within ten more moves. Moving
 several small VMs out of the way and back would make the room, and is untried. On tight nights, a quarter of the VMs move, and the cycles are entangled: 30 to 45 VMs wait, on one to three temporary hosts.
+
+## The next night
+
+`HeadroomBalancer` already prefers the plan that drift disturbs least, by swapping VMs that move anyway. The measure here is the expected number of overloaded hosts after a drift of 2%, summed over five first nights and seven steady ones of 1,000 VMs.
+
+| Balancing | Overloaded hosts |
+|---|---|
+| None | 309 |
+| The present one, which ends within 2 ms | 264 |
+| Ignoring the resources whose sizes come from a catalogue, and so do not drift | 264 |
+| And with a wider safe margin | 262 |
+| And with annealing | 257 |
+
+The steady nights account for 1 of those last 7, since most of their risk is on hosts that no move touches. That is too little to show in a week's moves, so none was kept. A term for the risk in the auction's patterns is untried.
