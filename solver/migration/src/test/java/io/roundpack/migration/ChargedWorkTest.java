@@ -105,6 +105,7 @@ class ChargedWorkTest {
                 Method.PLAN_AUCTION,
                 Method.TRADE_OFF,
                 Method.PROOF,
+                Method.PRICING,
                 Method.BRANCHING);
         return Lists.<Object>cartesianProduct(List.of(GroupedFleet.values()), kinds).stream()
                 .map(pair -> Arguments.of(pair.toArray()));

@@ -16,8 +16,8 @@ public final class ColumnGeneration {
     private static final double ADJUSTMENT_PROXIMITY = 3;
 
     private static final int MASTER_STEP_COUNT = 30;
-    private static final int MIN_PRICING_STEP_COUNT = 10;
-    private static final int MAX_PRICING_STEP_COUNT = 400;
+    private static final int MIN_PRICING_STEP_COUNT = 30;
+    private static final int MAX_PRICING_STEP_COUNT = 1000;
     /** A budget with this much work for each item has one iteration, and their number grows with its root. */
     private static final double ITERATION_WORK = 500;
 

@@ -5,11 +5,9 @@ import com.google.common.collect.Multiset;
 import com.google.common.primitives.Ints;
 import io.roundpack.migration.fleet.Fleet;
 import io.roundpack.migration.fleet.HostTable;
-import io.roundpack.model.HostSupply;
 import io.roundpack.packing.node.ItemNode;
 import io.roundpack.packing.node.PackingNode;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The data of the hosts' knapsacks. Immutable; callers must not modify its arrays. */
@@ -35,8 +33,6 @@ public final class HostModel {
     final double[] minPrices;
 
     final ItemClasses classes;
-    /** The items that some host type does not accept. */
-    final int[] restrictedItems;
 
     private final int[][] ownItems;
     private final int[][] stayCounts;
@@ -64,9 +60,6 @@ public final class HostModel {
         fleet.getVms().stream()
                 .filter(vm -> hosts.canHold(vm.host, vm.item))
                 .forEach(vm -> itemsByHost.get(vm.host).add(vm.item));
-        restrictedItems = IntStream.range(0, fleet.getItemCount())
-                .filter(item -> fleet.getInstance().getHostSupply().getRestriction(item) != HostSupply.UNRESTRICTED)
-                .toArray();
         ownItems = itemsByHost.stream()
                 .map(items -> Ints.toArray(items.elementSet()))
                 .toArray(int[][]::new);

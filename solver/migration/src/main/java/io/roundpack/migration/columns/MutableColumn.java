@@ -41,19 +41,8 @@ final class MutableColumn {
         return !isMember[item] && findShortDimension(item) < 0 && findConflict(item) < 0;
     }
 
-    /** Returns whether {@code second} fits beside {@code first}, which itself must. */
-    boolean canAddBoth(int first, int second) {
-        long signs = 0;
-        for (int dimension = 0; dimension < dimensionCount; dimension++) {
-            signs |= residuals[dimension]
-                    - model.demands[first * dimensionCount + dimension]
-                    - model.demands[second * dimensionCount + dimension];
-        }
-        return signs >= 0 && !isMember[second] && !model.node.hasConflict(first, second) && findConflict(second) < 0;
-    }
-
     /** Returns a dimension in which {@code item} does not fit, or -1. */
-    int findShortDimension(int item) {
+    private int findShortDimension(int item) {
         for (int dimension = 0; dimension < dimensionCount; dimension++) {
             if (residuals[dimension] < model.demands[item * dimensionCount + dimension]) {
                 return dimension;
@@ -63,7 +52,7 @@ final class MutableColumn {
     }
 
     /** Returns the index of a member that conflicts with {@code item}, or -1. */
-    int findConflict(int item) {
+    private int findConflict(int item) {
         for (int index = model.node.hasAnyConflict(item) ? 0 : size; index < size; index++) {
             conflictWork += PackingNode.CONFLICT_TEST_WORK;
             // The rows of the members stay in the cache, unlike those of the candidates.

@@ -26,6 +26,8 @@ public final class Relaxation {
 
     private static final double MIN_WEIGHT = 1e-4;
     private static final int MAX_COLUMN_AGE = 5;
+    /** For each item: the pairs that the pricing indexes for each of its steps on a host. */
+    private static final double PAIRS_PER_STEP = 0.5;
     /** Hosts beyond the limit, on which a limit on the price of a host can take effect. */
     private static final int EXTRA_HOST_COUNT = 2;
 
@@ -277,7 +279,8 @@ public final class Relaxation {
 
     /** Adds columns that are within a few temperatures of the best of their host, with {@code stepCount} steps for each host. An overrun skips the remaining hosts. */
     void generateColumns(int stepCount, double temperature, SeededRandom random, WorkBudget budget) {
-        HostPricer pricer = new HostPricer(this, temperature, random, budget);
+        BundlePricer pricer =
+                new BundlePricer(this, prices.clone(), PAIRS_PER_STEP * stepCount, temperature, random, budget);
         for (int host : hosts) {
             if (budget.isOverrun()) {
                 return;
