@@ -45,4 +45,28 @@ there. So a command with a large input now has that, huge pages and the default 
 
 ## Whole runs
 
-@RUNS@
+On the quiet machine, with `--max-rounds 0 --deadline 8s`, three alternating runs of `database-replicas`:
+
+| Version | The run starts | Round 0 | End | Resident GiB |
+|---|---|---|---|---|
+| Before | 9.0 to 11.5 s | 10.9 to 13.7 s | 22.8 to 28.9 s | 3.4 to 3.9 |
+| After | 6.4 to 7.1 s | 8.4 to 9.4 s | 16.8 to 19.8 s | 1.3 to 1.4 |
+
+Their ends differ in kind: without a round for the moves, the command now derives a plan with tens of thousands of them, where it had one of 3,000 on 3,500 more hosts.
+
+With 32 workers and a deadline of 120 s, in single runs of seed 1 that both passed their proof check:
+
+| Night | First bound above the total demand | Hosts | Bound | Gap | After the last round | Resident GiB |
+|---|---|---|---|---|---|---|
+| `analytics` | 20,942 after 38 s | 20,988 | 20,953 | 0.17% | 9.3 s, of which the proof check 7.3 s | 1.85 |
+| `database-replicas` | 23,077 after 28 s | 23,281 | 23,192 | 0.38% | 8.2 s, of which the proof check 6.0 s | 1.72 |
+
+`verify --full` took 21 s on the first. The search for hosts had only 50 s of each run, in five to eight rounds, and the bound of `database-replicas` was still rising.
+
+On a cluster of one master and one slot, with the heap sampled every 20 s after a full collection, the leader had 110 MB live after the run and at most 246 MB during it. The worker had at most 303 MB. With the default heaps of a machine
+of 128 GiB, they had 1.1 and 1.3 GB resident.
+
+## What stands in the way
+
+A result in 30 s is out of reach: round 1 starts after 8.5 s, the end takes 8 s, and the first round on cold workers takes 10 s for 3 s of work. That is 17 times the limit above for the start. The next designs are the reader on columns, and
+a proof check that starts when a tree closes instead of after the last round.
