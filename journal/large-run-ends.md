@@ -61,6 +61,8 @@ With 32 workers and a deadline of 120 s, in single runs of seed 1 that both pass
 | `analytics` | 20,942 after 38 s | 20,988 | 20,953 | 0.17% | 9.3 s, of which the proof check 7.3 s | 1.85 |
 | `database-replicas` | 23,077 after 28 s | 23,281 | 23,192 | 0.38% | 8.2 s, of which the proof check 6.0 s | 1.72 |
 
+The reserve before the deadline was lowered from 14.5 s to 9 s for this output, and then restored. A run without a round for the moves orders a plan that moves most VMs, which took 8.5 to 10.4 s at 100,000 VMs and 32 s of CPU at 250,000.
+
 `verify --full` took 21 s on the first. The search for hosts had only 50 s of each run, in five to eight rounds, and the bound of `database-replicas` was still rising.
 
 On a cluster of one master and one slot, with the heap sampled every 20 s after a full collection, the leader had 110 MB live after the run and at most 246 MB during it. The worker had at most 303 MB. With the default heaps of a machine

@@ -30,7 +30,7 @@ record RunDeadlines(Deadline search, Deadline cutoff, Deadline result, Duration 
     private static final int VMS_PER_RESERVE_MILLISECOND = 10;
     /** The verifier replays the moves of every plan before the result is written. A fallback may move every VM. */
     private static final int VMS_PER_REPLAY_MILLISECOND = 8;
-    /** Each further VM takes a quarter as long, because its code is optimized and it has no row in the report. */
+    /** Each further VM takes half as long, because its code is optimized and it has no row in the report. */
     private static final int COLD_VM_COUNT = 20_000;
     /** An entry is one demand or one group membership. */
     private static final int ENTRIES_PER_RESERVE_MILLISECOND = 80;
@@ -116,7 +116,7 @@ record RunDeadlines(Deadline search, Deadline cutoff, Deadline result, Duration 
     /** Returns the time that the output of {@code workload} takes on one core. */
     static long estimateOutputMillis(Workload workload) {
         int vmCount = workload.getVms().size();
-        long coldVmCount = vmCount - Math.max(0, vmCount - COLD_VM_COUNT) * 3L / 4;
+        long coldVmCount = vmCount - Math.max(0, vmCount - COLD_VM_COUNT) / 2;
         long vmMillis = coldVmCount / VMS_PER_RESERVE_MILLISECOND;
         if (!workload.hasCurrentHosts()) {
             return vmMillis;
@@ -130,9 +130,7 @@ record RunDeadlines(Deadline search, Deadline cutoff, Deadline result, Duration 
                 .sum();
         return Longs.max(
                         vmMillis,
-                        Math.min(
-                                MAX_RESERVE_MILLIS,
-                                entryCount * coldVmCount / vmCount / ENTRIES_PER_RESERVE_MILLISECOND),
+                        Math.min(MAX_RESERVE_MILLIS, entryCount / ENTRIES_PER_RESERVE_MILLISECOND),
                         entryCount / ENTRIES_PER_OPTIMIZED_MILLISECOND)
                 + coldVmCount / VMS_PER_REPLAY_MILLISECOND
                 + estimateTargetTestCount(workload) / TARGET_TESTS_PER_MILLISECOND;

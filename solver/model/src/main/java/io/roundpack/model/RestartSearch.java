@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Streams;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -17,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -50,7 +50,9 @@ final class RestartSearch {
     private final Map<Integer, BitSet> hostsByGroup = new HashMap<>();
 
     private final List<List<Integer>> unpinnedItemsByHost = new ArrayList<>();
-    private final BitSet reusedHostSet = new BitSet();
+    /** By host, the last item that has a small group with a member there, or -1. A set for each item would be quadratic. */
+    private final int[] lastConflictingItems;
+
     private long remainingWork;
     /** The dimension in which the last item did not fit. It usually rejects the next host too. */
     private int bindingDimension;
@@ -88,6 +90,8 @@ final class RestartSearch {
                 Arrays.stream(freeCapacities),
                 (vms, capacities) -> subtractStorage(vms, workload.getResources(), capacities));
         subtractDeficits();
+        lastConflictingItems = new int[freeCapacities.length];
+        Arrays.fill(lastConflictingItems, -1);
         freeCapacityIndex = new FreeCapacityIndex(instance, freeCapacities);
     }
 
@@ -190,7 +194,7 @@ final class RestartSearch {
 
     /** The empty hosts come first, so that the search needs no backtracking if one of them has room for all items. */
     private int[] listCandidateHosts(int item, int failedHost, int maxCount) {
-        BitSet conflictingHosts = findConflictingHosts(item);
+        IntPredicate hasConflict = createConflictTest(item);
         FreeCapacityIndex.Filter filter = freeCapacityIndex.createFilter(instance.copyDemands(item));
         int[] hosts = new int[Math.min(maxCount, freeCapacities.length)];
         int count = 0;
@@ -200,38 +204,34 @@ final class RestartSearch {
             if (host != failedHost
                     && fitsHost(item, host)
                     && workload.acceptsItem(hostIndexes[host], item)
-                    && !conflictingHosts.get(host)) {
+                    && !hasConflict.test(host)) {
                 hosts[count++] = host;
             }
         }
         return Arrays.copyOf(hosts, count);
     }
 
-    /** Returns the hosts that run a member of one of the groups of {@code item}, until the next call. A restart ignores spread groups. */
-    private BitSet findConflictingHosts(int item) {
+    /** Returns until the next call whether a host runs a member of one of the groups of {@code item}. A restart ignores spread groups. */
+    private IntPredicate createConflictTest(int item) {
         ConflictGroups groups = instance.getConflictGroups();
-        BitSet hosts = reusedHostSet;
-        hosts.clear();
+        BitSet hosts = new BitSet(0);
         for (int group : groups.copyGroups(item)) {
             if (spreadGroups.contains(groups.getId(group))) {
                 continue;
             }
             if (groups.getSize(group) < MIN_BITSET_GROUP_SIZE) {
-                addHosts(group, hosts);
+                streamHosts(group).forEach(host -> lastConflictingItems[host] = item);
             } else {
-                hosts.or(hostsByGroup.computeIfAbsent(group, unused -> addHosts(group, new BitSet())));
+                hosts.or(hostsByGroup.computeIfAbsent(
+                        group, unused -> streamHosts(group).collect(BitSet::new, BitSet::set, BitSet::or)));
             }
         }
-        return hosts;
+        return host -> lastConflictingItems[host] == item || hosts.get(host);
     }
 
-    @CanIgnoreReturnValue
-    private BitSet addHosts(int group, BitSet hosts) {
+    private IntStream streamHosts(int group) {
         ConflictGroups groups = instance.getConflictGroups();
-        for (int index = 0; index < groups.getSize(group); index++) {
-            hosts.set(hostByItem[groups.getItem(group, index)]);
-        }
-        return hosts;
+        return IntStream.range(0, groups.getSize(group)).map(index -> hostByItem[groups.getItem(group, index)]);
     }
 
     private double computeSize(int item) {
