@@ -55,11 +55,13 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [The exact-pricing kernel](pricing-kernel.md)
 - [Making the root pricing tree small](pricing-tree-size.md)
 - [Dividing the discount of a pricing tree](discount-shares.md)
+- [Rebalancing prices for a small pricing tree](price-rebalancing.md)
 - [A bound for regions from item classes](class-bound.md)
 - [A bound for regions from the waste of outliers](waste-bound.md)
 - [The serial ends of a large run](large-run-ends.md)
 - [Count trees](count-tree.md)
 - [A count tree that is a function of its certificate](count-tree-replay.md)
+- [The root LP and count trees of large nights](large-night-bounds.md)
 - [A packing tree that closes gaps](pool-tree.md)
 - [The remaining work of a pool tree](pool-tree-estimate.md)
 - [A faster pool tree, and one that fills a cluster](pool-tree-speed.md)
@@ -72,6 +74,7 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [An explicit strategy](strategy.md)
 - [Searching a large night on shards](shards.md)
 - [The nights that hold up a midnight](slow-proofs.md)
+- [The cost of an open night](open-night-cost.md)
 - [Which kinds of task and which solvers earn their lines](solver-portfolio.md)
 - [The start of a hard night](hard-night-start.md)
 - [Slots follow measured use](measured-use.md)
