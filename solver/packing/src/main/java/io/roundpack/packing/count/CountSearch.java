@@ -71,15 +71,15 @@ final class CountSearch {
     private final ColumnSet allColumns;
     private final RatioTest ratioTest;
     private final ExactBound exactBound;
-    final LoadPropagator propagator;
+    private final LoadPropagator propagator;
     private final BranchGains gains;
-    final BranchSelector selector;
+    private final BranchSelector selector;
     final LpSolution solution;
     private final NodeLp root;
     private final List<Frame> frames = new ArrayList<>();
     private final List<NodeLp> lps = new ArrayList<>();
     private long threshold;
-    double cutoff;
+    private double cutoff;
     int depth;
 
     /** Whether the node at {@link #depth} has been entered, but not evaluated. */
@@ -119,7 +119,7 @@ final class CountSearch {
         ratioTest.work += 500L * model.size();
     }
 
-    NodeLp createLp() {
+    private NodeLp createLp() {
         return new NodeLp(model, allColumns, ratioTest);
     }
 
@@ -281,7 +281,7 @@ final class CountSearch {
     }
 
     /** Solves the LP, and returns whether its duals close the node. Otherwise {@link #solution} is that of the LP. */
-    boolean boundNode(NodeLp lp) {
+    private boolean boundNode(NodeLp lp) {
         lp.dropExcludedColumns();
         NodeLp.Status status = lp.solve(cutoff, MAX_ITERATION_COUNT);
         solution.size = 0;
@@ -329,7 +329,7 @@ final class CountSearch {
         return findCounterexample() ? Outcome.REFUTED : branchOnColumn(frame);
     }
 
-    boolean findCounterexample() {
+    private boolean findCounterexample() {
         counterexample = solution.roundDown();
         ratioTest.work += 1000;
         return model.knapsack.priceVector.computeDualValue(counterexample) > threshold

@@ -61,7 +61,6 @@ public final class SubtreeRepair {
         this.search = search;
         prices = search.model.knapsack.priceVector;
         threshold = goal.threshold;
-        maxDiscount = (double) goal.maxDiscount / partCount;
         // A pattern left exactly at the threshold would keep the nodes of all similar ones open.
         repairedValue = threshold - Math.max(0, threshold - goal.hostValue) / 2;
         int discountCount = Math.max(MIN_DISCOUNT_COUNT, search.model.size() / TYPES_PER_DISCOUNT);
@@ -94,9 +93,8 @@ public final class SubtreeRepair {
                 repairCounterexample(violatedPatterns);
             } else if (outcome == CountSearch.Outcome.DISCOUNTED) {
                 search.model.priceVersion++;
-            } else if (isBranched && mode == 0 && maxDiscount > 0 && search.nodeCount >= nextDiscountNode && remainingDiscountCount > 0) {
-                applyDiscount(discount);
-            } else if (isBranched && mode > 0 && tryDiscount(budget)) {
+            } else if (isBranched && search.nodeCount >= nextDiscountNode && remainingDiscountCount > 0) {
+                applyDiscount();
             } else if (isBranched && minSize > 0 && estimateSize(search.depth) < minSize) {
                 open.add(createChild(search.depth, 0));
                 open.add(createChild(search.depth, 1));
@@ -135,24 +133,7 @@ public final class SubtreeRepair {
         search.model.priceVersion++;
     }
 
-    final int mode = Integer.getInteger("m", 0);
-    final double al = Double.parseDouble(System.getProperty("al", "1")), pw = Double.parseDouble(System.getProperty("pw", "0.5")), c = Double.parseDouble(System.getProperty("c", "1")), mx = Double.parseDouble(System.getProperty("mx", "0.01")), mn = Double.parseDouble(System.getProperty("mn", "0.0003"));
-    double maxDiscount, spent;
-
-    private boolean tryDiscount(WorkBudget budget) {
-        double progress = (double) budget.getUsed() / (budget.getUsed() + budget.getRemaining());
-        double credit = maxDiscount * Math.pow(progress, pw) - spent;
-        NodeLp lp = search.getFrame(search.depth).lp;
-        double gap = lp.objective * PriceVector.HOST_DUAL_VALUE - threshold;
-        double size = Math.min(mx * maxDiscount, Math.max(mn * maxDiscount, al * gap));
-        if (credit < size || gap > c * size || maxDiscount == 0) return false;
-        long before = prices.computeTotal();
-        applyDiscount(size);
-        spent += Math.max(size / 4, before - prices.computeTotal());
-        return true;
-    }
-
-    private void applyDiscount(double discount) {
+    private void applyDiscount() {
         LpSolution solution = search.solution;
         double copyCount = 0;
         for (int index = 0; index < solution.size; index++) {

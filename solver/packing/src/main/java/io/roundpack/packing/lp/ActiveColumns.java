@@ -14,8 +14,6 @@ final class ActiveColumns {
     /** Null if hosts are identical, and every threshold is 1. */
     private final @Nullable HostRows hostRows;
 
-    CoarseRows coarse;
-    int[] cOff, cIdx; double[] cW;
     private int[] hostTypes = new int[0];
     private int[] columns = new int[0];
     private int[] offsets = new int[1];
@@ -57,7 +55,6 @@ final class ActiveColumns {
             columns[sizeOffsets[Math.min(MAX_SORTED_SIZE, getSize(selected[index]))]++] = selected[index];
         }
         copyColumns(entryCount);
-        if (coarse != null) budget.charge(2L * entryCount * coarse.width);
         budget.charge(8L * selected.length + allColumns.offsets[selected.length] + 30L * count + 2L * entryCount);
     }
 
@@ -71,8 +68,6 @@ final class ActiveColumns {
         hostTypes = new int[columns.length];
         values = new double[columns.length];
         inverseCurvatures = new double[columns.length];
-        double[] acc = null;
-        if (coarse != null) { cOff = new int[columns.length + 1]; cIdx = new int[entryCount * coarse.levelCount + columns.length * coarse.linearCount + 1]; cW = new double[cIdx.length]; acc = new double[coarse.rowCount]; }
         for (int index = 0; index < columns.length; index++) {
             int column = columns[index];
             offsets[index + 1] = offsets[index] + getSize(column);
@@ -85,18 +80,6 @@ final class ActiveColumns {
                 entries[entry] = allColumns.entries[allColumns.offsets[column] + entry - offsets[index]];
                 weight = entry > offsets[index] && entries[entry] == entries[entry - 1] ? weight + 2 : 1;
                 curvature += weight * steps[entries[entry]];
-            }
-            if (coarse != null) {
-                int o = cOff[index];
-                for (int entry = offsets[index]; entry < offsets[index + 1]; entry++)
-                    for (int k = entries[entry] * coarse.width; k < (entries[entry] + 1) * coarse.width; k++) {
-                        if (coarse.weights[k] == 0) continue;
-                        if (acc[coarse.indexes[k]] == 0) { cIdx[o++] = coarse.indexes[k]; acc[coarse.indexes[k]] = 1e-300; }
-                        acc[coarse.indexes[k]] += coarse.weights[k];
-                        if (acc[coarse.indexes[k]] == 0) acc[coarse.indexes[k]] = 1e-300;
-                    }
-                cOff[index + 1] = o;
-                for (int e = cOff[index]; e < o; e++) { cW[e] = acc[cIdx[e]]; acc[cIdx[e]] = 0; curvature += cW[e] * cW[e] * coarse.steps[cIdx[e]]; }
             }
             inverseCurvatures[index] = 1 / curvature;
         }
@@ -114,7 +97,7 @@ final class ActiveColumns {
         for (int index = 0; index < columns.length; index++) {
             allColumns.values[columns[index]] = values[index];
         }
-        budget.charge(passCount * ((hostRows == null ? 5L : 12L) * columns.length + entries.length + (coarse == null ? 0 : cOff[columns.length])));
+        budget.charge(passCount * ((hostRows == null ? 5L : 12L) * columns.length + entries.length));
     }
 
     private void runPass(double[] prices) {
@@ -123,13 +106,11 @@ final class ActiveColumns {
             int start = offsets[index];
             int end = offsets[index + 1];
             double threshold = rows == null ? 1 : rows.computeThreshold(hostTypes[index]);
-            if (coarse != null) for (int e = cOff[index]; e < cOff[index + 1]; e++) threshold -= cW[e] * coarse.shifts[cIdx[e]];
             double value = values[index]
                     + (computeDualValue(prices, entries, start, end) - threshold) * inverseCurvatures[index];
             value = 0.5 * (value + Math.abs(value));
             double change = value - values[index];
             values[index] = value;
-            if (coarse != null) for (int e = cOff[index]; e < cOff[index + 1]; e++) coarse.shifts[cIdx[e]] -= cW[e] * coarse.steps[cIdx[e]] * change;
             if (rows != null) {
                 rows.addHosts(hostTypes[index], change);
             }

@@ -28,7 +28,6 @@ final class ProximalMaster {
     private final @Nullable HostRows hostRows;
 
     private final double maxPrice;
-    private final CoarseRows coarse;
 
     /** Null unless single prices have limits. */
     @Nullable
@@ -45,7 +44,6 @@ final class ProximalMaster {
         maxPrice = node.getHosts().mayAddHosts()
                 ? Double.POSITIVE_INFINITY
                 : node.getHosts().getAddedHostCost();
-        coarse = Integer.getInteger("L", 0) > 0 && Integer.getInteger("on", 1) > 0 ? new CoarseRows(node) : null;
         this.counts = node.copyCounts();
         this.columns = columns;
         this.random = random;
@@ -64,12 +62,10 @@ final class ProximalMaster {
             penalties.initializeSteps(unclippedPrices, steps);
         }
         ActiveColumns active = new ActiveColumns(columns, steps, hostRows);
-        if (coarse != null) coarse.initialize(stepSize, center, counts, steps, columns);
-        active.coarse = coarse;
         for (int update = 0; update < updateCount; update++) {
             WorkBudget.checkInterrupt();
             if (update % FULL_SWEEP_PERIOD == 0) {
-                active.selectColumns(coarse == null ? unclippedPrices : coarse.combine(unclippedPrices, coarse.shifts, new double[counts.length]), random, budget);
+                active.selectColumns(unclippedPrices, random, budget);
             }
             updateValues(active, budget);
             for (int type = 0; type < counts.length; type++) {
@@ -81,9 +77,7 @@ final class ProximalMaster {
             if (hostRows != null) {
                 hostRows.moveCenter();
             }
-            if (coarse != null) coarse.moveCenter();
         }
-        if (coarse != null) coarse.combine(center, coarse.center, center);
     }
 
     private void updateValues(ActiveColumns active, WorkBudget budget) {
