@@ -126,6 +126,7 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [Many runs on one cluster](many-runs.md)
 - [Short runs beside an open night](short-runs-first.md)
 - [The order of runs](run-order.md)
+- [A night's path through the client](client-path.md)
 
 ## Storage
 

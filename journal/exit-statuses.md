@@ -38,3 +38,22 @@ A night of 10,000 VMs ended with status 0 and 9,741 moves, where a search finds 
 feasible, and the plan was the incumbent. A complete phase is never judged, because its bound can be weak. A phase that did not run is
 `moves_not_searched` from a gap of 10 moves, at which a complete one would have continued. Any unfinished phase would have failed most short
 deadlines, so an incomplete one needs a gap of half the VMs, the sign of an unrepaired incumbent. The thresholds are judgments, not fitted.
+
+## Status 5 on a working cluster
+
+Three of 200 nights on an overloaded cluster ended as `moves_not_searched`. In two, the unfinished phase still moved most VMs at a tight host count.
+The third had 10,000 VMs, and its first round of moves waited until the deadline. The client's own repair gave it 182 moves, and a bound of 2 made that status 5.
+
+| Measure | Decision |
+|---|---|
+| The first round of each phase [goes before other runs' improvements](run-order.md) | Built |
+| The reserve for the phase includes the wait of the run's first job, which had that priority | Built. Later jobs are improvements, and their waits would overstate it |
+| A repaired plan is executable at the deadline and for an active run, whoever repaired it | Built. The gap of 10 moves still applies if the cluster was lost or its tasks failed |
+| At the deadline, the plan of one whole round is executable, even if it moves most VMs | Built. The hosts are the objective, and `--max-moves` is the limit on moves. A warning names the table's repaired row |
+| Deliver that row instead | Not built. It is often the better plan: 206 hosts and 125 moves against 202 and 816 in one case. But the deadline must return the best incumbent, and `verify` checks that |
+| `fetch` of an active run writes the last executable round while a new incumbent has no plan | Built. Before, one night was executable after 5 s, and then had status 5 for 30 s |
+| Never status 5 at the deadline | Rejected. A deadline too short for one round would again move 9,741 of 10,000 VMs with status 0 |
+
+The acceptance is stored in the result, so the results of earlier releases keep their outcomes. Status 5 remains possible if the first rounds of
+all runs exceed the cluster's capacity before their deadlines, or if every round of moves was shortened and repaired nothing. Above 2,500 items no plan
+exists before the search for hosts has ended, so a `fetch` until then can have status 5.

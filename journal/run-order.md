@@ -49,3 +49,27 @@ phase and need slots most. So an improvement never ranks before a new first resu
 The leader admits 64 more new runs than it has slots, in the order of their deadlines. The better order leaves exactly the large runs waiting,
 and they then keep the small ones from the scheduler. A large run now counts as a quarter. That changes nothing for 200 nights on 26 slots, or
 2,000 on 500. For 600 nights on 26 slots, the p50 is 57.1 s before, 16.3 s with the order alone, and 1.1 s with both, as without any limit.
+
+## Result
+
+`bench/many-sites` on three masters and 26 workers of one quiet 32-core machine, in three alternating runs of each build.
+
+With the order, the admission and the client's [ranked permits](client-path.md), the p50 of the nights of seed 6102 fell from 9.5 to 12.7 s with 0.7.0
+to 3.4 to 3.6 s. The median one-round night spent 4.8 to 5.8 s between round 0 and its last round before, and 0.5 to 0.6 s after, as the model
+predicts. The rest is cold code in the client and the leader.
+
+The next table is for 200 nights that nothing was tuned on: every second one of `client-01` of `bench/generate-midnight --seed 6101 --clients 5`,
+with a deadline of 90 s. The later build also has a new search for moves.
+
+| | 0.7.0 | 230ab5e0 |
+|---|---|---|
+| p50 | 10.2 to 11.8 s | 3.6 to 4.5 s |
+| p90 | 45 to 48 s | 32 to 38 s |
+| p99 | 78 to 87 s | 55 to 63 s |
+| Worker-seconds | 2,185 to 2,220 | 1,904 to 1,971 |
+| Those of the median night | 1.2 | 1.9 to 2.0 |
+| The client's CPU seconds | 118 to 139 | 210 to 234 |
+| Hosts; moves | 10,826 to 10,827; 11,365 to 11,425 | 10,827; 10,802 to 10,837 |
+| Exit status 5 | 1 night | None |
+
+The workers stay saturated: 1,950 worker-seconds are 75 s of 26 slots. So only less work can halve the p99.

@@ -8,6 +8,7 @@ import io.roundpack.model.Outcome;
 import io.roundpack.model.Plan;
 import io.roundpack.planning.ClaimText;
 import io.roundpack.planning.MigrationPhase;
+import io.roundpack.planning.MoveText;
 import io.roundpack.verifier.output.ArithmeticBound;
 import java.math.BigDecimal;
 import java.time.Duration;
@@ -182,6 +183,10 @@ public record RunResult(
         }
         if (moves.isEmpty() || plan.listMigrations().size() > moves.get().lowerBound()) {
             migrationPhase.flatMap(ClaimText::describeMigrationPhase).ifPresent(caveats::add);
+            migrationPhase
+                    .flatMap(phase ->
+                            moves.flatMap(summary -> MoveText.describeRepairedRow(plan.getWorkload(), summary, phase)))
+                    .ifPresent(caveats::add);
         }
         return caveats;
     }

@@ -32,7 +32,7 @@ public enum MigrationPhase {
     /**
      * Returns whether a run that has stopped for {@code reason} delivers its plan as executable even if that {@link
      * #needsSearch}. On a working backend, a repaired placement always is. At the deadline, so is the best of one whole
-     * round: no better plan will follow, and the load of a cluster must not decide the outcome.
+     * round: the run has used its time, and the load of a cluster must not decide the outcome.
      */
     public static boolean acceptsPlan(StopReason reason, RoundReport lastRound, int moveGap, int vmCount) {
         boolean isRepaired = !INCOMPLETE.needsSearch(moveGap, vmCount);

@@ -117,6 +117,18 @@ public final class MoveText {
         return policy.powerOffPrice().isPresent() ? option + " instead of --power-off-price" : option;
     }
 
+    /** Returns the alternative to a plan that an unfinished phase has left moving most VMs, if the table has one. */
+    public static Optional<String> describeRepairedRow(Workload workload, MoveSummary moves, MigrationPhase phase) {
+        return MigrationPhase.INCOMPLETE
+                .listSearchedRows(moves, workload.getVms().size())
+                .stream()
+                .filter(row -> phase != MigrationPhase.COMPLETE)
+                .findFirst()
+                .map(row -> "The plan moves most VMs. Resume the run with a new --deadline, or solve it with "
+                        + describeOption(row, moves.limits().policy()) + " for "
+                        + ClaimText.describeObjective(workload, row.objective()) + ".");
+    }
+
     /** Returns the memory that the moves of {@code plans} copy, if that is one of their resources. */
     public static Optional<String> describeMemory(List<Plan> plans) {
         return MemoryResource.findResource(plans.get(0).getWorkload())

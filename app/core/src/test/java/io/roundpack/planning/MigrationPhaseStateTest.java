@@ -9,9 +9,18 @@ import io.roundpack.engine.StopReason;
 import io.roundpack.migration.MoveLimits;
 import io.roundpack.migration.MoveSummary;
 import io.roundpack.migration.MoveSummary.TradeOff;
+import io.roundpack.model.InputOptions;
+import io.roundpack.model.Workload;
+import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.records.ledger.Manifest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -86,7 +95,9 @@ class MigrationPhaseStateTest {
             COMPLETE   | 93 | []
             NOT_RUN    | 93 | []
             """)
-    void onlyAPlanThatNeedsASearchHasReplacements(MigrationPhase phase, int moveCount, String expectedObjectives) {
+    void onlyAPlanThatNeedsASearchHasReplacements(
+            MigrationPhase phase, int moveCount, String expectedObjectives, @TempDir Path directory)
+            throws IOException {
         MoveSummary moves = new MoveSummary(
                 MoveLimits.DEFAULT,
                 18,
@@ -102,5 +113,12 @@ class MigrationPhaseStateTest {
                         .map(TradeOff::objective)
                         .toList())
                 .hasToString(expectedObjectives);
+        Workload workload = WorkloadReader.readWorkload(
+                Files.writeString(directory.resolve("vms.csv"), "name,cpu,count\nvm,1,100\n"),
+                InputOptions.forHost(Map.of("cpu", "10")));
+        Optional<String> warning = MoveText.describeRepairedRow(workload, moves, phase);
+        assertThat(warning.filter(text -> text.endsWith("--max-moves 38 for 686 hosts."))
+                        .isPresent())
+                .isEqualTo(phase != MigrationPhase.COMPLETE && moveCount == 93);
     }
 }

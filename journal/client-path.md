@@ -1,0 +1,53 @@
+# A night's path through the client
+
+## Problem
+
+Once the [order of runs](run-order.md) was fixed, the median night spent 0.6 s in its round and 1.5 s around it, and the clients of a large
+midnight had no idle core. One client also finished fewer easy nights per second than with 0.7.0, which we blamed on its file operations.
+
+## Where the time goes
+
+A cold JVM with its default options submitted 302 one-round nights of midnight in 30 s. From a profile on a busy machine, for each night:
+
+| Step | CPU ms | Allocated MB |
+|---|---|---|
+| The JIT compiler | 150 | |
+| Proving the bounds again, nearly all for moves. Half of it is the search for the steps | 61 | 39 |
+| Creating the definition and the directory | 11 | 3 |
+| Submitting, and copying and auditing the rounds | 11 | 2 |
+| Checking the plan and building the result | 10 | 6 |
+| The report and the result files | 10 | 3 |
+| Network threads and the collector | 11 | |
+
+So 400 nights take 13 s of 8 cores, and would take 6 s without the compiler. A night had 40 fsyncs, against 35 with 0.7.0, and the disk does about 5,500
+each second. That allows 140 nights per second, and the client's Java code about 800 on 32 cores.
+
+## Wrong guess
+
+With the output directories in memory, a burst of 1,500 easy nights was still slower than with 0.7.0: 65 to 82 per second against 84 to 90. Thread dumps showed why.
+For 4 s, all 1,500 threads parsed the same private key in cold code. The connection then missed the 4 s that a new run waits for its leader, so
+every run built a provisional definition, wrote it, and built and wrote it again. The disk does matter for the variance: on ext4 the same burst gave 30 to 74 per second, with up to three times the system time.
+
+## Changes
+
+| Change | Gain by itself |
+|---|---|
+| Credentials are parsed once for each version of their files, and a run's three threads come from a pool | 89 and 94 nights per second in that burst, from 57 to 74 in most earlier runs. Not measured apart |
+| The definition is built once, before the leader is asked. Few threads then reach the cold code at once | See below. The first connection had still taken 5 s beside 1,500 threads |
+| Permits go to the earliest deadline plus 10 ms for each VM, not in arrival order | Not measured by itself. Each run had queued five times, so no result of a burst was early |
+| Five fewer fsyncs: none for an empty `rounds.jsonl` or its first lines, and one for two directory entries | Not measured by itself |
+| Half of the cores check proofs, the smallest first | With a client on 4 cores, the p50 of 200 nights was 2.2, 2.7 and 3.2 s against 4.0, 3.2 and 3.1 s |
+| A proof check starts its batch job after 0.1 s for each running check | Not measured. Such jobs had taken about a tenth of the slots at the peak of a large midnight |
+
+## What stands in the way
+
+The compiler. A library cannot choose its JVM's options, and the benchmark keeps the defaults. One run each, of 200 nights for 15 s on a quiet machine:
+
+| The client's options | Its CPU seconds | p50 |
+|---|---|---|
+| None | 75 | 3.4 s |
+| The launcher's higher thresholds, and less inlining | 62 | 3.2 s |
+| Only the baseline compiler, as `solve` has for a small file | 48 | 2.4 s |
+
+Next are the proofs of the bounds on moves. If a worker stored its steps, the client would save the search, and the compilation of the count trees.
+That was not built. Nor was writing round 0 together with round 1, which saves four fsyncs when the client is behind.
