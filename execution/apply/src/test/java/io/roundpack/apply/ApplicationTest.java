@@ -94,6 +94,15 @@ class ApplicationTest {
     }
 
     @Test
+    void aVmThatOnlyHasTheNameOfAnAgentIsNotPoweredOffWithItsHost() throws IOException, InterruptedException {
+        platform.addVm("tenant", "b", 4).namePrefix = "vCLS-";
+        solve();
+
+        assertThat(apply().clusters().get(0).poweredOffHosts()).containsExactlyInAnyOrder("b", "c");
+        assertThat(platform.getVm("tenant").host).isEqualTo("a");
+    }
+
+    @Test
     void aPlanIsExecutedOnceAndADryRunChangesNothing() throws IOException, InterruptedException {
         platform.addVm("template", "c", 4).isStopped = true;
         platform.hosts.values().forEach(host -> host.hasAgent = true);

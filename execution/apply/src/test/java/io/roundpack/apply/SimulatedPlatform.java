@@ -64,6 +64,7 @@ final class SimulatedPlatform {
         int cpu = 1;
         int memory;
         int disk = 10;
+        String namePrefix = "name of ";
         boolean isStopped;
         String affinityGroup = "";
         String antiAffinityGroup = "";
@@ -128,7 +129,7 @@ final class SimulatedPlatform {
         for (SimVm vm : vms.values()) {
             appendRow(
                     text,
-                    "name of " + vm.id,
+                    vm.namePrefix + vm.id,
                     vm.id,
                     vm.cpu,
                     vm.memory,

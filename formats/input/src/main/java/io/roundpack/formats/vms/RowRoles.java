@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** What options, names and state columns say about the rows of a VM table. A row without a role is a VM to place. */
 public final class RowRoles {
@@ -143,6 +144,15 @@ public final class RowRoles {
                                 + " Fill in the host, or pass --empty-value= if the VM is new."));
             }
         });
+    }
+
+    /** Returns the cell that makes a row an agent without a declaration. {@code vmName} may have a namespace or an id before it. */
+    public static Optional<String> findAgentName(String vmName) {
+        return IntStream.range(0, vmName.length())
+                .filter(index -> index == 0 || vmName.charAt(index - 1) == '/')
+                .mapToObj(vmName::substring)
+                .filter(AGENT_NAME.asMatchPredicate())
+                .findFirst();
     }
 
     private void markNames(Table table, Binding binding, ReadOptions options) {
