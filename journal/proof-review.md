@@ -228,3 +228,40 @@ It found no fault.
 | Shards from the ledger's subtrees omit a part of the tree | The checker still requires that their paths cover the root exactly |
 | `CutProof` takes a truncated enumeration for an empty one | It requires a complete enumeration at the unchanged threshold, and the verifier searches the tree itself |
 | The solver depends on the order of `Set.of` or on a function of `Math` that is not exactly specified | A search of its sources found no such use |
+
+# Fifth review: box prices, the bound within a limit and the waste bound
+
+This too is the review of a model that had written none of the code, except the bound for several clusters below. No person has reviewed it.
+
+**Result:** no false bound and no unsafe plan. The totals of several clusters had no bound within `--max-moves`, and the sum of the clusters' bounds was useless: 394 against a plan on 417 hosts.
+Dynamic programming over the rows of their tables proves 416 (`FleetLimitBound`). With costs the rows are too sparse for that, so the total is only the sum.
+
+## Suspicions that did not hold
+
+| Suspicion | Why not |
+|---|---|
+| A VM without any demand fits a host any number of times | Every box has a positive size, so such a VM has the box value 0 and no positive price |
+| An item is worth more on a host than its box value, without being an own item | Only a VM on the host or a restriction on it changes the dual value, and both make the item its own |
+| A host with a cost of 0 divides by zero, or is missing from the required hosts | It has the cost 1 inside the solver, and is `keep_on` |
+| The bisection for the bound within a limit needs a monotone bound | Each step that raises the lower end has proved it for all lower objectives |
+| A bound for the cost is read as one for hosts | It is divided by the highest cost. The total of several clusters ignores the rows that have a cost |
+| The waste bound trusts its discounts or `leading_count` | It stores an ordinary count tree, and the verifier has no new rule |
+| The checks that run side by side share state | The plan's caches are memoized suppliers and one concurrent map, and every step is awaited |
+
+## Random tests
+
+| Test | Cases | Contradictions |
+|---|---|---|
+| `solve` on a cluster and `verify --full`, against a CP-SAT model of all three bounds. Up to 26 VMs on 9 hosts, with host types, costs, `keep_on`, `--min-hosts`, pins, groups, labels, samples, headroom, rounded demands and both failure rules | 1,694 | 0 |
+| The same on three clusters with one limit | 145 | 0 |
+| `ForgedBoxPricesTest`: random boxes and branchings, with every number at the last value that the verifier accepts | 44,000 certificates; the suite has 320 | 0 |
+| The waste bound alone on planted fleets of up to 150 hosts, with `verify --full` | 200 | 0 |
+
+One contradiction was the test's own. It counted a placement by host types, and so let a used host stand in for an empty `keep_on` host of the same type.
+
+The search is not exact on such small fleets. In 15 of the 1,694 runs, the model found a better placement within the limit, and 12 of those had costs. The model ignores the order of the moves, so some of them may need more rows.
+
+## The limit at 3% of the VMs
+
+24 fresh nights of 200 to 10,000 VMs, generated for 85% to 90% load, with one to four host types, rules and costs, had one run each on 4 workers. 20 ended within 0.3% or one host of their bound. The others were
+0.40%, 0.64% and 1.23% above it with costs, where only boxes prove a bound, and 0.62% with rules at 10,000 VMs. Two nights of 30,000 VMs ended 0.24% and 1.81% above it.
