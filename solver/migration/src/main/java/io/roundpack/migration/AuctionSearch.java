@@ -60,7 +60,7 @@ record AuctionSearch(Findings findings, HostModel model) {
                 .findDraft(
                         Auction.Pressure.forAttempt(attempt),
                         findings.computeBound(hostCount),
-                        Auction.CostFunction.MOVED_VMS);
+                        this::computeOrderedCost);
         offerPlacement(draft.hostByItem, budget);
     }
 

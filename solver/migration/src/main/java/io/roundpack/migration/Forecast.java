@@ -29,8 +29,10 @@ record Forecast(List<RoundOutcome> outcomes, int cost, int bound, double estimat
     /** The best plans are above the estimate by about this multiple of its square root. */
     private static final double REACHABLE_GAP_FACTOR = 0.55;
 
-    /** A later round is only for a plan above this multiple of the estimate. */
-    private static final double POOR_PLAN_RATIO = 1.25;
+    /** A plan is poor above this multiple of the estimate, plus these moves. A later round is only for such a plan. */
+    private static final double POOR_PLAN_RATIO = 1.15;
+
+    private static final int POOR_PLAN_GAP = 12;
 
     /** In moves: what a proof must be able to add to the bound to get a round, and to join one. */
     private static final int MIN_PROOF_GAIN = 8;
@@ -62,7 +64,7 @@ record Forecast(List<RoundOutcome> outcomes, int cost, int bound, double estimat
     long computeSearchWork() {
         double limit = Math.max(bound, estimate);
         int auctionRoundCount = estimate > 0 ? 1 : 0;
-        double gain = LATER_GAIN_SHARE * (cost - POOR_PLAN_RATIO * limit);
+        double gain = LATER_GAIN_SHARE * (cost - POOR_PLAN_RATIO * limit - (estimate > 0 ? POOR_PLAN_GAP : 0));
         if (outcomes.size() <= auctionRoundCount) {
             gain = estimate > 0 || cost - limit >= MIN_UNPRICED_GAP
                     ? cost - limit - REACHABLE_GAP_FACTOR * Math.sqrt(limit)
@@ -74,6 +76,11 @@ record Forecast(List<RoundOutcome> outcomes, int cost, int bound, double estimat
             return gain < MIN_GAIN ? 0 : (long) (AUCTION_WORK_PER_MOVE * gain);
         }
         return (long) (ANNEALING_WORK_PER_MOVE * Math.max(0, gain));
+    }
+
+    /** Returns whether the hosts are so full that a search from the plan gains more than a further one from the current placement. */
+    boolean isPoorPlan() {
+        return estimate > 0 && cost > POOR_PLAN_RATIO * Math.max(bound, estimate) + POOR_PLAN_GAP;
     }
 
     /** @param hasSearch whether the round has other tasks */

@@ -50,6 +50,7 @@ final class TaskSelector {
     private static final int SEARCH_TASK_COUNT = 4;
 
     private static final int ACYCLIC_TASK_COUNT = 2;
+    private static final List<Integer> PLAN_AUCTION_ATTEMPTS = List.of(1, 3);
     /** The last round that searches, whatever the forecast, while no auction has placed every item. */
     private static final int LAST_FAILED_AUCTION_ROUND = 3;
     /** A gain that pays for fewer tasks does not pay for the time of a round. */
@@ -197,7 +198,7 @@ final class TaskSelector {
             tasks.addAll(
                     effort.usesShards()
                             ? selectAnnealings(hostCount, searchCount)
-                            : selectAuctions(hostCount, searchCount, haveAuctionsFailed));
+                            : selectAuctions(hostCount, searchCount, haveAuctionsFailed, forecast.isPoorPlan()));
             if (fleet.getRecord().getGoal().getMemoryCost() > 0) {
                 tasks.addAll(Collections.nCopies(searchCount, createTask(Method.MEMORY, hostCount)));
             }
@@ -221,7 +222,7 @@ final class TaskSelector {
         return Effort.isLargeGap(computeCost(hostCount), bounds.computeBound(hostCount));
     }
 
-    private List<MigrationTask> selectAuctions(int hostCount, int searchCount, boolean haveFailed) {
+    private List<MigrationTask> selectAuctions(int hostCount, int searchCount, boolean haveFailed, boolean isPoor) {
         List<MigrationTask> tasks = new ArrayList<>();
         for (int step = 1; round == 2 && step <= TradeOffTable.DEFAULT_RANGE; step *= 2) {
             int relaxedHostCount = addHosts(hostCount, step);
@@ -229,7 +230,8 @@ final class TaskSelector {
                 tasks.add(createTask(Method.ROW, relaxedHostCount));
             }
         }
-        for (int index = 0; index < searchCount; index++) {
+        int auctionCount = isPoor && !haveFailed && round > 2 ? 0 : searchCount;
+        for (int index = 0; index < auctionCount; index++) {
             tasks.add(createTask(Method.AUCTION, hostCount).toBuilder()
                     .setPartIndex(index + (haveFailed ? round : 1))
                     .build());
@@ -237,11 +239,13 @@ final class TaskSelector {
         if (round == 2 && plans.findPlan(hostCount).orElseThrow().getTemporaryHostCount() == 1) {
             tasks.addAll(Collections.nCopies(ACYCLIC_TASK_COUNT, createTask(Method.ACYCLIC, hostCount)));
         }
-        if (haveFailed || (round > 2 && !effort.usesRelaxation())) {
-            // Where no auction places every item, these are the only ways to fewer moves than the incumbent's.
-            tasks.add(createTask(Method.PLAN_AUCTION, hostCount).toBuilder()
-                    .setPartIndex(round)
-                    .build());
+        if (haveFailed || isPoor || (round > 2 && !effort.usesRelaxation())) {
+            // These keep the tight patterns of the best plan, which an auction from the current placement rarely finds.
+            for (int attempt : isPoor && !haveFailed ? PLAN_AUCTION_ATTEMPTS : List.of(round)) {
+                tasks.add(createTask(Method.PLAN_AUCTION, hostCount).toBuilder()
+                        .setPartIndex(attempt)
+                        .build());
+            }
             tasks.add(createTask(Method.IMPROVEMENT, hostCount));
         }
         return tasks;
