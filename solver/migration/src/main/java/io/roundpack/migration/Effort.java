@@ -37,6 +37,7 @@ record Effort(int itemCount, boolean limitsMoves, boolean hasCosts) {
     private static final long LIMIT_PROOF_WORK = 3_500_000_000L;
 
     private static final long OPENING_WORK_PER_ITEM = 1_400_000;
+    private static final long BASE_WORK_PER_ITEM = 1_000_000;
     /** The first plan waits for the opening. */
     private static final long MAX_OPENING_WORK = 1_500_000_000L;
     /** The trees and auctions of a small fleet are not smaller in proportion, so it has this many times the work per item, up to a limit. */
@@ -140,6 +141,11 @@ record Effort(int itemCount, boolean limitsMoves, boolean hasCosts) {
 
     private int countWeightedItems() {
         return Math.max(itemCount, Math.min(SMALL_FLEET_FACTOR * itemCount, SMALL_FLEET_ITEM_COUNT));
+    }
+
+    /** Returns the work of which the opening's steps that only inform or break ties get their shares. They always use those up. */
+    long computeBaseWork() {
+        return Math.max(MIN_WORK, BASE_WORK_PER_ITEM * itemCount);
     }
 
     /** Returns the work for an auction of the opening that may save up to {@code moveCount} moves. */

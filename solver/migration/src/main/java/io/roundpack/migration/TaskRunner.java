@@ -115,8 +115,9 @@ final class TaskRunner {
         int[] hostCounts =
                 table.listHostCounts(task.getHostCountsList().stream().mapToInt(Integer::intValue));
         boolean hasChoice = table.isDecisive() && IntStream.of(hostCounts).anyMatch(count -> count > minHostCount);
-        long tradeOffWork = (long) ((hasChoice ? DECISIVE_TRADE_OFF_SHARE : TRADE_OFF_SHARE) * work);
-        long memoryWork = (long) ((hasMemoryCost ? PRICED_MEMORY_SHARE : MEMORY_SHARE) * work);
+        double baseWork = Math.min(work, (double) new Effort(findings.fleet).computeBaseWork());
+        long tradeOffWork = (long) (hasChoice ? DECISIVE_TRADE_OFF_SHARE * work : TRADE_OFF_SHARE * baseWork);
+        long memoryWork = (long) (hasMemoryCost ? PRICED_MEMORY_SHARE * work : MEMORY_SHARE * baseWork);
         WorkBudget slice = budget.createSlice(budget.getRemaining() - tradeOffWork - (hasMemoryCost ? memoryWork : 0));
         boolean prefersProof = task.getPartIndex() == 0;
         if (hasChoice && !findings.fleet.getRecord().getGoal().getSharesLimits()) {
