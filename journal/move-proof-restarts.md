@@ -41,4 +41,24 @@ nothing. The first version derived its allowance from the lowered estimate, and 
 ## Effort
 
 With the plans that near their estimates, and [the opening's auction adapting its pressure](move-completion.md), the rounds after the opening save 3% of the cost. So a saved move is now worth 0.6 s and not 1.5 s, the rows of the trade-off table have an eighth of a task and not a third,
-and the cold second proof, the memory task of round 3 and branching above 100 items are gone. Annealing from the best plan runs only while no auction has placed every VM.
+and the cold second proof, the memory task of round 3 and branching above 100 items are gone.
+
+| Further change | Effect by itself | Kept |
+|---|---|---|
+| Searches from the best plan only while no auction has placed every VM | The wrong guess was that a complete plan cannot be improved on a tight night. One such auction led from 425 to 392, from 269 to 251 and from 165 to 129 | No |
+| They also run for every poor plan | 31 fewer rows on six tight nights, for 55 s more | Yes |
+| The auction's pricer in column generation too | Equal bounds on nine nights with 7% less work. `HostPricer` and `RankedItems` are deleted | Yes |
+| An opening of 1.4 s, and 2.8 times the earlier one at 200 VMs | Its steps for memory and for the trade-off table grew with it, and 50 nights near the median took 17% more work than in 0.7.0 | With those steps at their earlier work |
+
+## Result
+
+[performance.md](../docs/performance.md#migration-plans) has the figures of the 194 nights. Before these changes and those of the auction, a run on a busy cluster had 4,994 rows, a bound of 3,415 and nine plans with a temporary host.
+Other nights, of which only the first nights had an effect on a parameter:
+
+| Nights | Before: rows, bound, work | Now |
+|---|---|---|
+| Four of `bench/generate --suite mixed --vms 1000 --seed 77` | 932, 819, 48 s | 929, 861, 26 s |
+| The 13 of [move-bound.md](move-bound.md), against 0.7.0 | 2,741, 2,503 | 2,742, 2,467, 94 s |
+
+**A fifth fewer moves is out of reach.** The bound shows that at most 18% can still be saved on these nights, and the estimates suggest about 10%. Most of that is on the tight nights, whose trees are also the largest: all of `analytics` at 1,000 VMs
+takes 36 s at its converged prices. A stronger bound also costs the client more, since `solve` searches every tree again.
