@@ -37,6 +37,9 @@ from about 18 auctions of 1.2 s for each entry. A failure counts 1.2 times the n
 | For each VM left out, a search of all hosts' subsets for room | 4,703 without, and no difference in 30 further auctions on the tight nights | No |
 | A fifth of one host held back until the end, as the reserve | Equal or worse: 4 of 9 complete, against 7 of 9 with a reserve in moves | No |
 
+**An opening can still fail.** On a `database-replicas` night with 0.08 hosts of slack, 6 of 8 auctions of 0.8 s left one VM out, and nearly five times the annealing afterwards completed none of them. The first plan on that host count is then the incumbent, beside
+one with few moves on a further host, and round 2 repairs it.
+
 **First nights.** The fitted parameters had seen only steady nights. On the first nights of [move-bound.md](move-bound.md), which empty a third of their hosts, they moved 2.3% more than the first auction. The hosts to empty
 were fixed in the first sweeps, and the penalty rose too soon. On four such nights with two seeds:
 

@@ -46,7 +46,7 @@ and the cold second proof, the memory task of round 3 and branching above 100 it
 | Further change | Effect by itself | Kept |
 |---|---|---|
 | Searches from the best plan only while no auction has placed every VM | The wrong guess was that a complete plan cannot be improved on a tight night. One such auction led from 425 to 392, from 269 to 251 and from 165 to 129 | No |
-| They also run for every poor plan | 31 fewer rows on six tight nights, for 55 s more | Yes |
+| They also run for every poor plan | 30 fewer rows on six tight nights, for 54 s more | Yes |
 | The auction's pricer in column generation too | Equal bounds on nine nights with 7% less work. `HostPricer` and `RankedItems` are deleted | Yes |
 | An opening of 1.4 s, and 2.8 times the earlier one at 200 VMs | Its steps for memory and for the trade-off table grew with it, and 50 nights near the median took 17% more work than in 0.7.0 | With those steps at their earlier work |
 
