@@ -49,6 +49,7 @@ final class SimulatedPlatform {
         int disk = 1000;
         boolean isOn = true;
         boolean isEnabled = true;
+        boolean isConnected = true;
         boolean hasAgent;
         boolean keepsOn;
 
@@ -169,7 +170,7 @@ final class SimulatedPlatform {
             appendRow(
                     text,
                     host.name,
-                    state,
+                    host.isConnected ? state : "disconnected",
                     host.cpu,
                     host.memory,
                     host.disk,
