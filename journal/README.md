@@ -34,6 +34,7 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [The most hosts within a limit on moves](move-limit.md)
 - [A bound on moves at every size: box prices](move-boxes.md)
 - [The plan in time: priorities, dependencies and the window](plan-in-time.md)
+- [Which hosts to empty within a window](window-hosts.md)
 - [The OpenStack driver](openstack.md)
 - [Memory moved](memory-moved.md)
 - [What a planner decides: prices, sites and host failures](planner-decisions.md)

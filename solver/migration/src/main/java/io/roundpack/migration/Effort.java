@@ -183,7 +183,7 @@ record Effort(int itemCount, boolean limitsMoves, boolean hasCosts) {
         if (task.getMethod() == MigrationTask.Method.INCUMBENT) {
             // More would save a few percent of the moves, and take several times as long as the shards.
             return MIN_WORK;
-        } else if (task.getMethod() == MigrationTask.Method.BOXES) {
+        } else if (task.getMethod() == MigrationTask.Method.BOXES || task.getMethod() == MigrationTask.Method.WINDOW) {
             return Longs.constrainToRange(BOX_WORK_PER_ITEM * itemCount, MIN_WORK, MAX_BOX_WORK);
         } else if (task.getMethod() == MigrationTask.Method.LIMIT_PRICES) {
             return LIMIT_PRICE_WORK_PER_ITEM * itemCount;

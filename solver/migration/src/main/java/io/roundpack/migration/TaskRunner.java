@@ -1,5 +1,6 @@
 package io.roundpack.migration;
 
+import com.google.common.collect.Sets;
 import com.google.common.primitives.Ints;
 import io.roundpack.migration.bound.ExactPricing;
 import io.roundpack.migration.boxes.BoxPricing;
@@ -20,6 +21,7 @@ import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.records.moves.MoveCertificate;
 import io.roundpack.search.WorkBudget;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -31,6 +33,7 @@ final class TaskRunner {
     private static final double TRADE_OFF_SHARE = 0.05;
     private static final double DECISIVE_TRADE_OFF_SHARE = 0.3;
     private static final double EXECUTABLE_SHARE = 0.2;
+    private static final double WINDOW_SHARE = 0.15;
     private static final double MEMORY_SHARE = 0.12;
     private static final double PRICED_MEMORY_SHARE = 0.25;
     private static final double LOWER_ROW_SHARE = 0.5;
@@ -48,6 +51,9 @@ final class TaskRunner {
     private static final double UNSTABLE_PRICE_FACTOR = 0.4;
     /** A proof that leaves less of its work has widened its margins. */
     private static final double LATE_SHARE = 0.15;
+
+    private static final Set<MigrationTask.Method> WINDOW_METHODS = Sets.immutableEnumSet(
+            MigrationTask.Method.OPENING, MigrationTask.Method.REPAIR, MigrationTask.Method.TRADE_OFF);
 
     private final MigrationState state;
     private final Findings findings;
@@ -67,6 +73,7 @@ final class TaskRunner {
 
     /** The result is empty if an opening finds no plan, so that it does not count. */
     MigrationResult runTask(MigrationTask task, WorkBudget budget) {
+        long windowWork = (long) (WINDOW_SHARE * budget.getRemaining());
         switch (task.getMethod()) {
             case OPENING -> runOpening(task, budget);
             case REPAIR -> annealing.repairPlacements(task.getHostCountsList(), budget);
@@ -97,12 +104,19 @@ final class TaskRunner {
             case BOXES -> proveBoxBound(task.getHostCounts(0), budget);
             case LIMIT_PRICES -> result.setRelaxation(RelaxationRecords.toRecord(computeLimitPrices(task, budget)));
             case LIMIT_PROOF -> proveLimitPart(task, budget);
+            case WINDOW -> new WindowSearch(findings, minHostCount).searchPlans(budget);
             case INCUMBENT -> findings.ensurePlan(minHostCount, budget);
             case SHARD, UNRECOGNIZED ->
                 throw new IllegalArgumentException("The method of task (" + task + ") is unknown.");
         }
         if (task.getMethod() == MigrationTask.Method.OPENING && !findings.hasPlan(minHostCount)) {
             return MigrationResult.getDefaultInstance();
+        }
+        if (WINDOW_METHODS.contains(task.getMethod())) {
+            // Its work comes on top, because the others may have found no move that fits.
+            WorkBudget extra = new WorkBudget(windowWork);
+            new WindowSearch(findings, minHostCount).searchPlans(extra);
+            budget.charge(extra.getUsed());
         }
         findings.reportFindings(result);
         return result.setTask(task).setWorkUnits(budget.getUsed()).build();

@@ -269,6 +269,9 @@ final class TaskSelector {
             // The merge would otherwise order the moves to the incumbent itself, which takes seconds.
             tasks.add(createTask(Method.INCUMBENT, minHostCount));
         }
+        if (isFirst && fleet.getRecord().getSchedule().hasWindowSeconds()) {
+            tasks.add(createTask(Method.WINDOW, minHostCount));
+        }
         if (isFirst || bounds.certificates().isEmpty()) {
             tasks.add(createTask(Method.BOXES, minHostCount));
         }

@@ -20,6 +20,12 @@ public record MoveTimes(MigrationRecord record) {
                 record.getVms(vm).getMemoryMebibytes(), source, getLinkSpeed(source), target, getLinkSpeed(target));
     }
 
+    /** Returns the seconds that a move adds to those of a host whose slots for parallel moves are all in use. */
+    public double estimateBusySeconds(int vm, int source, int target) {
+        long copySeconds = createCopy(vm, source, target).computeSeconds(1, 1) - MoveDurations.SETUP_SECONDS;
+        return (double) copySeconds + (double) MoveDurations.SETUP_SECONDS / record.getMaxParallelMoves();
+    }
+
     private long getLinkSpeed(int host) {
         ScheduleRecord schedule = record.getSchedule();
         if (host < schedule.getHostLinkSpeedsCount()) {

@@ -182,6 +182,11 @@ final class Block {
         return memberCounts[bin];
     }
 
+    /** {@code entry} must not be a vacancy. */
+    int getItem(int entry) {
+        return items[entry];
+    }
+
     boolean isVacancy(int entry) {
         return items[entry] < 0;
     }

@@ -1,5 +1,6 @@
 package io.roundpack.migration.search;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import io.roundpack.migration.fleet.Fleet;
 import io.roundpack.migration.fleet.HostTable;
@@ -9,8 +10,11 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.List;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Empties hosts with moves that fit at the time when they are made. The annealing only looks at the final placement, so
@@ -19,11 +23,15 @@ import java.util.stream.IntStream;
 public final class DirectEvacuation {
     private static final int MAX_PASS_COUNT = 3;
 
+    private static final long LINK_CHECK_WORK = 30;
+
     private record Move(int entry, int sourceBin) {}
 
     private final Block block;
     private final WorkBudget budget;
-    /** By descending capacity. The first are filled, and the last are emptied. */
+    /** Only for a limit on the time. */
+    private final @Nullable LinkLoads links;
+    /** By descending capacity, or with {@link #links} by descending time to empty. The first are filled, and the last are emptied. */
     private final int[] rankedBins;
 
     private final BitSet closedBins = new BitSet();
@@ -32,11 +40,12 @@ public final class DirectEvacuation {
 
     private final Deque<Move> undoLog = new ArrayDeque<>();
 
-    private DirectEvacuation(Block block, WorkBudget budget) {
+    private DirectEvacuation(Block block, @Nullable LinkLoads links, WorkBudget budget) {
+        this.links = links;
         this.block = block;
         this.budget = budget;
         double[] sizes = new double[block.binCount];
-        Arrays.setAll(sizes, block::computeBinSize);
+        Arrays.setAll(sizes, links == null ? block::computeBinSize : links::getEvacuationSeconds);
         rankedBins = IntStream.range(0, block.binCount)
                 .boxed()
                 .sorted(Comparator.<Integer>comparingDouble(bin -> -sizes[bin])
@@ -47,6 +56,20 @@ public final class DirectEvacuation {
 
     /** Returns a feasible placement on the existing hosts, or nothing if such moves do not reach one. */
     public static Optional<int[]> evacuateHosts(Fleet fleet, WorkBudget budget) {
+        return evacuateHosts(fleet, OptionalDouble.empty(), /* hasEqualSteps= */ false, budget);
+    }
+
+    /**
+     * As {@link #evacuateHosts(Fleet, WorkBudget)}, but empties the quickest hosts first, and none whose VMs take more than about
+     * {@code maxSeconds} to leave. No host receives VMs for longer either. The plan may still take longer.
+     *
+     * @param hasEqualSteps whether to make only moves of similar times, since a step of the plan lasts as long as its longest move
+     */
+    public static Optional<int[]> evacuateQuickestHosts(Fleet fleet, double maxSeconds, boolean hasEqualSteps, WorkBudget budget) {
+        return evacuateHosts(fleet, OptionalDouble.of(maxSeconds), hasEqualSteps, budget);
+    }
+
+    private static Optional<int[]> evacuateHosts(Fleet fleet, OptionalDouble maxSeconds, boolean hasEqualSteps, WorkBudget budget) {
         HostTable table = fleet.getHosts();
         int[] hosts = IntStream.range(0, table.getListedCount())
                 .filter(table::acceptsVms)
@@ -57,15 +80,14 @@ public final class DirectEvacuation {
         int[] hostByItem = fleet.copyOrigins();
         Block block =
                 new Block(fleet, hosts, IntStream.range(0, hostByItem.length).toArray(), hostByItem);
-        DirectEvacuation evacuation = new DirectEvacuation(block, budget);
+        LinkLoads links = maxSeconds.isPresent() ? new LinkLoads(fleet, block, hosts, maxSeconds.getAsDouble(), hasEqualSteps) : null;
+        DirectEvacuation evacuation = new DirectEvacuation(block, links, budget);
         if (!evacuation.removeViolations()) {
             return Optional.empty();
         }
         for (int pass = 0; pass < MAX_PASS_COUNT; pass++) {
             evacuation.stuckEntries.clear();
-            for (int bin : Ints.asList(evacuation.rankedBins).stream()
-                    .sorted(Comparator.comparingInt(block::countMembers))
-                    .toList()) {
+            for (int bin : evacuation.listBinsToEmpty()) {
                 if (!table.isKeptOn(hosts[bin]) && !budget.isExhausted()) {
                     evacuation.emptyBin(bin);
                 }
@@ -73,6 +95,16 @@ public final class DirectEvacuation {
         }
         block.writeHosts(block.copyBins(), hostByItem);
         return Optional.of(hostByItem);
+    }
+
+    private List<Integer> listBinsToEmpty() {
+        return links == null
+                ? Ints.asList(rankedBins).stream()
+                        .sorted(Comparator.comparingInt(block::countMembers))
+                        .toList()
+                : Lists.reverse(Ints.asList(rankedBins)).stream()
+                        .filter(links::canEmpty)
+                        .toList();
     }
 
     /** Finds a bin for each entry that has none, is in a conflict, or overloads its bin. */
@@ -141,7 +173,13 @@ public final class DirectEvacuation {
     }
 
     private boolean isTarget(int entry, int bin) {
-        return bin != block.getBin(entry) && !closedBins.get(bin);
+        if (bin == block.getBin(entry) || closedBins.get(bin)) {
+            return false;
+        } else if (links == null) {
+            return true;
+        }
+        budget.charge(LINK_CHECK_WORK);
+        return links.canReceive(entry, bin);
     }
 
     /** Returns whether {@code entry} would fit {@code bin} without the members that may have room elsewhere. */
@@ -174,13 +212,20 @@ public final class DirectEvacuation {
 
     private void moveEntry(int entry, int bin) {
         undoLog.push(new Move(entry, block.getBin(entry)));
+        assignEntry(entry, bin);
+    }
+
+    private void assignEntry(int entry, int bin) {
+        if (links != null) {
+            links.recordMove(entry, bin);
+        }
         block.moveEntry(entry, bin);
     }
 
     private void undoMoves(int retainedCount) {
         while (undoLog.size() > retainedCount) {
             Move move = undoLog.pop();
-            block.moveEntry(move.entry(), move.sourceBin());
+            assignEntry(move.entry(), move.sourceBin());
         }
     }
 }
