@@ -55,7 +55,10 @@ class KnownApplyIssueTest {
     private String applyAndJoinProblems() throws IOException, InterruptedException {
         return String.join(
                 " ",
-                applyPlan((event, endedCount, moveCount) -> {}).clusters().get(0).problems());
+                applyPlan((event, endedCount, moveCount) -> {})
+                        .clusters()
+                        .get(0)
+                        .problems());
     }
 
     private static void expectFailure(ThrowingCallable assertion, String expectedMessage) {

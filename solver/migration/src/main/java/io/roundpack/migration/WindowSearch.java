@@ -29,12 +29,14 @@ record WindowSearch(Findings findings, int minHostCount) {
         }
         Fleet fleet = findings.fleet.reserveStoppedStorage();
         for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT && canImprove() && !budget.isExhausted(); attempt++) {
-            double share = attempt < FULL_ATTEMPT_COUNT ? 1 : MIN_BUSY_SHARE + (1 - MIN_BUSY_SHARE) * findings.random.nextDouble();
+            double share = attempt < FULL_ATTEMPT_COUNT
+                    ? 1
+                    : MIN_BUSY_SHARE + (1 - MIN_BUSY_SHARE) * findings.random.nextDouble();
             budget.charge(SETUP_WORK_PER_ITEM * fleet.getItemCount());
             DirectEvacuation.evacuateQuickestHosts(
                             fleet,
                             share * (double) schedule.getWindowSeconds(),
- /* hasEqualSteps= */ attempt % 2 == 0,
+                            /* hasEqualSteps= */ attempt % 2 == 0,
                             budget.createSlice(budget.getRemaining() / 2))
                     .ifPresent(placement -> findings.offerPlacement(placement, budget));
         }
@@ -45,6 +47,7 @@ record WindowSearch(Findings findings, int minHostCount) {
             return true;
         }
         PlanRecord selected = findings.getPlans().selectPlan();
-        return selected.getHostCount() > minHostCount || findings.getPlans().goal().computeExcessSeconds(selected) > 0;
+        return selected.getHostCount() > minHostCount
+                || findings.getPlans().goal().computeExcessSeconds(selected) > 0;
     }
 }

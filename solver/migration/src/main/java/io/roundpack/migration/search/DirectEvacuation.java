@@ -65,11 +65,13 @@ public final class DirectEvacuation {
      *
      * @param hasEqualSteps whether to make only moves of similar times, since a step of the plan lasts as long as its longest move
      */
-    public static Optional<int[]> evacuateQuickestHosts(Fleet fleet, double maxSeconds, boolean hasEqualSteps, WorkBudget budget) {
+    public static Optional<int[]> evacuateQuickestHosts(
+            Fleet fleet, double maxSeconds, boolean hasEqualSteps, WorkBudget budget) {
         return evacuateHosts(fleet, OptionalDouble.of(maxSeconds), hasEqualSteps, budget);
     }
 
-    private static Optional<int[]> evacuateHosts(Fleet fleet, OptionalDouble maxSeconds, boolean hasEqualSteps, WorkBudget budget) {
+    private static Optional<int[]> evacuateHosts(
+            Fleet fleet, OptionalDouble maxSeconds, boolean hasEqualSteps, WorkBudget budget) {
         HostTable table = fleet.getHosts();
         int[] hosts = IntStream.range(0, table.getListedCount())
                 .filter(table::acceptsVms)
@@ -80,7 +82,9 @@ public final class DirectEvacuation {
         int[] hostByItem = fleet.copyOrigins();
         Block block =
                 new Block(fleet, hosts, IntStream.range(0, hostByItem.length).toArray(), hostByItem);
-        LinkLoads links = maxSeconds.isPresent() ? new LinkLoads(fleet, block, hosts, maxSeconds.getAsDouble(), hasEqualSteps) : null;
+        LinkLoads links = maxSeconds.isPresent()
+                ? new LinkLoads(fleet, block, hosts, maxSeconds.getAsDouble(), hasEqualSteps)
+                : null;
         DirectEvacuation evacuation = new DirectEvacuation(block, links, budget);
         if (!evacuation.removeViolations()) {
             return Optional.empty();

@@ -50,9 +50,7 @@ final class LinkLoads {
             departureSeconds[vm.item] += seconds;
             int bin = Arrays.binarySearch(hosts, vm.host);
             if (bin >= 0) {
-                evacuationSeconds[bin] += fleet.isPinned(vm.item)
-                        ? Double.POSITIVE_INFINITY
-                        : seconds;
+                evacuationSeconds[bin] += fleet.isPinned(vm.item) ? Double.POSITIVE_INFINITY : seconds;
             }
         }
     }
