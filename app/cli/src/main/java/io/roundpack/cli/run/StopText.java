@@ -24,7 +24,7 @@ final class StopText {
                 "The search has ended with a gap, because it has long found neither a better placement that meets every"
                         + " rule nor a higher bound.";
             case MAX_MOVES ->
-                "A placement on fewer hosts is known, but no executable plan for it was found within --max-moves,"
+                "A placement on fewer hosts is known, but no executable plan for it was found within --max-moves or --window,"
                         + " or it has more moves than --power-off-price or --fewest-moves accept.";
             case EXISTING_HOSTS ->
                 "A placement on fewer hosts is known, but every plan that was found for it needs a host that does not exist,"
