@@ -20,6 +20,9 @@ Seconds of CPU on the critical thread, from a sampling profiler, for `solve --ma
 | The failure analysis | 8.2 | 0.5, beside the check | 1.2 |
 | The other files and the report | 0.9 | 0.6 | 2.4 |
 
+With all changes and as busy a machine, the command had 2.6 GiB resident at 250,000 VMs instead of 6.6, and 1.7 instead of 5.3 at 70,000 VMs with 48 samples. 20,000 VMs in 100 groups each still took 33 s, and 5,000 clusters 37 s.
+`verify` took 33 s of CPU on its main thread at 250,000 VMs.
+
 Only the failure analysis was quadratic: an item that fits few hosts scanned them all. A bitset for each of 64 levels of each dimension now excludes 64 hosts at a time, in the same order, so stored results still verify.
 
 Everything else grows linearly and has no hot spot. No leaf of the reader has more than 4% of its time. It makes dozens of passes over lists of cells, with maps keyed by names, in code that runs once and is compiled late.

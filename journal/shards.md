@@ -155,5 +155,5 @@ On 400 workers, a round of 100 shards with 0.4 s of work took 1.8 s: about 1 s f
 The second row is what the least budget of the waste bound would have caused: more work does not make up for a small shard. The driver's time grows with the instance, so the rule is a limit of 40 shards. Further slots only try other seeds, and
 the placement cannot use more than about 60 workers for speed.
 
-With 8 workers, the bounds took three slots, and the other five got shards of 20,000 items with the work of 12,500. Four of those rounds gained nothing at all, while each round of twice the length gained 10 to 160 hosts. A region's rounds are now sized for 70% of its slots.
+With 8 workers, the bounds took three slots, and the other five got shards of 20,000 items with the work of 12,500. Four of those rounds gained nothing at all, while each round of twice the length gained 10 to 160 hosts. A region's rounds are now sized for 70% of its slots, and a shard above 5,000 items gets 0.5 ms for each. With 8 slots, `analytics` then has 20,989 hosts after 30 s of work, against 20,992 after 33 s without the second rule.
 With 6 workers and both bounds, only two slots had shards in round 1, and a short run ended 1,000 hosts higher than one pass would have. So with few workers, the bounds wait for that pass.

@@ -69,7 +69,18 @@ So one rate now decides both, and it falls from repair to repair as far as the s
 
 ## In whole runs
 
-The measurements through the command are in [large-run-ends.md](large-run-ends.md).
+The measurements through the command are in [large-run-ends.md](large-run-ends.md). These runs have only this kind of task, and their times are the work on the critical path:
+
+| Night | Slots | Bounds |
+|---|---|---|
+| `analytics`, seed 1 | 8 | 20,948 after 7.0 s. Its check took 10 s of CPU in 6 shards |
+| `database-replicas`, seed 8802, with the first repair after a fixed amount of LP | 12 | 23,267 after 20 s, 23,406 after 26 s |
+| The same, with the first repair once the LP has stopped drifting (chosen) | 12 | 23,370 after 11 s, 23,405 after 20 s, 23,407 after 31 s |
+
+On that night, the total demand needs 23,141 hosts, and the class bound had reached about 23,294 with 32 workers in two minutes. One round less of LP had cost 100 hosts and a tree of 72 s instead of 11 s. That rule was chosen on this seed.
+
+More slots make the first bound earlier and allow smaller discounts, but the second repair is already within about 15 hosts of the LP. So 400 workers cannot halve the gap of 8 through this bound. What remains on `analytics` is about 10 hosts of
+the bound and 20 of the placement.
 
 The first whole run cut a tree of 7 s into 100 tasks that took 28 s, and its check into more than 50 shards of 0.5 s, mostly for building the tables of a certificate of 1 MB. Tasks and shards now grow with the certificate.
 

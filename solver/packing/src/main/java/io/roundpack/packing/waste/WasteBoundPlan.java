@@ -29,6 +29,9 @@ final class WasteBoundPlan {
     /** Of one LP task in all the rounds before the first repair. Each later one waits for that much more. */
     private static final long LP_WORK_PER_OUTLIER = 550_000;
 
+    private static final long MAX_LP_WORK_FACTOR = 4;
+    private static final double MAX_DRIFT_SHARE = 0.0003;
+
     /** In hosts. Dividing it by the factor makes the work of a repair about twice as large. */
     private static final double FIRST_DISCOUNT_PER_WORK = 6e-9;
 
@@ -107,9 +110,18 @@ final class WasteBoundPlan {
                         TASK_WORK_PER_TYPE * context.root().getTypeCount()));
     }
 
+    /** The prices of an LP that still drifts have many counterexamples, whose repair leaves a low bound with a large tree. */
+    private boolean needsLpRound() {
+        long work = state.getLp().getWork();
+        long minWork = LP_WORK_PER_OUTLIER * outlierCount * (1 + state.getRepairCount());
+        return work < minWork
+                || (work < MAX_LP_WORK_FACTOR * minWork
+                        && state.getLp().getDrift()
+                                > MAX_DRIFT_SHARE * state.getLp().getObjective());
+    }
+
     void addTasks(int slotCount, RoundDraft round) {
-        if (!state.hasRepair()
-                && state.getLp().getWork() < LP_WORK_PER_OUTLIER * outlierCount * (1 + state.getRepairCount())) {
+        if (!state.hasRepair() && needsLpRound()) {
             addTasks(WasteBoundInput.newBuilder(), Math.min(slotCount, MAX_LP_TASK_COUNT), round);
             return;
         }

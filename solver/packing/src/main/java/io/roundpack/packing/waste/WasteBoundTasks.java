@@ -163,7 +163,9 @@ public final class WasteBoundTasks implements TaskKind {
         WasteBoundRecord.Builder state = conclusion.hints.getWasteBoundBuilder();
         if (result.hasLp()) {
             state.setLp(result.getLp().toBuilder()
-                    .setWork(state.getLp().getWork() + result.getLp().getWork()));
+                    .setWork(state.getLp().getWork() + result.getLp().getWork())
+                    .setDrift(Math.abs(
+                            result.getLp().getObjective() - state.getLp().getObjective())));
         } else if (result.getRepair().getCompletePartCount()
                 == result.getRepair().getPartCount()) {
             // A round that was cut short may have lost the open nodes of a part, and is then repeated.
