@@ -64,9 +64,14 @@ On 8 slots, in virtual time:
 | `analytics-n1000-s808`, LP 229.19 | 79 s | 52 s |
 | `analytics-n1000-s807`, LP 212.25 | 27 s | 43 s |
 | `measured-bind5-k05-s307`, LP 201.49 | 580 worker-seconds on 64 workers, with an earlier release | 189 s |
+| `measured-bind5-k05-s301`, LP 205.22 | 1,200 worker-seconds, likewise | 449 s |
 | `analytics-n1000-s802`, on 400 slots | Not run | Open after 334 s, by when its LP had fallen to 203.025 |
 
 The third is the cost: a round with rebalancing is twice as long, and its first pass lost its slack.
+
+The gain of whole runs is far below that of the trees, because the LP must still converge first, which takes 20 to 60 s at this size. On twelve fresh `analytics` nights of seeds 811 to 822, stopped after 80 s of work, nine are proven instead of
+eight, with 497 s of work in all instead of 548. Two became slower, 40 s against 28 and 33. So did one `services-equal` night of a fresh midnight, 56 s against 20. These figures include the longer LP steps and the new count trees.
+The heuristic pricer is now the bottleneck of these nights.
 
 ## The same for count trees: lost
 
