@@ -49,6 +49,24 @@ Once the counting bound at the incumbent exceeds the limit, no better incumbent 
 
 With ten or more VMs on a host, the heuristic pricer misses the patterns that replace several small VMs, so the prices are too high and the auction probably loses a host or two as well.
 
+## Fresh nights through the command
+
+`bench/generate --suite full --seed 9301` and `solve --workers 32 --max-moves` at 3% of the VMs, once each on a quiet machine with 32 hardware threads. These are the suite's first eight nights. Every proof check passed.
+
+| Night | Hosts | Bound within the limit | Moves | Seconds |
+|---|---|---|---|---|
+| `vps-resident`, 10,000 VMs | 675 | 668 | 287 | 26 |
+| `dedicated-catalog` | 1,255 | 1,253 | 293 | 18 |
+| `dedicated-overhead`, three types | 712 | 712 | 299 | 14 |
+| `cloud-noise` | 1,607 | 1,602 | 285 | 20 |
+| `series-large` | 1,485 | 1,481 | 297 | 17 |
+| `database-replicas`, three types | 2,338 | 2,336 | 298 | 22 |
+| `in-memory` | 3,490 | 3,486 | 299 | 30 |
+| `workers-pools` | 2,053 | 2,048 | 297 | 43 |
+| `cloud-noise`, 100,000 VMs | 16,537 | 16,439 | 2,999 | 43 |
+
+Six of the eight are within 0.3%. Both others leave 13 to 15 moves unused, which is below the threshold of the correcting pass.
+
 ## Open
 
 - Shards of 12,500 items see fewer holes than the whole fleet. What that costs at 100,000 VMs is unknown, because only the boxes bound it there.

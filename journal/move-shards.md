@@ -68,6 +68,14 @@ In a region one task of the first pass orders that plan. Its first version took 
 At a midnight of 2,000 nights, the 60 with 3,000 or 10,000 VMs spent 33,000 worker-seconds on their moves. Each of up to 32 parts of up to three proofs repeated the prices, while all trees of a night with seven or more VMs on a host
 take 2 to 3 s at 3,000 VMs, and 13 to 43 s with four. The parts now follow that work, a task has at most 10 s, and annealing ends after 50 ms for each item. The gain of each change alone was not measured.
 
+## Through the command
+
+One run each with 32 workers on a quiet machine. On 100,000 fresh VMs of `cloud-noise` with a deadline of 120 s, the plan is the incumbent: 14,968 hosts and 88,559 moves, with a bound of 20,148. The table offers 14,978 hosts with 38,933 moves.
+The run ended after 100 s with its phase incomplete.
+
+The nine nights of `many-moves` with 3,000 VMs or more, at a deadline of 60 s, all have the released host count, with 6,782 moves and a bound of 2,143. `analytics` has 2,993 of those moves, since no pass reaches its count.
+Six nights take 11 to 19 s with a complete phase. The count trees added nothing to the boxes on `vps-resident`, `storage-clusters` and `analytics`. On `storage-clusters` with one more host, 17 parts proved no more than 11, so the cause is not known.
+
 ## Not built
 
 - Prices that pass from one pass to the next. Each auction starts cold, which takes about a tenth of its work.
