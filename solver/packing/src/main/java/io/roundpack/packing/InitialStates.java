@@ -15,7 +15,6 @@ import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.node.RootTypes;
 import io.roundpack.packing.node.VolumeBound;
 import io.roundpack.packing.region.ShardTasks;
-import io.roundpack.packing.strategy.PlanningContext;
 import io.roundpack.records.packing.BoundCertificate;
 import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.search.WorkBudget;
@@ -29,7 +28,7 @@ final class InitialStates {
     static List<Pattern> createPlacement(ProblemRecord record, RootTypes rootTypes) {
         PackingNode root = rootTypes.getNode();
         List<Pattern> fresh = FirstFitDecreasing.packItems(root);
-        if (PlanningContext.isRegion(root, record.getParameters()) && ShardTasks.mayPinItems(record)) {
+        if (ShardTasks.mayPinItems(root, record)) {
             List<Pattern> spread = FirstFitDecreasing.repairPatterns(root, RestrictionSpreader.spreadItems(root));
             fresh = spread.stream().anyMatch(host -> host.getHostType() == HostSupply.UNLIMITED_TYPE) ? fresh : spread;
         }

@@ -75,7 +75,8 @@ final class PinnedShard {
 
     /** A shard that has added hosts must move its restricted items, to leave those. */
     static boolean isSuitable(ShardInput input) {
-        return isSuitable(input.getProblem())
+        return input.getMayPinItems()
+                && isSuitable(input.getProblem())
                 && !input.getPlacement().getHostTypesList().contains(HostSupply.UNLIMITED_TYPE);
     }
 

@@ -79,9 +79,11 @@ public final class ShardTasks implements TaskKind {
         shards = shards.subList(0, Math.min(slotCount, shards.size()));
         List<SortedMap<Integer, HostQuotas.Quota>> quotas =
                 HostQuotas.divideHosts(instance.getHostSupply(), hosts, shards);
+        boolean mayPinItems = mayPinItems(context.root(), record);
         for (int index = 0; index < shards.size(); index++) {
             ByteString input = ShardInputs.createInput(record, instance, shards.get(index), quotas.get(index))
                     .setIndex(index)
+                    .setMayPinItems(mayPinItems)
                     .setRoundWork(round.getBudget())
                     .build()
                     .toByteString();
@@ -111,8 +113,8 @@ public final class ShardTasks implements TaskKind {
     }
 
     /** Returns whether the shards of {@code problem} will mostly keep its restricted items on their hosts. */
-    public static boolean mayPinItems(ProblemRecord problem) {
-        return PinnedShard.isSuitable(problem);
+    public static boolean mayPinItems(PackingNode root, ProblemRecord problem) {
+        return PlanningContext.isRegion(root, problem.getParameters()) && PinnedShard.isSuitable(problem);
     }
 
     /** Returns whether every host has been in a shard. */
