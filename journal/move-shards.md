@@ -68,6 +68,9 @@ In a region one task of the first pass orders that plan. Its first version took 
 At a midnight of 2,000 nights, the 60 with 3,000 or 10,000 VMs spent 33,000 worker-seconds on their moves. Each of up to 32 parts of up to three proofs repeated the prices, while all trees of a night with seven or more VMs on a host
 take 2 to 3 s at 3,000 VMs, and 13 to 43 s with four. The parts now follow that work, a task has at most 10 s, and annealing ends after 50 ms for each item. The gain of each change alone was not measured.
 
+The next midnight had two nights of `database-replicas` with 10,000 VMs that moved far more: 8,867 instead of 1,659 on two hosts fewer, and 8,098 instead of 4,642 on equal hosts. The first is the price of the incumbent's count.
+For the second, the likeliest cause is that one stalled pass ended the passes, so fleets of up to 12,500 items get two again. That change was not measured.
+
 ## Through the command
 
 One run each with 32 workers on a quiet machine. On 100,000 fresh VMs of `cloud-noise` with a deadline of 120 s, the plan is the incumbent: 14,968 hosts and 88,559 moves, with a bound of 20,148. The table offers 14,978 hosts with 38,933 moves.

@@ -251,7 +251,10 @@ public final class ShardSearch {
                     fleet, writeDraft(next.setIsFinished(next.getWholePassCount() >= MIN_WHOLE_PASS_COUNT), merged));
         }
         // Rounding leaves less than a host in each shard. More than that takes larger shards, which have no time.
-        int maxStalledCount = merged.unplacedSize * MIN_SHARD_SIZE > fleet.getItemCount() ? 1 : MAX_STALLED_COUNT;
+        int maxStalledCount = fleet.getItemCount() > MAX_LIMITED_SHARD_SIZE
+                        && merged.unplacedSize * MIN_SHARD_SIZE > fleet.getItemCount()
+                ? 1
+                : MAX_STALLED_COUNT;
         next.setIsFinished(
                 merged.isComplete()
                         ? next.getWholePassCount() >= MIN_WHOLE_PASS_COUNT || next.getPassCount() >= MAX_PASS_COUNT
