@@ -39,6 +39,14 @@ every run built a provisional definition, wrote it, and built and wrote it again
 | Half of the cores check proofs, the smallest first | With a client on 4 cores, the p50 of 200 nights was 2.2, 2.7 and 3.2 s against 4.0, 3.2 and 3.1 s |
 | A proof check starts its batch job after 0.1 s for each running check | Not measured. Such jobs had taken about a tenth of the slots at the peak of a large midnight |
 
+## Result
+
+One cold client submitted 4,000 easy nights at once to three masters and 8 workers on 32 quiet cores. In three alternating runs, 5da9bdcb finished
+139, 153 and 139 per second, against 86, 78 and 90 with 0.7.0. The p50 was 19 to 22 s against 43 to 49 s. That is about the disk's limit for these fsyncs.
+
+The listener got the first executable plan of twelve steady nights of 2,000 VMs after 1.8 to 5.1 s, with a median of 2.8 s, on a running cluster of
+26 workers (seed 6177, one run). Eight were within 3 s, and the slowest was the client's first. All came from round 1.
+
 ## What stands in the way
 
 The compiler. A library cannot choose its JVM's options, and the benchmark keeps the defaults. One run each, of 200 nights for 15 s on a quiet machine:
