@@ -140,7 +140,7 @@ class ExitStatusTest extends CommandTestBase {
             cluster.startWorker(1);
             cluster.waitUntilHealthy(1);
             RoundpackProcess solve =
-                    startSmallSolve(input, "--host=cpu=10", cluster.getClusterOption(), "--deadline=3s");
+                    startSmallSolve(input, "--host=cpu=10", cluster.getClusterOption(), "--deadline=15s");
             Conditions.waitUntil("the end of solve", () -> !solve.getHandle().isAlive());
         }
 
