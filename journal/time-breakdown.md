@@ -204,3 +204,7 @@ collector's are first touches of heap pages, which cost more in these virtual ma
 solutions of round 1 17%. In every trial the leader had idle cores and the clients had hardly any, so they set the rate.
 
 Two changes came from it. A round that proves the optimum no longer combines its LP solutions, which nothing read. And a round for moves waited for the previous commit, only to read its plans back from the store. It now takes them from memory, and starts during that commit, as a round of the search does.
+
+## Second measurement
+
+The questions: what do the changes since the first one gain on the same 492 workers, what do 1,000 machines add, and what do the faults cost?
