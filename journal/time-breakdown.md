@@ -9,7 +9,7 @@ One machine of 32 cores saturates its workers with a tenth of midnight, so it sh
 2. With one pool of 100,000 VMs, how much of the time of 400 workers does a run use, what do the others wait for, and what do they gain over 8?
 
 [scaling.md](../docs/scaling.md#where-the-time-goes) has the method. The machines are AMD EPYC virtual machines: three masters and five clients of 8 cores, and workers of
-one core. The target is 1,000 machines, and these runs had 500. All traffic passes through software tunnels, whose CPU time is the row of other processes. Every process
+one core. The target is 1,000 machines, but no more than 500 were available. All traffic passes through software tunnels, whose CPU time is the row of other processes. Every process
 started 35 s before the first submission. The deadline is 300 s, and each table is one run. `check_run.py` replayed every plan: none was unsafe, lost or late.
 
 ## First measurement, at 60bb906b
@@ -201,10 +201,261 @@ in the first 12 s, of 96. Each row is one trial, and the hypervisor withheld up 
 
 None is kept, and the commit "Remove the driver's warm-up" deletes the warm-up. We had blamed cold code for the drivers' time, but it is the same with the baseline compiler alone. In a profile, 30% of it and 64% of the
 collector's are first touches of heap pages, which cost more in these virtual machines, so a larger heap makes it worse. The rest is flat: decoding the problem three times 21%, round 0 18%, and combining the LP
-solutions of round 1 17%. In every trial the leader had idle cores and the clients had hardly any, so they set the rate.
+solutions of round 1 17%. In every trial the leader had idle cores and the clients had hardly any, so we took them for the limit. The second measurement
+shows that this held only for that load and those clients.
 
 Two changes came from it. A round that proves the optimum no longer combines its LP solutions, which nothing read. And a round for moves waited for the previous commit, only to read its plans back from the store. It now takes them from memory, and starts during that commit, as a round of the search does.
 
-## Second measurement
+## Second measurement, at 409f5644
 
-The questions: what do the changes since the first one gain on the same 492 workers, what do 1,000 machines add, and what do the faults cost?
+The questions: what do the changes since the first one gain on the same 492 workers, what do 1,000 machines add, and what do the faults cost? A cluster of 1,000 was refused, so the second stays open.
+These are new machines of the same kind. All changes were measured together, and their own entries say what each gains alone.
+
+### Midnight
+
+| | First measurement | Second | The leader and 49 workers lose power after 8 s |
+|---|---|---|---|
+| p50, p90, p99 | 12.2, 32.9, 242 s | 8.4, 33.9, 121 s | 15.8, 42.0, 140 s |
+| Worker-seconds | 129,200 | 48,900 | 50,100 |
+| Proven | 1,984 | 1,988 | 1,988 |
+| Executable | 1,998 | 2,000 | 2,000 |
+| Hosts | 127,982 | 127,978 | 127,978 |
+| Moves, and their bound | 137,009; 94,579 | 148,030; 102,007 | 147,725; 102,124 |
+| Plans with a temporary host | 27 | 26 | 26 |
+
+The moves are worse. Two nights of `database-replicas` with 10,000 VMs account for that: one has 8,098 instead of 4,642 on the same hosts, and the other 8,867 instead of 1,659 on two hosts fewer.
+
+The limit counts a chain at the speed of the median machine. A narrow round gets the fastest ones, so the slowest night can be below it.
+
+Without a fault:
+
+2000 nights on 492 worker cores took 299.3 s. Their 49668 attempts ran for 48343 s, 98% of it on a core. Those that supplied results needed 43348 core-seconds.
+
+| Seconds of a night | p50 | p90 | p99 | Slowest |
+| --- | --- | --- | --- | --- |
+| Measured | 8.36 | 33.89 | 121.34 | 294.46 |
+| Limit with these rounds and tasks | 0.97 | 7.05 | 96.51 | 315.03 |
+| Limit if work divided freely | 0.01 | 0.54 | 36.70 | 81.41 |
+
+| Phase | Machines | Half, 90% and the last had finished at | Nights | Half, 90% and the last had finished at | p50 of a night | p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Submission | 5 | 18.42, 19.63, 19.63 | 2000 | 11.05, 16.49, 19.63 | 5.39 | 10.01 |
+| Host search | 492 | 128.60, 228.15, 298.04 | 1858 | 12.72, 20.44, 298.04 | 1.32 | 78.79 |
+| Moves | 492 | 119.88, 292.57, 298.70 | 574 | 27.89, 59.89, 298.70 | 7.94 | 95.95 |
+| Copy and proof check | 5 | 298.80, 299.29, 299.29 | 2000 | 14.36, 38.60, 299.29 | 1.29 | 12.70 |
+| Output | 5 | 298.84, 299.31, 299.31 | 2000 | 14.47, 38.74, 299.31 | 0.07 | 0.29 |
+
+90% had finished after 38.7 s.
+
+| Core time | Workers, up to 90% | Workers, the tail | Busiest master, up to 90% | Clients, up to 90% |
+| --- | --- | --- | --- | --- |
+| Computing | 76.0% | 25.6% | 25.6% | 55.1% |
+| JIT compiler | 14.7% | 1.4% | 19.4% | 14.9% |
+| Garbage collector | 2.3% | 0.5% | 2.8% | 1.1% |
+| Sending: RPC and TLS threads | 0.9% | 0.5% | 7.0% | 1.0% |
+| Sending: kernel, other processes | 1.8% | 1.2% | 7.9% | 1.1% |
+| Disk | 0.1% | 0.0% | 0.7% | 1.5% |
+| Withheld by the hypervisor | 1.5% | 1.4% | 1.1% | 4.7% |
+| This measurement | 0.1% | 0.1% | 0.1% | 0.2% |
+| Waiting | 2.6% | 69.2% | 35.4% | 20.4% |
+
+| Share of the slot time waiting for | Up to 90% | The tail |
+| --- | --- | --- |
+| An input | 0.5% | 0.4% |
+| The scheduler, or a proof check's task | 4.9% | 2.8% |
+| Other tasks of the round | 0.4% | 70.7% |
+| A driver | 0.0% | 0.4% |
+| A client, or a submission | 8.3% | 0.8% |
+
+| Mean seconds on the critical path | Fastest half | To 90% | To 99% | Slowest 1% |
+| --- | --- | --- | --- | --- |
+| The last task's work | 0.66 | 2.23 | 16.96 | 202.67 |
+| A slower machine | 0.02 | 0.13 | 1.64 | 7.07 |
+| Waiting for a slot | 0.08 | 3.02 | 18.52 | 32.06 |
+| Fault or duplicate | 0.03 | 0.10 | 0.37 | 1.05 |
+| Inputs, results, combining | 0.07 | 0.06 | 0.24 | 0.84 |
+| Driver | 0.21 | 0.15 | 0.43 | 1.36 |
+| Upload, admission, round 0 | 4.16 | 5.94 | 3.79 | 3.90 |
+| Client | 1.67 | 3.01 | 7.70 | 1.26 |
+
+A worker's time per work unit, relative to the median, at p1, p10, p90 and p99: 0.70, 0.87, 1.24, 2.14.
+
+| Kind of task | Attempts | Worker-seconds | Without a used result | p50 | p99 |
+| --- | --- | --- | --- | --- | --- |
+| `migration_shard` | 832 | 7134 | 399 | 5.73 | 22.73 |
+| `opening` | 4877 | 6033 | 1639 | 0.89 | 4.83 |
+| `migration_proof` | 1060 | 5914 | 646 | 3.06 | 24.45 |
+| `shards` | 9075 | 5238 | 57 | 0.51 | 1.37 |
+| `recombination` | 1666 | 4183 | 69 | 1.29 | 7.98 |
+| `root_lp` | 1766 | 3369 | 128 | 2.07 | 4.68 |
+| `main_tree` | 1206 | 2644 | 333 | 1.79 | 8.61 |
+| `count_prover` | 1330 | 2384 | 88 | 1.88 | 4.69 |
+| `pricing_prover` | 853 | 2272 | 187 | 2.60 | 7.91 |
+| `migration_auction` | 911 | 2218 | 153 | 1.95 | 7.70 |
+
+| Night | Seconds | Worker-seconds | Rounds: hosts, moves | Gap | Main causes, in seconds |
+| --- | --- | --- | --- | --- | --- |
+| `services-equal-n1000-14` | 294.5 | 674 | 42, 7 | 1 | The last task's work 257; Waiting for a slot 24; A slower machine 6 |
+| `analytics-n1000-03` | 293.5 | 579 | 53, 6 | 1 | The last task's work 257; Waiting for a slot 25; A slower machine 6 |
+| `analytics-n1000-04` | 293.5 | 584 | 54, 6 | 1 | The last task's work 261; Waiting for a slot 21; Upload, admission, round 0 5 |
+| `analytics-n1000-13` | 293.5 | 569 | 51, 6 | 1 | The last task's work 256; Waiting for a slot 22; A slower machine 8 |
+| `analytics-n1000-11` | 293.4 | 1170 | 44, 6 | 1 | The last task's work 253; Waiting for a slot 25; A slower machine 9 |
+| `analytics-n200-21` | 292.5 | 558 | 215, 1 | 1 | The last task's work 254; Waiting for a slot 26; Upload, admission, round 0 6 |
+| `database-replicas-n200-12` | 292.1 | 686 | 151, 1 | 1 | The last task's work 256; Waiting for a slot 22; A slower machine 6 |
+| `analytics-n200-45` | 292.0 | 657 | 202, 1 | 1 | The last task's work 255; Waiting for a slot 22; Upload, admission, round 0 7 |
+| `analytics-n200-35` | 291.9 | 491 | 157, 1 | 1 | The last task's work 248; Waiting for a slot 31; A slower machine 6 |
+| `analytics-n200-44` | 291.6 | 603 | 181, 1 | 1 | The last task's work 254; Waiting for a slot 25; Upload, admission, round 0 6 |
+| `services-equal-n200-22` | 290.9 | 642 | 121, 0 | 1 | The last task's work 257; Waiting for a slot 17; Fault or duplicate 9 |
+| `database-neighbors-n200-32` | 290.2 | 675 | 98, 0 | 1 | The last task's work 247; Waiting for a slot 28; Fault or duplicate 5 |
+| `database-replicas-n10000-00` | 266.9 | 3194 | 7, 6 | 0 | The last task's work 181; Waiting for a slot 57; A slower machine 15 |
+| `database-replicas-n10000-01` | 259.8 | 3280 | 9, 7 | 0 | The last task's work 177; Waiting for a slot 53; A slower machine 19 |
+| `dedicated-resident-n10000-00` | 201.4 | 2214 | 6, 6 | 0 | The last task's work 126; Waiting for a slot 61; A slower machine 10 |
+| `dedicated-resident-n10000-01` | 172.0 | 1830 | 6, 5 | 0 | The last task's work 97; Waiting for a slot 60; A slower machine 10 |
+| `analytics-n3000-00` | 157.5 | 578 | 4, 7 | 0 | The last task's work 122; Waiting for a slot 27; Driver 2 |
+| `services-equal-n3000-01` | 157.1 | 470 | 8, 6 | 0 | The last task's work 114; Waiting for a slot 27; A slower machine 11 |
+| `services-equal-n1000-10` | 156.0 | 1438 | 54, 3 | 0 | The last task's work 121; Waiting for a slot 13; A slower machine 12 |
+| `series-large-n10000-01` | 124.1 | 1126 | 5, 4 | 0 | The last task's work 60; Waiting for a slot 56; Client 2 |
+
+With the fault, the next master led about one second later. The limit and the waiting still count the lost workers' cores. 18 nights have other digests than without it: the twelve that reached their deadline, three with
+a round that was shortened for it, and three of 10,000 VMs that were submitted during the fault and so planned for fewer workers.
+
+2000 nights on 492 worker cores took 300.5 s. Their 49295 attempts ran for 49624 s, 98% of it on a core. Those that supplied results needed 44474 core-seconds.
+
+| Seconds of a night | p50 | p90 | p99 | Slowest |
+| --- | --- | --- | --- | --- |
+| Measured | 15.79 | 42.04 | 140.08 | 295.04 |
+| Limit with these rounds and tasks | 1.04 | 7.55 | 97.74 | 330.12 |
+| Limit if work divided freely | 0.01 | 0.41 | 37.73 | 89.93 |
+
+| Phase | Machines | Half, 90% and the last had finished at | Nights | Half, 90% and the last had finished at | p50 of a night | p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Submission | 5 | 25.70, 25.72, 25.72 | 2000 | 16.82, 24.58, 25.72 | 11.28 | 16.99 |
+| Host search | 474 | 141.47, 252.14, 298.35 | 1858 | 19.57, 27.69, 298.35 | 1.57 | 88.42 |
+| Moves | 447 | 158.38, 293.69, 299.27 | 574 | 35.28, 72.63, 299.27 | 8.61 | 96.16 |
+| Copy and proof check | 5 | 298.77, 300.48, 300.48 | 2000 | 22.44, 47.78, 300.48 | 1.27 | 18.00 |
+| Output | 5 | 298.80, 300.51, 300.51 | 2000 | 22.57, 47.82, 300.51 | 0.06 | 2.58 |
+
+90% had finished after 47.8 s.
+
+| Core time | Workers, up to 90% | Workers, the tail | Busiest master, up to 90% | Clients, up to 90% |
+| --- | --- | --- | --- | --- |
+| Computing | 68.3% | 30.3% | 21.6% | 45.3% |
+| JIT compiler | 12.1% | 2.0% | 17.8% | 11.8% |
+| Garbage collector | 2.2% | 0.7% | 2.9% | 0.9% |
+| Sending: RPC and TLS threads | 1.7% | 1.1% | 8.1% | 0.8% |
+| Sending: kernel, other processes | 1.7% | 1.6% | 7.0% | 0.5% |
+| Disk | 0.0% | 0.0% | 0.6% | 1.5% |
+| Withheld by the hypervisor | 1.5% | 1.8% | 11.0% | 10.0% |
+| This measurement | 0.1% | 0.1% | 0.1% | 0.2% |
+| Waiting | 12.4% | 62.3% | 30.8% | 29.0% |
+
+| Share of the slot time waiting for | Up to 90% | The tail |
+| --- | --- | --- |
+| An input | 0.4% | 0.3% |
+| The scheduler, or a proof check's task | 12.8% | 4.8% |
+| Other tasks of the round | 0.8% | 66.5% |
+| A driver | 0.6% | 0.5% |
+| A client, or a submission | 15.7% | 1.2% |
+
+| Mean seconds on the critical path | Fastest half | To 90% | To 99% | Slowest 1% |
+| --- | --- | --- | --- | --- |
+| The last task's work | 0.80 | 2.14 | 17.07 | 197.27 |
+| A slower machine | 0.04 | 0.14 | 1.55 | 6.12 |
+| Waiting for a slot | 0.13 | 3.23 | 20.83 | 39.31 |
+| Fault or duplicate | 0.15 | 0.19 | 0.66 | 0.48 |
+| Inputs, results, combining | 0.11 | 0.10 | 0.28 | 1.01 |
+| Driver | 0.40 | 0.32 | 0.91 | 2.38 |
+| Upload, admission, round 0 | 7.82 | 11.72 | 8.70 | 8.80 |
+| Client | 1.86 | 4.60 | 9.96 | 1.32 |
+
+A worker's time per work unit, relative to the median, at p1, p10, p90 and p99: 0.69, 0.86, 1.27, 1.75.
+
+### One pool of 100,000 VMs
+
+`analytics-t1` again, with seed 6141, whose hosts are at 80% load instead of 76%. It is not fresh, since it had exposed an unbounded search for a staging host, with which a run took 510 s of its 70.
+
+| Workers | Hosts | Bound | Moves | Their bound | Worker-seconds | Result after |
+|---|---|---|---|---|---|---|
+| 8 | 20,936 | 20,914 | 86,692 | 15,218 | 1,360 | 278 s |
+| 400 | 20,931 | 20,916 | 86,461 | 15,325 | 39,300 | 269 s |
+| 400, of which 5% are killed every 10 s | 20,931 | 20,916 | 86,251 | 15,255 | 38,100 | 280 s |
+
+All are executable. About 470 worker processes were killed and restarted at once. That run has the same hosts and bound in every round, and ends round 22 after 215 s instead of 201, which is 7% later. Its proof checks were
+still owed at the deadline, as were those of the following run, although both ended 20 s early. The other two passed theirs in 9 and 10 s.
+On the pool of the first measurement, 8 workers now deliver 20,869 hosts with a bound of 20,847, but with 82,757 moves instead of 54,840 on 20,958 hosts.
+
+On 400 workers without faults:
+
+1 nights on 400 worker cores took 269.3 s. Their 9776 attempts ran for 38904 s, 96% of it on a core. Those that supplied results needed 35968 core-seconds.
+
+| Seconds of a night | p50 | p90 | p99 | Slowest |
+| --- | --- | --- | --- | --- |
+| Measured | 269.29 | 269.29 | 269.29 | 269.29 |
+| Limit with these rounds and tasks | 171.99 | 171.99 | 171.99 | 171.99 |
+| Limit if work divided freely | 89.92 | 89.92 | 89.92 | 89.92 |
+
+| Phase | Machines | Half, 90% and the last had finished at | Nights | Half, 90% and the last had finished at | p50 of a night | p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Submission | 1 | 8.57, 8.57, 8.57 | 1 | 8.57, 8.57, 8.57 | 8.57 | 8.57 |
+| Host search | 400 | 219.77, 219.83, 219.84 | 1 | 219.92, 219.92, 219.92 | 211.36 | 211.36 |
+| Moves | 233 | 245.31, 247.64, 249.32 | 1 | 258.67, 258.67, 258.67 | 38.75 | 38.75 |
+| Copy and proof check | 1 | 267.29, 267.29, 267.29 | 1 | 267.29, 267.29, 267.29 | 8.62 | 8.62 |
+| Output | 1 | 269.29, 269.29, 269.29 | 1 | 269.29, 269.29, 269.29 | 2.00 | 2.00 |
+
+90% had finished after 246.9 s.
+
+| Core time | Workers, up to 90% | Workers, the tail | Busiest master, up to 90% | Clients, up to 90% |
+| --- | --- | --- | --- | --- |
+| Computing | 37.5% | 2.1% | 2.3% | 0.3% |
+| JIT compiler | 2.1% | 0.7% | 1.5% | 0.4% |
+| Garbage collector | 1.4% | 0.4% | 0.4% | 0.1% |
+| Sending: RPC and TLS threads | 0.6% | 0.4% | 2.0% | 0.1% |
+| Sending: kernel, other processes | 1.4% | 1.2% | 5.3% | 3.6% |
+| Disk | 0.0% | 0.0% | 0.0% | 0.0% |
+| Withheld by the hypervisor | 1.6% | 1.3% | 2.8% | 0.0% |
+| This measurement | 0.1% | 0.1% | 0.1% | 0.0% |
+| Waiting | 55.2% | 93.8% | 85.7% | 95.4% |
+
+| Share of the slot time waiting for | Up to 90% | The tail |
+| --- | --- | --- |
+| An input | 0.4% | 0.0% |
+| The scheduler, or a proof check's task | 0.8% | 0.0% |
+| Other tasks of the round | 48.9% | 10.4% |
+| A driver | 7.1% | 41.8% |
+| A client, or a submission | 3.5% | 47.5% |
+
+| Mean seconds on the critical path | All |
+| --- | --- |
+| The last task's work | 153.24 |
+| A slower machine | 24.80 |
+| Waiting for a slot | 0.12 |
+| Fault or duplicate | 32.17 |
+| Inputs, results, combining | 12.79 |
+| Driver | 26.97 |
+| Upload, admission, round 0 | 6.31 |
+| Client | 12.88 |
+
+A worker's time per work unit, relative to the median, at p1, p10, p90 and p99: 0.76, 0.87, 1.21, 1.42.
+
+| Kind of task | Attempts | Worker-seconds | Without a used result | p50 | p99 |
+| --- | --- | --- | --- | --- | --- |
+| `shards` | 8468 | 34706 | 959 | 2.57 | 15.79 |
+| `migration_shard` | 349 | 2194 | 19 | 5.60 | 12.03 |
+| `waste_bound` | 445 | 1097 | 175 | 2.09 | 11.03 |
+| `bound_tree` | 461 | 712 | 193 | 1.22 | 4.72 |
+| `class_bound` | 48 | 165 | 6 | 4.09 | 6.26 |
+| `migration_incumbent` | 3 | 17 | 11 | 5.49 | 5.76 |
+| `migration_boxes` | 2 | 13 | 4 | 3.86 | 9.44 |
+
+## What stands in the way of twice the limit
+
+| Figure | Measured | Limit with these tasks | What stands in the way | The measurement | What to try |
+|---|---|---|---|---|---|
+| Midnight, p50 | 8.4 s | 1.0 s | The leader starts about 110 runs per second of the 200 that arrive, so the median night waits 5.4 s for its first round | From second 3 to 12 it has 0.6 idle cores of 8: drivers 2.7, the compiler 1.5, RPC 0.7, the collector 0.6. The workers are saturated as well, with 21% in the compiler from second 5 to 10 | Let the client send round 0, which it can compute already. Decode a problem once. Host drivers on the followers, which are idle |
+| Midnight, p90 | 34 s | 7 s | From p90 to p99, a night waits 19 s for slots and 8 s for its client | Up to the 90%, the workers are idle for 2.6% of their time, and the clients compute for 55% of theirs | Let workers record the steps of the proofs of moves, so that a client only checks them |
+| Midnight, p99 | 121 s | 97 s | Within twice this limit, but 3.3 times that of freely divided work. It is now the chain of rounds, and no longer the total work | In the tail 71% of the slot time waits for other tasks. Twelve nights keep a gap of one host through 42 to 215 rounds, and the nights of 10,000 VMs have tasks of up to 24 s | Shorter and more tasks for the moves of large nights, and an exact search that closes those twelve |
+| One pool | 269 s | 172 s | Within twice this limit, but the work is of little use: 29 times the worker time gains 5 hosts and 2 of the bound | 400 workers reach the result of 8 after about 140 s. Both have 20,938 hosts after 104 s, since further slots repeat the same shards with other seeds. A round lasts twice its median task | Divide the LP of a shard among tasks, and give the moves more than the last 39 s: the delivered plan is the incumbent as the host search left it |
+
+One loss has grown. The first rounds had 1,174 attempts without a used result, for 1,600 worker-seconds, where the first measurement had 350. Most are duplicates from the first 14 s, and half started within 0.1 s of their
+originals, so they rest on estimates of speed and not on a late attempt. The replay that chose the [rule for duplicates](stragglers.md#duplicates-on-a-saturated-cluster) has no cold code and showed none of this. Requiring
+that an attempt is overdue before any duplicate, unless its worker has several samples, is the next thing to try.
