@@ -102,6 +102,27 @@ class KnownApplyIssueTest {
     }
 
     @Test
+    void aMoveThatOutlastsApplyDoesNotSplitItsAffinityGroup() throws IOException, InterruptedException {
+        platform.getVm("web").affinityGroup = "pair";
+        platform.addVm("cache", "b", 4).affinityGroup = "pair";
+        solveNight(Nights.INPUT);
+        Action webMove = new Migration("web", "b", "a");
+        platform.showsRunningActions = false;
+        platform.fates = action -> action.equals(webMove) ? Fate.HANG_AND_SUCCEED : Fate.SUCCEED;
+        platform.durations = action -> action.equals(webMove) ? 1_000_000 : 0;
+
+        String problems = applyAndJoinProblems();
+        platform.finishActions();
+
+        assertThat(problems).contains("The outcome is unknown of: " + webMove.formatText());
+        expectFailure(
+                () -> assertThat(platform.getVm("cache").host)
+                        .as("the host of cache")
+                        .isEqualTo(platform.getVm("web").host),
+                "the host of cache");
+    }
+
+    @Test
     void aKillDuringAPowerOffDoesNotRepeatIt() throws IOException, InterruptedException {
         Action powerOff = new HostChange(HostChange.Kind.POWER_OFF, "b");
         platform.hosts.remove("c");
