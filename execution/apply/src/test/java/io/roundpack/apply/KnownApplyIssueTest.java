@@ -123,6 +123,27 @@ class KnownApplyIssueTest {
     }
 
     @Test
+    void aMoveAndAReturnOfUnknownOutcomeDoNotSplitAnAffinityGroup() throws IOException, InterruptedException {
+        platform.getVm("web").affinityGroup = "pair";
+        platform.addVm("cache", "b", 4).affinityGroup = "pair";
+        solveNight(Nights.INPUT);
+        List<Action> hangingMoves = List.of(new Migration("web", "b", "a"), new Migration("cache", "a", "b"));
+        platform.showsRunningActions = false;
+        platform.fates = action -> hangingMoves.contains(action) ? Fate.HANG : Fate.SUCCEED;
+        platform.durations = action -> hangingMoves.contains(action) ? 1_000_000 : 0;
+
+        String problems = applyAndJoinProblems();
+        platform.finishActions();
+
+        assertThat(problems).contains("The affinity_group \"pair\" is on several hosts.");
+        expectFailure(
+                () -> assertThat(platform.getVm("cache").host)
+                        .as("the host of cache")
+                        .isEqualTo(platform.getVm("web").host),
+                "the host of cache");
+    }
+
+    @Test
     void aKillDuringAPowerOffDoesNotRepeatIt() throws IOException, InterruptedException {
         Action powerOff = new HostChange(HostChange.Kind.POWER_OFF, "b");
         platform.hosts.remove("c");

@@ -62,7 +62,6 @@ final class SeededNight {
         var outcome = Nights.solveNight(platform, directory, input, new SolveOptions());
         injectFaults();
         ApplyResult result = applyPlan(directory);
-        List<String> migratingGroups = platform.listMigratingGroups();
         platform.finishActions();
 
         assertThat(platform.violations).isEmpty();
@@ -73,15 +72,14 @@ final class SeededNight {
         List<String> problems = result.clusters().stream()
                 .flatMap(cluster -> cluster.problems().stream())
                 .toList();
-        // A move that outlasts apply may still succeed or fail, so no host is safe for the rest of its group.
-        assertThat(listViolatedRules())
-                .as("rules after %s", problems)
-                .isSubsetOf(migratingGroups)
-                .allSatisfy(group -> assertThat(problems)
-                        .anyMatch(problem -> problem.contains('"' + group + '"')
-                                || platform.vms.values().stream()
-                                        .anyMatch(vm -> vm.affinityGroup.equals(group)
-                                                && problem.contains("unknown of: migrate \"" + vm.id + '"'))));
+        // KnownApplyIssueTest has the splits that a move of unknown outcome can cause.
+        List<String> uncertainGroups = platform.vms.values().stream()
+                .filter(vm -> !vm.affinityGroup.isEmpty()
+                        && problems.stream()
+                                .anyMatch(problem -> problem.contains("unknown of: migrate \"" + vm.id + '"')))
+                .map(vm -> vm.affinityGroup)
+                .toList();
+        assertThat(listViolatedRules()).as("rules after %s", problems).isSubsetOf(uncertainGroups);
         platform.hosts.values().stream()
                 .filter(host -> host.isOn && !host.isEnabled && !maintenanceHosts.contains(host.name))
                 .forEach(host -> assertThat(problems).anyMatch(problem -> problem.contains('"' + host.name + '"')));

@@ -257,17 +257,6 @@ final class SimulatedPlatform {
         return running.containsKey(action) || !returnConditions.test(action);
     }
 
-    /** Returns the affinity groups of which a member is still migrating. */
-    synchronized List<String> listMigratingGroups() {
-        return vms.values().stream()
-                .filter(vm -> !vm.affinityGroup.isEmpty()
-                        && running.keySet().stream()
-                                .anyMatch(action -> action instanceof Migration move
-                                        && move.vmId().equals(vm.id)))
-                .map(vm -> vm.affinityGroup)
-                .toList();
-    }
-
     synchronized void finishActions() {
         while (!running.isEmpty()) {
             advanceTime();
