@@ -8,7 +8,7 @@ nothing, and a timed task gives a different output on every attempt.
 
 ## Options
 
-`bench/rounds` on the real pricing tree of docs/rounds.md: 20 worker-hours, 400 workers that differ 2x in speed.
+`bench/rounds` on the real pricing tree of docs/design/rounds.md: 20 worker-hours, 400 workers that differ 2x in speed.
 `--wall-clock-budgets` scales each attempt's budget by its machine's speed. The simulation's 0-10% noise per attempt remains,
 which a real timer would absorb, so the one-task row understates a timer by about 4 points.
 

@@ -1,6 +1,6 @@
 # Minimizing the cost
 
-[docs/cost.md](../docs/cost.md) describes the option, and [docs/host-types.md](../docs/host-types.md) has the argument for the bound. This entry has the decisions and the measurements.
+[docs/cost.md](../docs/cost.md) describes the option, and [docs/design/host-types.md](../docs/design/host-types.md) has the argument for the bound. This entry has the decisions and the measurements.
 
 ## One objective
 

@@ -2,7 +2,7 @@
 
 **Problem.** The verifier's own knapsack search enumerates single VMs, so it cannot repeat a count tree. Its own LP would
 be a second solver. So the solver writes multipliers as an untrusted producer, and the verifier checks integers. Both
-checkers were written by a model from docs/count-tree.md and docs/pool.md, without the solver's code.
+checkers were written by a model from docs/design/count-tree.md and docs/design/pool.md, without the solver's code.
 
 ## Covering a count tree with shards in different processes
 
@@ -25,7 +25,7 @@ and 3.3 s of wall time with the producer and JVM start-up, and 3.4 s as a batch 
 
 ## Pools
 
-The first draft of docs/pool.md bounded every dual value by a claimed M, and confirmed M while enumerating the patterns of
+The first draft of docs/design/pool.md bounded every dual value by a claimed M, and confirmed M while enumerating the patterns of
 at least F = P - (K - 1) M. With M < F - 1 that enumeration sees no pattern between them, so M = 1 proved any bound. The
 page had already moved to an explicit threshold with a completeness test, which has no such gap.
 

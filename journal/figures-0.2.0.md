@@ -23,7 +23,7 @@ The fleets are from a reference generator outside this repository. `bench/genera
 
 ## Pool tree
 
-Runs of the suites above whose optimum is one host above the rounded-up LP, or whose placement only the [pool tree](../docs/pool-tree.md) finds.
+Runs of the suites above whose optimum is one host above the rounded-up LP, or whose placement only the [pool tree](../docs/design/pool-tree.md) finds.
 
 | Night | LP slack | Result | Wall time | Worker-seconds | `verify --full` |
 |---|---|---|---|---|---|

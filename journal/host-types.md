@@ -3,7 +3,7 @@
 ## Problem
 
 Release 0.7.0 planned a mixed cluster as its smallest host, and called that optimal. Every part of the solver assumed interchangeable hosts: one capacity vector in the
-pricer, one threshold in a certificate, and a branching that never selects a host. [docs/host-types.md](../docs/host-types.md) describes the result.
+pricer, one threshold in a certificate, and a branching that never selects a host. [docs/design/host-types.md](../docs/design/host-types.md) describes the result.
 
 ## How the numbers were measured
 

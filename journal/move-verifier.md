@@ -1,6 +1,6 @@
 # Verifying the bound on moves, and a second reading of the plan's checks
 
-The verifier of the move certificates (de612f6) was written from docs/move-bound.md and the schema, without reading the
+The verifier of the move certificates (de612f6) was written from docs/design/move-bound.md and the schema, without reading the
 search. The argument had no hole. The page did not cover a host count above the item count (K copies of v(new) overflow for
 "any number of hosts"), unavailable hosts, rounded demands, or the parser's limit of 100 nested messages.
 

@@ -8,7 +8,7 @@ describes the code up to "Scale the pool tree's slots and cut rounds with the si
 
 ## What was read
 
-- The arguments in docs/count-tree.md, docs/pool.md, docs/proofs.md and docs/pricing.md.
+- The arguments in docs/design/count-tree.md, docs/design/pool.md, docs/design/proofs.md and docs/design/pricing.md.
 - Solver: the packages `count` and `tree`; the integer parts of `pool`, with the pricing kernel that enumerates a pool;
   `RootTreeTasks`, `RepairTasks` and `PoolTreeTasks`.
 - Verifier: the count and pool checkers, the knapsack search, `ProofShards`, `ProofChecker`, `SubtreeSet` and `LedgerAudit`.
@@ -64,7 +64,7 @@ the reduced instance or shared its rule.
 
 | Subject | Code |
 |---|---|
-| Moves | docs/move-bound.md and its schema; `MoveCertificateCheck`, `MoveBoundCheck`, `HostProofs`, `CountProof`, `CountNode`, `CountRows` (de612f6); `ExactPricing`, `BranchAndPrice`, `Certificates`, `CountKnapsacks` (2656d7a, 4fbba36); `FleetMoveBound` |
+| Moves | docs/design/move-bound.md and its schema; `MoveCertificateCheck`, `MoveBoundCheck`, `HostProofs`, `CountProof`, `CountNode`, `CountRows` (de612f6); `ExactPricing`, `BranchAndPrice`, `Certificates`, `CountKnapsacks` (2656d7a, 4fbba36); `FleetMoveBound` |
 | Rounding | `ExactDemands`, `ArithmeticBound`, `AuditedRun`, `ProofChecker`, `BoundCheck`, `ResultWriter`, `RunSummary` (5446ded) |
 | Reductions | `UnplannedRows`, `ClusterBuilder`, `HostCapacities`, `HostInventory`, `ItemMerger`, `UnplannedAction` (e23bb22), with `MigrationReplay` and `UnplannedAudit` |
 | Packing | The diffs of `pool`, `pricing` and `tree`: a05a119, a86b4cb, 850afb9, 2d8d388, c1b65c8 |

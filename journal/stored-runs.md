@@ -3,7 +3,7 @@
 ## Problem
 
 Every change to the solver changes the code version, and 0.1.0 refused to resume a run of another one. Most of a commit
-is specified in docs/records.md, but three parts mean something only to the build that wrote them: the hints, the paths
+is specified in docs/design/records.md, but three parts mean something only to the build that wrote them: the hints, the paths
 inside an open pricing tree, and the replay inputs of tasks that closed packing subtrees.
 
 ## Options

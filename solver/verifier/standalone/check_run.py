@@ -698,7 +698,7 @@ def list_item_vms(instance):
 
 
 class HostTypes:
-    """The host types of docs/host-types.md. Their capacities and counts are derived from the hosts that each names."""
+    """The host types of docs/design/host-types.md. Capacities and counts come from the hosts that each names."""
 
     def __init__(self, instance: dict) -> None:
         self.instance, self.rules, self.vms_by_item = instance, HostRules(instance), list_item_vms(instance)
@@ -775,7 +775,7 @@ class HostTypes:
 
 
 class RuleRelaxation:
-    """Checks the further hosts and the virtual items of docs/rule-search.md against the named hosts and VMs."""
+    """Checks the further hosts and the virtual items of docs/design/rule-search.md against the named hosts and VMs."""
 
     def __init__(self, instance: dict) -> None:
         self.instance, self.types, self.open_hosts = instance, HostTypes(instance), list_open_hosts(instance)

@@ -220,7 +220,7 @@ public final class SolveOptions implements Cloneable {
         return this;
     }
 
-    /** Changes the solver's strategy by assignments such as {@code widening_factor=8}, for measurements. See docs/solver.md. */
+    /** Changes the solver's strategy by assignments such as {@code widening_factor=8}, for measurements. See docs/design/solver.md. */
     @CanIgnoreReturnValue
     public SolveOptions setSolverParameters(List<String> assignments) {
         try {

@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The price argument of docs/proofs.md: {@code fewerHostCount} hosts hold at most {@code fewerHostDualValue}.
+ * The price argument of docs/design/proofs.md: {@code fewerHostCount} hosts hold at most {@code fewerHostDualValue}.
  *
  * @param netDualValue {@code totalPrice} less the penalties of the cuts; null if there are none
  */

@@ -1,4 +1,4 @@
-/** Measures the real driver and scheduler on a simulated cluster. See docs/rounds.md. */
+/** Measures the real driver and scheduler on a simulated cluster. See docs/design/rounds.md. */
 @NullMarked
 package io.roundpack.bench.rounds;
 

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The migration phase of a problem with failure rules. The ordinary phase runs on the incumbent's {@link ReservedInstance}, whose virtual items are new
  * VMs to it. Its state is nested in this one, and its plans count only once they have passed the {@link RuleGate}. See
- * docs/rule-search.md.
+ * docs/design/rule-search.md.
  */
 final class RuleMigration implements MigrationPhase {
     /** The input of a task that only repairs. No task of the relaxation has an empty one. */

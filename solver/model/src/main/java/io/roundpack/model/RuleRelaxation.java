@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 /**
  * Derives the instance to which all certificates of an instance with {@link FailureRules} refer. It has no such rules, and its
  * optimum is no higher. Its items are those of the instance, and then <em>virtual items</em> that stand for the capacity and the
- * hosts which restarts need. docs/rule-search.md has the argument. Stored certificates depend on every choice made here.
+ * hosts which restarts need. docs/design/rule-search.md has the argument. Stored certificates depend on every choice made here.
  */
 public final class RuleRelaxation {
     /** The restrictions with the most items get marker items. */

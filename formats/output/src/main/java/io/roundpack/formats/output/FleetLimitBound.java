@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
 
-/** The hosts that every plan of several clusters needs within a limit on their total moves. docs/move-bound.md has the argument. */
+/** The hosts that every plan of several clusters needs within a limit on their total moves. docs/design/move-bound.md has the argument. */
 public final class FleetLimitBound {
     static final String FIELD_NAME = "lower_bound_within_max_moves";
 

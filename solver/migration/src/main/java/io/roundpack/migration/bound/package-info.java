@@ -1,4 +1,4 @@
-/** The certificates of the lower bound on moves. See docs/move-bound.md. */
+/** The certificates of the lower bound on moves. See docs/design/move-bound.md. */
 @NullMarked
 package io.roundpack.migration.bound;
 

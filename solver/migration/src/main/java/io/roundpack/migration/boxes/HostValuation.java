@@ -4,7 +4,7 @@ import java.util.function.ToLongFunction;
 
 /**
  * Bounds the value of a host's patterns by branching on which of its own items stay. The box value of the capacity that they
- * leave stands for all other items. docs/move-bound.md has the rule.
+ * leave stands for all other items. docs/design/move-bound.md has the rule.
  */
 final class HostValuation {
     static final long STAY_PRICE = 1 << 12;

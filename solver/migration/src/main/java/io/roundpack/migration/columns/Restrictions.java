@@ -8,7 +8,7 @@ import java.util.BitSet;
 import java.util.Set;
 import java.util.stream.IntStream;
 
-/** The restrictions of one node of a certificate, as docs/move-bound.md defines them. Immutable. */
+/** The restrictions of one node of a certificate, as docs/design/move-bound.md defines them. Immutable. */
 public final class Restrictions {
     private final HostTable table;
     private final int[] fixedHosts;

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
-/** A proven lower bound on the VMs that must move. docs/move-bound.md gives the argument. */
+/** A proven lower bound on the VMs that must move. docs/design/move-bound.md gives the argument. */
 public final class MoveBound {
     /** The hosts that run VMs, by descending VMs per cost. */
     private final List<Source> sources;

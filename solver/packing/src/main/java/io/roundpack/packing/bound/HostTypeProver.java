@@ -13,7 +13,7 @@ import io.roundpack.search.WorkBudget;
 import java.util.List;
 import java.util.Optional;
 
-/** The prover for host types, whose certificate has a count tree for each envelope. See docs/host-types.md. */
+/** The prover for host types, whose certificate has a count tree for each envelope. See docs/design/host-types.md. */
 final class HostTypeProver extends PriceProver {
     /** Integer prices cannot resolve an LP value that is closer above an integer. */
     private static final double MIN_EXCESS = 1e-4;

@@ -26,7 +26,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
-/** Proposes bounds from the items rounded down to classes. It must conclude a round before the root tree. See docs/class-bound.md. */
+/** Proposes bounds from the items rounded down to classes. It must conclude a round before the root tree. See docs/design/class-bound.md. */
 public final class ClassBoundTasks implements TaskKind {
     public static final String NAME = "class_bound";
 

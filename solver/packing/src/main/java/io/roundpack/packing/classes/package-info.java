@@ -1,4 +1,4 @@
-/** The bound of a large instance from its items rounded down to classes. See docs/class-bound.md. */
+/** The bound of a large instance from its items rounded down to classes. See docs/design/class-bound.md. */
 @NullMarked
 package io.roundpack.packing.classes;
 

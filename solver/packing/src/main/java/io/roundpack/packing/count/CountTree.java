@@ -16,7 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** The bound tree of a price certificate with count branching, as defined in docs/count-tree.md. Not thread-safe. */
+/** The bound tree of a price certificate with count branching, as defined in docs/design/count-tree.md. Not thread-safe. */
 public final class CountTree {
     /**
      * The most conflict groups with a row in the LP of one node. A node's work grows with the cube of its rows, and a node cannot

@@ -4,7 +4,7 @@ import io.roundpack.packing.pricing.PriceVector;
 import io.roundpack.records.packing.CountProofStep;
 import org.jspecify.annotations.Nullable;
 
-/** Decides a node in integers, by the Lagrangian bound of its LP's rounded duals. See docs/count-tree.md. */
+/** Decides a node in integers, by the Lagrangian bound of its LP's rounded duals. See docs/design/count-tree.md. */
 final class ExactBound {
     private static final double MAX_TERM = 0x1.0p50;
 

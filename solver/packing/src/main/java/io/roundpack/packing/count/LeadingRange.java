@@ -2,7 +2,7 @@ package io.roundpack.packing.count;
 
 /**
  * The positions among which the first leading position of a node's patterns lies. A tree with leading positions bisects this range
- * before any other branching, so it has one independent subtree for each of them. See docs/count-tree.md.
+ * before any other branching, so it has one independent subtree for each of them. See docs/design/count-tree.md.
  *
  * @param end exclusive. At the root it is beyond the leading positions, because a pattern may hold none of them
  * @param forcedRow the last listed row that was raised to 1 on the node's path, or -1

@@ -19,7 +19,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The bound tree of a {@link HostTypeArgument}: one count tree for each claim. See docs/host-types.md. Not thread-safe. */
+/** The bound tree of a {@link HostTypeArgument}: one count tree for each claim. See docs/design/host-types.md. Not thread-safe. */
 public final class ClaimTrees {
     private record Claim(PriceCut cut, ThresholdClaim threshold) {}
 

@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
- * A node of the tree over host counts: a range for each host type, and one for each cost class of docs/host-types.md. A class has the
+ * A node of the tree over host counts: a range for each host type, and one for each cost class of docs/design/host-types.md. A class has the
  * index of its first type, and the unlimited type is one of its own.
  */
 final class CountRanges {

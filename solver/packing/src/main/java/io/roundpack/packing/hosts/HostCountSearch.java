@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Derives a bound from cuts, by branch and bound over the counts of the host types. See docs/host-types.md. */
+/** Derives a bound from cuts, by branch and bound over the counts of the host types. See docs/design/host-types.md. */
 public final class HostCountSearch {
     /** The nodes of one tree, times the size of their LP. With many types, only the root is tried. */
     private static final int MAX_TREE_SIZE = 100_000;

@@ -1,4 +1,4 @@
-/** Bounds for hosts of several types: cuts, their trees and the search over the host counts. See docs/host-types.md. */
+/** Bounds for hosts of several types: cuts, their trees and the search over the host counts. See docs/design/host-types.md. */
 @NullMarked
 package io.roundpack.packing.hosts;
 

@@ -14,7 +14,7 @@ import java.util.function.Supplier;
 /**
  * The hosts that a node may still use: for each host type its effective capacities and a range for its count. Immutable.
  *
- * <p>The objective of docs/host-types.md is linear on either side of the number of existing hosts. So a search either keeps
+ * <p>The objective of docs/design/host-types.md is linear on either side of the number of existing hosts. So a search either keeps
  * to the existing hosts, or uses all of them and adds the fewest. On both sides it is the sum of the counts times their costs.
  */
 public final class AvailableHosts {
@@ -70,7 +70,7 @@ public final class AvailableHosts {
                 supply.getMinHostCount());
     }
 
-    /** Applies the divisor rule of docs/host-types.md. */
+    /** Applies the divisor rule of docs/design/host-types.md. */
     private static long[][] computeEffectiveCapacities(Instance instance) {
         long[][] capacities = new long[instance.getHostSupply().getTypeCount()][];
         Arrays.setAll(capacities, instance::copyCapacities);

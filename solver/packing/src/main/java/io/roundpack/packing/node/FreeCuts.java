@@ -20,7 +20,7 @@ import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
-/** Selects the cuts of docs/host-types.md that need no search. */
+/** Selects the cuts of docs/design/host-types.md that need no search. */
 final class FreeCuts {
     /** The restrictions with the most items get cuts of their own. Each adds rows to every LP over the host counts. */
     private static final int MAX_RESTRICTION_COUNT = 24;

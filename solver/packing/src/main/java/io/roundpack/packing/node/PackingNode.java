@@ -259,7 +259,7 @@ public final class PackingNode {
     }
 
     /**
-     * Returns the node whose identical hosts are the envelope of {@code hostTypes}, as docs/host-types.md defines it. A type
+     * Returns the node whose identical hosts are the envelope of {@code hostTypes}, as docs/design/host-types.md defines it. A type
      * that none of them admits has no count and no demands.
      */
     public PackingNode createEnvelope(List<Integer> hostTypes) {

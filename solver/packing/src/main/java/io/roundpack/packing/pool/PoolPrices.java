@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.function.ToLongFunction;
 
 /**
- * Integer duals of a pool's LP. Every decision of the pool tree is made with them; docs/pool.md has the argument.
+ * Integer duals of a pool's LP. Every decision of the pool tree is made with them; docs/design/pool.md has the argument.
  *
  * @param prices by type, of either sign
  * @param penalties by cut, non-negative

@@ -1,4 +1,4 @@
-/** Branch and cut over the patterns that a placement on the target host count can use. See docs/pool-tree.md. */
+/** Branch and cut over the patterns that a placement on the target host count can use. See docs/design/pool-tree.md. */
 @NullMarked
 package io.roundpack.packing.pool;
 

@@ -12,7 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** The bound tree of one price certificate, as defined in docs/proofs.md. Not thread-safe. */
+/** The bound tree of one price certificate, as defined in docs/design/proofs.md. Not thread-safe. */
 public final class PricingTree {
     private static final int MAX_COUNTEREXAMPLE_COUNT = 64;
     private static final long MIN_COUNTEREXAMPLE_WORK = 200_000;

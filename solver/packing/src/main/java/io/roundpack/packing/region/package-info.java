@@ -1,4 +1,4 @@
-/** The search for the fewest hosts on an instance that is too large for one task. See docs/regions.md. */
+/** The search for the fewest hosts on an instance that is too large for one task. See docs/design/regions.md. */
 @NullMarked
 package io.roundpack.packing.region;
 

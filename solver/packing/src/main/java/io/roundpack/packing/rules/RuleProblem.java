@@ -36,7 +36,7 @@ import java.util.stream.IntStream;
 /**
  * Minimizes the hosts of an instance with failure rules. The ordinary search solves its {@link RuleRelaxation} and proves the bound.
  * That search's placements stay in the hints, and only the assignments that {@link RuleSearch} derives from them become incumbents.
- * See docs/rule-search.md.
+ * See docs/design/rule-search.md.
  */
 public final class RuleProblem implements SearchProblem {
     private static final String KIND_NAME = "rule_search";

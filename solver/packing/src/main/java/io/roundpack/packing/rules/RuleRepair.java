@@ -10,7 +10,7 @@ import java.util.Optional;
 
 /**
  * Makes a placement meet all rules on given hosts. It removes the violations, plans the restarts, reserves capacity for those that do
- * not fit, and repeats. Both phases of a run use it. See docs/rule-search.md.
+ * not fit, and repeats. Both phases of a run use it. See docs/design/rule-search.md.
  */
 public final class RuleRepair {
     /** A pass reserves capacity for this many failures. Their reserves usually serve the others too. */

@@ -1,4 +1,4 @@
-/** Searches for assignments that meet the failure rules. See docs/rule-search.md. */
+/** Searches for assignments that meet the failure rules. See docs/design/rule-search.md. */
 @NullMarked
 package io.roundpack.packing.rules;
 

@@ -12,7 +12,7 @@ import java.util.function.Predicate;
 
 /**
  * The one table of when each kind of task runs, and with which weight. Cheap kinds come first in a run, and each further
- * kind starts once those have failed. Only this class reads one kind's history to plan another. See docs/solver.md.
+ * kind starts once those have failed. Only this class reads one kind's history to plan another. See docs/design/solver.md.
  */
 public final class Escalation {
     private static final TaskKind COUNT_PROVER = new CountProverTasks();

@@ -14,7 +14,7 @@ import io.roundpack.packing.strategy.TaskContext;
 import io.roundpack.packing.strategy.TaskKind;
 import io.roundpack.search.WorkBudget;
 
-/** Local search from the rounded root LP, or without prices where they say little. See docs/local-search.md. */
+/** Local search from the rounded root LP, or without prices where they say little. See docs/design/local-search.md. */
 final class LocalSearchTasks implements TaskKind {
     /** Up to this ratio of the LP estimate to the volume, the prices are hardly more than a weighted volume. */
     private static final double MAX_TIGHT_VOLUME_RATIO = 1.0005;

@@ -32,7 +32,7 @@ import java.util.function.DoubleUnaryOperator;
 
 /**
  * Finds or excludes a placement on one host fewer than the incumbent, where the LP is just below that count. One round
- * solves the root and scores its pairs, two more split it for a large cluster, and the later ones search the packing tree over pattern pools. See docs/pool-tree.md.
+ * solves the root and scores its pairs, two more split it for a large cluster, and the later ones search the packing tree over pattern pools. See docs/design/pool-tree.md.
  */
 final class PoolTreeTasks implements TaskKind {
     /** The budget for the LP of a subtree from the root's basis, without an enumeration. */

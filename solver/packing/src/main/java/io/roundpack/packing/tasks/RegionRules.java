@@ -12,7 +12,7 @@ import io.roundpack.records.packing.SolverParameters;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Adds the search on shards to {@link Escalation}, or replaces that, by the size of the instance. See docs/regions.md. */
+/** Adds the search on shards to {@link Escalation}, or replaces that, by the size of the instance. See docs/design/regions.md. */
 public final class RegionRules {
     private static final int MAX_ITEMS_PER_SHARED_SLOT = 6000;
 

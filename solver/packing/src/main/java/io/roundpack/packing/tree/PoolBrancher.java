@@ -19,7 +19,7 @@ import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.function.DoubleUnaryOperator;
 
-/** Runs the {@link PoolSolver} on nodes of the packing tree, whose steps it translates by the markers of docs/pool.md. */
+/** Runs the {@link PoolSolver} on nodes of the packing tree, whose steps it translates by the markers of docs/design/pool.md. */
 final class PoolBrancher {
     private static final int NO_MARKER = -1;
 

@@ -1,4 +1,4 @@
-/** The packing tree: Ryan-Foster branching on VM types. docs/proofs.md defines it. */
+/** The packing tree: Ryan-Foster branching on VM types. docs/design/proofs.md defines it. */
 @NullMarked
 package io.roundpack.packing.tree;
 

@@ -31,7 +31,7 @@ import java.util.function.Supplier;
 
 /**
  * Proposes bounds from the capacity that the outliers of a region waste. Its proposals wait in the queue of {@link ClassBoundTasks},
- * which must conclude a round after it. See docs/waste-bound.md.
+ * which must conclude a round after it. See docs/design/waste-bound.md.
  */
 public final class WasteBoundTasks implements TaskKind {
     public static final String NAME = "waste_bound";

@@ -1,4 +1,4 @@
-/** The bound of a region from the capacity that its outliers waste. See docs/waste-bound.md. */
+/** The bound of a region from the capacity that its outliers waste. See docs/design/waste-bound.md. */
 @NullMarked
 package io.roundpack.packing.waste;
 

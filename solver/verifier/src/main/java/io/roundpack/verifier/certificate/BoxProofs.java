@@ -14,7 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 
-/** Proves the claims of a leaf with box prices, by the rule of docs/move-bound.md. */
+/** Proves the claims of a leaf with box prices, by the rule of docs/design/move-bound.md. */
 final class BoxProofs {
     /** Also limits the depth of the recursion. */
     private static final int MAX_NODE_COUNT = 2000;

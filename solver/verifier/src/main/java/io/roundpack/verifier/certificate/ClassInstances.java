@@ -7,7 +7,7 @@ import io.roundpack.model.Instance;
 import io.roundpack.records.packing.BoundCertificate;
 import java.util.Arrays;
 
-/** Derives the class instance of docs/class-bound.md, to which the prices of a certificate with item classes refer. */
+/** Derives the class instance of docs/design/class-bound.md, to which the prices of a certificate with item classes refer. */
 final class ClassInstances {
     private ClassInstances() {}
 

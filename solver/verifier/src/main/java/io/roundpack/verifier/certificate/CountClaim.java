@@ -12,7 +12,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The claims of a certificate with {@code count_branching}, which the streams of docs/count-tree.md prove. */
+/** The claims of a certificate with {@code count_branching}, which the streams of docs/design/count-tree.md prove. */
 public final class CountClaim implements Claim {
     private final Instance instance;
     /** The path of the certificate's node in the packing tree. */

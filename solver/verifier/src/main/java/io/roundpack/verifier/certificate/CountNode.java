@@ -9,7 +9,7 @@ import java.util.BitSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The bounds of one node of a count tree, and the rules of docs/count-tree.md that tighten or close it. */
+/** The bounds of one node of a count tree, and the rules of docs/design/count-tree.md that tighten or close it. */
 final class CountNode {
     private final Knapsack knapsack;
     private final CountRows rows;

@@ -16,7 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
-/** Checks the tree of docs/host-types.md which shows that no host counts with an objective up to a limit satisfy all cuts. */
+/** Checks the tree of docs/design/host-types.md which shows that no host counts with an objective up to a limit satisfy all cuts. */
 final class HostCountProof {
     private final HostSupply supply;
     private final List<Cut> cuts;

@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 
-/** Proves the claims of docs/move-bound.md that need a search. */
+/** Proves the claims of docs/design/move-bound.md that need a search. */
 public final class HostProofs {
     private HostProofs() {}
 

@@ -6,7 +6,7 @@ import io.roundpack.records.packing.CountRow;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** The untrusted source of the count trees of one host type and leaf of docs/move-bound.md. Only one thread uses it. */
+/** The untrusted source of the count trees of one host type and leaf of docs/design/move-bound.md. Only one thread uses it. */
 @FunctionalInterface
 public interface HostTreeProducer {
     /** Must be thread-safe. */

@@ -9,7 +9,7 @@ import io.roundpack.records.packing.ThresholdClaim;
 import java.util.List;
 import java.util.Optional;
 
-/** Checks the parts of a certificate of docs/host-types.md that need no knapsack search. */
+/** Checks the parts of a certificate of docs/design/host-types.md that need no knapsack search. */
 final class HostTypeArguments {
     private HostTypeArguments() {}
 

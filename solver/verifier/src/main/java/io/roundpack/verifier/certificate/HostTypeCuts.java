@@ -28,7 +28,7 @@ import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
-/** Derives the total and the thresholds of each cut of docs/host-types.md, for one node of the packing tree. */
+/** Derives the total and the thresholds of each cut of docs/design/host-types.md, for one node of the packing tree. */
 final class HostTypeCuts {
     private static final long MAX_THRESHOLD = 1L << 62;
 

@@ -37,7 +37,7 @@ import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
-/** The arithmetic of the certificates of docs/move-bound.md. Their bounds hold if {@link HostProofs} proves the claims. */
+/** The arithmetic of the certificates of docs/design/move-bound.md. Their bounds hold if {@link HostProofs} proves the claims. */
 public final class MoveCertificateCheck {
     /** The trees of one task share their rows, which take longer to derive than a small tree takes to check. */
     private static final int CLAIMS_PER_TASK = 16;

@@ -11,7 +11,7 @@ import io.roundpack.verifier.VerificationException;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The claim of a pool certificate (docs/pool.md): one of its filters has a negative gap. {@link PoolChecker} proves it. */
+/** The claim of a pool certificate (docs/design/pool.md): one of its filters has a negative gap. {@link PoolChecker} proves it. */
 public final class PoolClaim implements Claim {
     private static final int NO_MARKER = -1;
     private static final int MAX_DENOMINATOR = 64;

@@ -25,7 +25,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
- * Checks that an instance without failure rules relaxes one with them, by the arguments of docs/rule-search.md. The relaxation that the
+ * Checks that an instance without failure rules relaxes one with them, by the arguments of docs/design/rule-search.md. The relaxation that the
  * model derives is only a witness: its minimum of hosts and each of its virtual items must follow from the rules.
  */
 final class RelaxationAudit {

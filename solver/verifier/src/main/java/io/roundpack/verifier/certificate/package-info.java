@@ -1,4 +1,4 @@
-/** Checks one bound certificate by the rules of docs/proofs.md and docs/pricing.md, in integer arithmetic. */
+/** Checks one bound certificate by the rules of docs/design/proofs.md and docs/design/pricing.md, in integer arithmetic. */
 @NullMarked
 package io.roundpack.verifier.certificate;
 

@@ -35,7 +35,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Checks every condition of docs/records.md that needs no search, for every round. It can follow a growing run. */
+/** Checks every condition of docs/design/records.md that needs no search, for every round. It can follow a growing run. */
 public final class LedgerAudit {
     static final int INITIAL_BOUND_ID = 0;
 

@@ -1,4 +1,4 @@
-/** Reduces the lower bound of a run to the claims that docs/records.md leaves to be proved. */
+/** Reduces the lower bound of a run to the claims that docs/design/records.md leaves to be proved. */
 @NullMarked
 package io.roundpack.verifier.ledger;
 

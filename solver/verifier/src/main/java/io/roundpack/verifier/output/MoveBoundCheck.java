@@ -23,7 +23,7 @@ import java.util.OptionalInt;
 import java.util.stream.Stream;
 
 /**
- * Derives the lower bound on moves of docs/move-bound.md from the named input and the stored certificates. It shares no
+ * Derives the lower bound on moves of docs/design/move-bound.md from the named input and the stored certificates. It shares no
  * code with the search, and holds for the exact demands if {@link #listClaims} are true.
  */
 public final class MoveBoundCheck {

@@ -151,7 +151,7 @@ public final class PlacementAudit {
         }
     }
 
-    /** Where hosts differ or have failure rules, a placement that adds one counts all existing hosts, as docs/host-types.md defines. */
+    /** Where hosts differ or have failure rules, a placement that adds one counts all existing hosts, as docs/design/host-types.md defines. */
     private static int countHosts(Workload workload, Set<String> usedHosts) {
         Set<String> existingHosts = listHosts(workload, Host::acceptsVms);
         Set<String> keptHosts =

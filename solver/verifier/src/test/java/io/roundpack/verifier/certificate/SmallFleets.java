@@ -21,7 +21,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** A random fleet with groups, pins, host states and perhaps host types, and brute force for the terms of docs/move-bound.md. */
+/** A random fleet with groups, pins, host states and perhaps host types, and brute force for the terms of docs/design/move-bound.md. */
 record SmallFleets(Workload workload) {
     private static final int CAPACITY = 10;
     private static final int VM_COUNT = 6;

@@ -13,7 +13,7 @@ final class BruteForce {
 
     private BruteForce() {}
 
-    /** Returns the lowest objective of docs/host-types.md. */
+    /** Returns the lowest objective of docs/design/host-types.md. */
     static int computeOptimum(Instance instance) {
         HostSupply supply = instance.getHostSupply();
         int[] addedCounts = countAddedHosts(instance);

@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
 
-/** Carries an assignment over to the {@link RuleRelaxation}, by the construction of docs/rule-search.md. */
+/** Carries an assignment over to the {@link RuleRelaxation}, by the construction of docs/design/rule-search.md. */
 final class RelaxedPlacements {
     private final Instance relaxation;
     private final FailureRules rules;
