@@ -162,6 +162,7 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [Running on 400 cores and 1,000 machines](scale-runs.md)
 - [Figures of release 0.1.0](figures-0.1.0.md)
 - [Figures of release 0.2.0](figures-0.2.0.md)
+- [Figures of release 0.7.0](figures-0.7.0.md)
 
 ## Bugs
 

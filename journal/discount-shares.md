@@ -59,7 +59,7 @@ only five steps, because the first selection of multipliers used the larger samp
 
 ## Results and what is left
 
-On the tuning night, 8 slots reached a bound of 2,043 after 92 s of virtual time, where 300 s had given 2,037. [performance.md](../docs/performance.md#10000-vms) has other seeds.
+On the tuning night, 8 slots reached a bound of 2,043 after 92 s of virtual time, where 300 s had given 2,037. [figures-0.7.0.md](figures-0.7.0.md#10000-vms) has other seeds.
 
 On `analytics` of seed 41, 8 workers spent eight rounds without a proposal for the last host. A bound that moves shortens the rounds, and provers of 5 s found no tree
 within the limit; the first of 11 s found one of 200 s. A least budget that grows with the failures should save those 100 s. It was not tried.

@@ -3,7 +3,7 @@
 ## Problem
 
 Five masters, changes of the members and certificates had only short runs behind them. The recorder for those was outside the project, its extension was lost, and so were the histories of two findings that nobody had judged.
-It is now `bench/faults`. [scaling.md](../docs/scaling.md#overlapping-faults-and-changes) has the main figures.
+It is now `bench/faults`. [figures-0.7.0.md](figures-0.7.0.md#overlapping-faults-and-changes) has the main figures.
 
 The checker was rewritten for that. On the 45-minute history it gave the same findings as the earlier one. It also found each of eight defects that were planted in another history: a lost probe, a lost run, an older round, a
 reopened run, a deleted run that returns, a changed digest, a wrong exit status and a wrong host count.

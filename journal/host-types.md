@@ -77,6 +77,6 @@ Five of the nights of seed 7 were used to test the rounding of the counts, so th
 ## Wall time on an idle machine
 
 The planned seconds above are those of the search alone. With 8 real workers, the moves and the proof check, fresh seeds gave the figures of
-[performance.md](../docs/performance.md#mixed-hosts). The guess that the bound on hosts would be the bottleneck was wrong: 31 of 32 nights up to 3,000 VMs
+[figures-0.7.0.md](figures-0.7.0.md#mixed-hosts). The guess that the bound on hosts would be the bottleneck was wrong: 31 of 32 nights up to 3,000 VMs
 were proven, but their medians were 15 s and 47 s against a target of 10 s. At 10,000 VMs, `cloud-noise-t5` ended at 1,297 hosts against a bound of 1,277,
 and three of eight nights did not get a whole migration round before the deadline.

@@ -4,7 +4,7 @@
 
 The size of a cluster was fixed, a new address needed a restart of every master, and a stopped leader cost an election timeout. Raft can change its members, but its argument assumes that
 no disk forgets. An old disk also holds an old configuration, so it may ask the wrong masters for its bounds ([master-recovery.md](master-recovery.md)).
-[durability.md](../docs/durability.md#changes-of-the-members) has the argument for the chosen design.
+[replication.md](../docs/design/replication.md#changes-of-the-members) has the argument for the chosen design.
 
 ## Options
 

@@ -3,7 +3,7 @@
 ## Problem
 
 The goal for 2,000 nights at once is a p99 of 30 s on 1,000 machines, over the nights that 0.2.0 finishes in 6 s. The leader was expected to
-decide it. [scaling.md](../docs/scaling.md#many-nights-at-once) has the current figures: the easy loads are from a2b8f575, and the sample of midnight from 3a6acc59.
+decide it. [figures-0.7.0.md](figures-0.7.0.md#many-nights-at-once) has the current figures: the easy loads are from a2b8f575, and the sample of midnight from 3a6acc59.
 No parameter was tuned on the midnight of seed 7, but one client's nights had been run before, on 40 one-core workers.
 
 The whole load on 400 cores at 43f33162, with ten client machines and ten open nights, of whose other nights 1,713 are ordinary:

@@ -52,7 +52,7 @@ and the cold second proof, the memory task of round 3 and branching above 100 it
 
 ## Result
 
-[performance.md](../docs/performance.md#migration-plans) has the figures of the 194 nights. Before these changes and those of the auction, a run on a busy cluster had 4,994 rows, a bound of 3,415 and nine plans with a temporary host.
+[figures-0.7.0.md](figures-0.7.0.md#migration-plans) has the figures of the 194 nights. Before these changes and those of the auction, a run on a busy cluster had 4,994 rows, a bound of 3,415 and nine plans with a temporary host.
 Other nights, of which only the first nights had an effect on a parameter:
 
 | Nights | Before: rows, bound, work | Now |

@@ -94,7 +94,7 @@ They need 164 temporary hosts, against 182 in 0.2.0 and 144 before.
 Five sampled nights, which stand for 20, were still searching for hosts when the run was stopped, and are not in the table. With the 15, such nights took 18,000 worker-seconds before, and are now the largest part of the load.
 The saturated client left the proof of the moves owed on 127 of 665 nights, against 38 before; the cause was not isolated.
 
-**A fresh week** is in [performance.md](../docs/performance.md#migration-plans), from 2ec3dd8f. It misses two targets. An ordinary night takes 0.61 of 0.2.0's wall time, not half. The nights
+**A fresh week** is in [figures-0.7.0.md](figures-0.7.0.md#migration-plans), from 2ec3dd8f. It misses two targets. An ordinary night takes 0.61 of 0.2.0's wall time, not half. The nights
 with few moves have 12% more rows in total, although the whole week has 8% fewer: `workers-large-pools` has 215 against 173 after its first night, and `workers-pools` 113
 against 88. That fits [the next night paying for a tight plan](move-effort.md#result), for which a price on full hosts inside the dive is still untried. The two builds were not
 given equal inputs on this code. `solve` left the proof of the moves owed on 44 of the 182 nights.

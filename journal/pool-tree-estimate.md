@@ -35,7 +35,7 @@ process is free. The stratified sampler `bench/pool/PoolTreeEstimate` was remove
 
 ## In real runs
 
-[performance.md](../docs/performance.md#pool-tree) has the result on 31 new trees. Some of them had run once before with another seed, which
+[figures-0.7.0.md](figures-0.7.0.md#pool-tree) has the result on 31 new trees. Some of them had run once before with another seed, which
 showed the following fault.
 
 Before any node is solved, the estimate still rests on δ. Fewer strong branching candidates ended the root's selection after half the

@@ -32,7 +32,7 @@ to 0.9 s. With the old planner, 19 levels gave 1.18 million nodes, 21 rounds and
 
 The last row ran with `use_all_workers`, whose heuristics count. It costs a little because its rounds are shorter, and we kept it since a
 budget is then a limit. Longer rounds would regain that, and were not tried. Real kills cost less than `--faults`: see
-[scaling.md](../docs/scaling.md#an-open-night).
+[figures-0.7.0.md](figures-0.7.0.md#an-open-night).
 
 On 8 slots, restarts matter more than the last task. Six real trees of about 500 VMs took 430 simulated worker-seconds with the old planner, 380 with 4
 subtrees per slot, and 361 with 2 and longer tasks. So few slots get 2. Much of that gain is the heuristics that no longer fill the tree's free slots.

@@ -92,7 +92,7 @@ because eight cold threads compete with the JIT compiler.
 
 ## On 400 real cores
 
-At 43f33162, with the defaults and seed 7. `new_class1_1000_5_04` closed, with the figures in [scaling.md](../docs/scaling.md#an-open-night). The five
+At 43f33162, with the defaults and seed 7. `new_class1_1000_5_04` closed, with the figures in [figures-0.7.0.md](figures-0.7.0.md#an-open-night). The five
 rounds before its tree and the last five, with 796 down to 15 tasks, are part of its 69%. After 26% of the tree the estimate was 36,000 further
 worker-seconds, and the whole run took 81,500.
 

@@ -8,7 +8,7 @@ One machine of 32 cores saturates its workers with a tenth of midnight, so it sh
    code, or chains of rounds?
 2. With one pool of 100,000 VMs, how much of the time of 400 workers does a run use, what do the others wait for, and what do they gain over 8?
 
-[scaling.md](../docs/scaling.md#where-the-time-goes) has the method. The machines are AMD EPYC virtual machines: three masters and five clients of 8 cores, and workers of
+[benchmarking.md](../docs/benchmarking.md#where-the-time-goes) has the method. The machines are AMD EPYC virtual machines: three masters and five clients of 8 cores, and workers of
 one core. The target is 1,000 machines, but no more than 500 were available. All traffic passes through software tunnels, whose CPU time is the row of other processes. Every process
 started 35 s before the first submission. The deadline is 300 s, and each table is one run. `check_run.py` replayed every plan: none was unsafe, lost or late.
 
