@@ -112,7 +112,7 @@ final class ClusterExecution implements Execution {
         WarmUp.startOutput();
         RunFollower follower = new RunFollower(client, runId, store, commitListener);
         isCopyingBacklog = follower::isCopyingBacklog;
-        Deadline fallbackTime = selectFallbackTime(Run.selectCutoff(mode, deadlines));
+        Deadline fallbackTime = selectFallbackTime(selectCutoff(mode, deadlines));
         var unused = roundRequested
                 .completeOnTimeout(true, fallbackTime.timeRemaining(MILLISECONDS), MILLISECONDS)
                 .thenRunAsync(() -> commitInitialRound(follower), DaemonThreads.EXECUTOR);
@@ -259,5 +259,12 @@ final class ClusterExecution implements Execution {
         roundRequested.cancel(false);
         client.close();
         return Futures.immediateVoidFuture();
+    }
+
+    /** A run that is opened after its deadline still collects the rounds that its cluster committed meanwhile. */
+    static Deadline selectCutoff(StartMode mode, RunDeadlines deadlines) {
+        return mode != StartMode.CREATE && deadlines.result().isExpired()
+                ? Deadline.after(ExecutionMonitor.LATE_RESULT_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                : deadlines.cutoff();
     }
 }

@@ -75,6 +75,6 @@ record FinalResultCheck(RunSetup setup, RunDeadlines deadlines, ProgressListener
 
     private Deadline selectTimeout(AttachWindow window) {
         return window.extendTimeout(
-                ClusterExecution.createProbeDeadline().minimum(Run.selectCutoff(setup.mode(), deadlines)));
+                ClusterExecution.createProbeDeadline().minimum(ClusterExecution.selectCutoff(setup.mode(), deadlines)));
     }
 }

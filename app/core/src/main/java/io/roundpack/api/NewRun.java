@@ -14,11 +14,11 @@ import java.time.Duration;
 import java.util.Locale;
 
 /** A run whose worker count and launch cost still depend on its backend. */
-record NewRun(RunDefinition draft, Workload workload, SolveOptions options, long deadlineUnixMillis) {
+record NewRun(RunDefinition draft, Workload workload, SolveSettings options, long deadlineUnixMillis) {
     private static final double BYTES_PER_MIB = 1 << 20;
 
     /** Few threads at once get past this, so a burst of runs does not link the cold code that follows in each of them. */
-    static NewRun create(Workload workload, SolveOptions options, long deadlineUnixMillis) {
+    static NewRun create(Workload workload, SolveSettings options, long deadlineUnixMillis) {
         try (CpuPermit unused = acquirePermit(workload, deadlineUnixMillis)) {
             return new NewRun(
                     RunFiles.createDraft(RunFiles.generateRunId(), workload, options),
@@ -72,16 +72,19 @@ record NewRun(RunDefinition draft, Workload workload, SolveOptions options, long
     }
 
     private RunFile createRunFile(Backend backend, int knownWorkerCount, Duration launchCost) {
-        int workerCount = options.workerCount.orElse(
-                knownWorkerCount > 0 ? knownWorkerCount : Runtime.getRuntime().availableProcessors());
+        int workerCount = options.workerCount()
+                .orElse(
+                        knownWorkerCount > 0
+                                ? knownWorkerCount
+                                : Runtime.getRuntime().availableProcessors());
         return RunFiles.createRunFile(
                         RunFiles.completeDefinition(draft, workload, options, workerCount, launchCost),
                         backend,
                         deadlineUnixMillis,
-                        options.maxRounds.orElse(Integer.MAX_VALUE),
-                        options.maxWorkerSeconds.orElse(0))
+                        options.maxRounds().orElse(Integer.MAX_VALUE),
+                        options.maxWorkerSeconds().orElse(0))
                 .toBuilder()
-                .setFleetReserveMillis(options.fleetReserve.toMillis())
+                .setFleetReserveMillis(options.fleetReserve().toMillis())
                 .build();
     }
 }

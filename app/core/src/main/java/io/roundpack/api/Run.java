@@ -3,7 +3,6 @@ package io.roundpack.api;
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Futures;
 import io.grpc.Deadline;
-import io.roundpack.api.ClusterExecution.StartMode;
 import io.roundpack.engine.RoundReport;
 import io.roundpack.engine.StopReason;
 import io.roundpack.model.BadInputException;
@@ -76,7 +75,7 @@ public final class Run implements Closeable {
      * @throws BadInputException if the directory already holds a run
      */
     public static Run create(Workload workload, Path outputDirectory, SolveOptions options) throws IOException {
-        return new Run(RunSetup.createRun(workload, outputDirectory, options));
+        return new Run(RunSetup.createRun(workload, outputDirectory, options.toSolveSettings()));
     }
 
     /**
@@ -85,7 +84,7 @@ public final class Run implements Closeable {
      * run has already stopped is removed.
      */
     public static Run open(Path outputDirectory, SolveOptions options) throws IOException {
-        return new Run(RunSetup.openRun(outputDirectory, options));
+        return new Run(RunSetup.openRun(outputDirectory, options.toSolveSettings()));
     }
 
     /**
@@ -231,7 +230,7 @@ public final class Run implements Closeable {
         Execution execution = launcher.startExecution(queue, deadlines);
         Supplier<Future<?>> shutdown = Suppliers.memoize(execution::shutDown);
         try {
-            listenerDeadline = selectCutoff(setup.selectExecutionMode(), deadlines);
+            listenerDeadline = ClusterExecution.selectCutoff(setup.selectExecutionMode(), deadlines);
             Stop stop = monitor.runExecution(
                     execution, listenerDeadline, deadlines.outputTime(), hasRound, () -> reportRounds(queue));
             boolean hasReturned = monitor.hasExecutionReturned();
@@ -281,13 +280,6 @@ public final class Run implements Closeable {
         } catch (IOException e) {
             LOGGER.warn("Run {} did not release its workers", getId(), e);
         }
-    }
-
-    /** A run that is opened after its deadline still collects the rounds that its cluster committed meanwhile. */
-    static Deadline selectCutoff(StartMode mode, RunDeadlines deadlines) {
-        return mode != StartMode.CREATE && deadlines.result().isExpired()
-                ? Deadline.after(ExecutionMonitor.LATE_RESULT_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                : deadlines.cutoff();
     }
 
     private void reportRounds(ListenerQueue queue) {

@@ -35,38 +35,37 @@ final class RunFiles {
     private RunFiles() {}
 
     /** Deadlines below the default horizon share it, so that a run that is resumed for longer has the same rounds. */
-    private static SolverParameters createParameters(SolveOptions options) {
+    private static SolverParameters createParameters(SolveSettings options) {
         SolverParameters.Builder parameters = SolverParameters.newBuilder();
-        options.deadline
+        options.deadline()
                 .map(Duration::toSeconds)
                 .filter(seconds -> seconds > parameters.getHorizonSeconds())
                 .ifPresent(parameters::setHorizonSeconds);
-        if (options.usesAllWorkers) {
+        if (options.usesAllWorkers()) {
             parameters.setUseAllWorkers(true);
         }
-        return parameters.mergeFrom(options.solverParameters).build();
+        return parameters.mergeFrom(options.solverParameters()).build();
     }
 
     /** Returns the costly part of a definition, which does not depend on the backend. Its spec has only the problem. */
-    static RunDefinition createDraft(String runId, Workload workload, SolveOptions options) {
+    static RunDefinition createDraft(String runId, Workload workload, SolveSettings options) {
         Supplier<ByteString> attachment =
                 ParallelSteps.startStep(workload, () -> ByteString.copyFrom(InstanceJson.formatWorkload(workload)));
-        ProblemRecord problem =
-                MigrationRecords.createProblemRecord(
-                                workload, options.moveLimits, options.maxHosts, options.sharesLimits)
-                        .toBuilder()
-                        .setHeuristicsDisabled(options.heuristicsDisabled)
-                        .setParameters(createParameters(options))
-                        .build();
+        ProblemRecord problem = MigrationRecords.createProblemRecord(
+                        workload, options.moveLimits(), options.maxHosts(), options.sharesLimits())
+                .toBuilder()
+                .setHeuristicsDisabled(options.heuristicsDisabled())
+                .setParameters(createParameters(options))
+                .build();
         RunDefinition.Builder definition = RunDefinition.newBuilder();
-        options.maxGap.ifPresent(definition::setMaxGap);
-        if (!options.labels.isEmpty() || !options.submissionId.isEmpty()) {
+        options.maxGap().ifPresent(definition::setMaxGap);
+        if (!options.labels().isEmpty() || !options.submissionId().isEmpty()) {
             definition
                     .getTagsBuilder()
-                    .putAllLabels(options.labels)
-                    .setSubmissionId(options.submissionId)
+                    .putAllLabels(options.labels())
+                    .setSubmissionId(options.submissionId())
                     .setClusterName(
-                            options.submissionId.isEmpty()
+                            options.submissionId().isEmpty()
                                     ? ""
                                     : Strings.nullToEmpty(workload.getSource().cluster()));
         }
@@ -78,21 +77,22 @@ final class RunFiles {
     }
 
     static RunDefinition completeDefinition(
-            RunDefinition draft, Workload workload, SolveOptions options, int workerCount, Duration launchCost) {
-        PlanningOptions planning = options.planningOverride.apply(PlanningOptions.forLaunchCost(launchCost));
-        if (options.maxHosts.isPresent() && !options.sharesLimits) {
+            RunDefinition draft, Workload workload, SolveSettings options, int workerCount, Duration launchCost) {
+        PlanningOptions planning = options.planningOverride().apply(PlanningOptions.forLaunchCost(launchCost));
+        if (options.maxHosts().isPresent() && !options.sharesLimits()) {
             planning = planning.withObjectiveTarget(
-                    OptionalInt.of(options.maxHosts.getAsInt() - workload.getSpareHostCount()));
+                    OptionalInt.of(options.maxHosts().getAsInt() - workload.getSpareHostCount()));
             int usableHostCount = (int)
                     workload.getInventory().stream().filter(Host::acceptsVms).count();
-            if (!workload.getInventory().isEmpty() && usableHostCount < options.maxHosts.getAsInt()) {
+            if (!workload.getInventory().isEmpty()
+                    && usableHostCount < options.maxHosts().getAsInt()) {
                 // A placement on more hosts answers the question, but cannot be executed.
                 planning = planning.withSecondObjectiveTarget(
                         OptionalInt.of(usableHostCount - workload.getSpareHostCount()));
             }
         }
         return draft.toBuilder()
-                .setSpec(new RunOptions(draft.getSpec().getProblem(), options.seed, workerCount, planning)
+                .setSpec(new RunOptions(draft.getSpec().getProblem(), options.seed(), workerCount, planning)
                         .toSpec(TaskCode.getVersion()))
                 .build();
     }

@@ -58,18 +58,18 @@ record RunSetup(
     private static final int REMOVAL_TIME_DIVISOR = 10;
 
     /** Implements {@link Run#create}. */
-    static RunSetup createRun(Workload workload, Path outputDirectory, SolveOptions options) throws IOException {
-        long startNanos = System.nanoTime() - options.elapsedTime.toNanos();
-        long deadlineMillis = toUnixMillis(options.deadline.orElse(SolveOptions.DEFAULT_DEADLINE), options);
+    static RunSetup createRun(Workload workload, Path outputDirectory, SolveSettings options) throws IOException {
+        long startNanos = System.nanoTime() - options.elapsedTime().toNanos();
+        long deadlineMillis = toUnixMillis(options.deadline().orElse(SolveOptions.DEFAULT_DEADLINE), options);
         JavaCommand.checkVectorModule();
-        options.moveLimits.checkWorkload(workload);
-        if (options.maxHosts.isPresent() && workload.getObjectiveUnit().isCost()) {
+        options.moveLimits().checkWorkload(workload);
+        if (options.maxHosts().isPresent() && workload.getObjectiveUnit().isCost()) {
             throw new BadInputException("max-hosts asks for a number of hosts, so it excludes --minimize cost.");
         }
         OutputDirectory.checkAvailable(outputDirectory);
-        Backend backend = options.backendSelector.selectBackend(Backend.createDefault());
+        Backend backend = options.backendSelector().selectBackend(Backend.createDefault());
         long draftStartNanos = System.nanoTime();
-        NewRun newRun = NewRun.create(workload, options.copyOptions(), deadlineMillis);
+        NewRun newRun = NewRun.create(workload, options, deadlineMillis);
         long draftNanos = System.nanoTime() - draftStartNanos;
         return createWithClient(backend, client -> {
             // Without the start-up time, since a new run has no round to collect.
@@ -82,15 +82,15 @@ record RunSetup(
                 // The first connection runs about as much cold code as the start-up, which shows this machine's load.
                 Deadline probe = ClusterExecution.createProbeDeadline()
                         .offset(Math.min(System.nanoTime() - startNanos, MAX_START_UP_NANOS), NANOSECONDS);
-                Deadline timeout = options.clusterRequired
+                Deadline timeout = options.clusterRequired()
                         ? search
                         : ClusterExecution.selectFallbackTime(search).minimum(probe);
                 try {
-                    if (options.clusterRequired || !timeout.isExpired()) {
+                    if (options.clusterRequired() || !timeout.isExpired()) {
                         runFile = newRun.configureForCluster((Backend.Cluster) backend, client, timeout);
                     }
                 } catch (ClusterUnreachableException e) {
-                    if (options.clusterRequired) {
+                    if (options.clusterRequired()) {
                         throw e;
                     }
                 }
@@ -120,14 +120,14 @@ record RunSetup(
     }
 
     /** Implements {@link Run#open}. */
-    static RunSetup openRun(Path outputDirectory, SolveOptions options) throws IOException {
-        long startNanos = System.nanoTime() - options.elapsedTime.toNanos();
-        Optional<Long> deadlineMillis = options.deadline.map(deadline -> toUnixMillis(deadline, options));
+    static RunSetup openRun(Path outputDirectory, SolveSettings options) throws IOException {
+        long startNanos = System.nanoTime() - options.elapsedTime().toNanos();
+        Optional<Long> deadlineMillis = options.deadline().map(deadline -> toUnixMillis(deadline, options));
         JavaCommand.checkVectorModule();
         DirectoryStatus status = DirectoryStatus.readStatus(outputDirectory);
         RunDefinition definition = status.runFile().getDefinition();
         StoredProof.checkResumable(outputDirectory, status);
-        Backend backend = options.backendSelector.selectBackend(Backend.readSettings(status.runFile()));
+        Backend backend = options.backendSelector().selectBackend(Backend.readSettings(status.runFile()));
         if (backend instanceof Backend.Cluster && !status.runFile().hasCluster()) {
             throw new BadInputException("The run in " + outputDirectory + " is not owned by a cluster, so it cannot be"
                     + " resumed on one.");
@@ -137,9 +137,9 @@ record RunSetup(
         if (!(backend instanceof Backend.Cluster)) {
             var unused = backend.writeSettings(builder);
         }
-        options.maxGap.ifPresent(builder::setMaxGap);
+        options.maxGap().ifPresent(builder::setMaxGap);
         if (deadlineMillis.isPresent()) {
-            builder.setFleetReserveMillis(options.fleetReserve.toMillis());
+            builder.setFleetReserveMillis(options.fleetReserve().toMillis());
         }
         SettingsChanges.removeExpiredDeadlines(builder, System.currentTimeMillis());
         SettingsChange change = SettingsChanges.createChange(status, options, deadlineMillis);
@@ -258,8 +258,9 @@ record RunSetup(
         }
     }
 
-    private static long toUnixMillis(Duration deadline, SolveOptions options) {
-        return System.currentTimeMillis() + deadline.minus(options.elapsedTime).toMillis();
+    private static long toUnixMillis(Duration deadline, SolveSettings options) {
+        return System.currentTimeMillis()
+                + deadline.minus(options.elapsedTime()).toMillis();
     }
 
     static Workload parseWorkload(RunDefinition definition) {

@@ -19,10 +19,10 @@ final class SettingsChanges {
 
     /** Returns a change without a resume id. It is the default instance if the resume changes nothing. */
     static SettingsChange createChange(
-            DirectoryStatus status, SolveOptions options, Optional<Long> deadlineUnixMillis) {
+            DirectoryStatus status, SolveSettings options, Optional<Long> deadlineUnixMillis) {
         SettingsChange.Builder change = SettingsChange.newBuilder();
         RunFile stored = status.runFile();
-        StopReason reason = options.keepsReachedLimits
+        StopReason reason = options.keepsReachedLimits()
                 ? null
                 : status.stop().map(Stop::reason).orElse(null);
         // A resume that was killed before it wrote a result may have raised the limit.
@@ -34,10 +34,12 @@ final class SettingsChanges {
             change.setReachedMaxWorkerSeconds(stored.getMaxWorkerSeconds());
         }
         deadlineUnixMillis.ifPresent(change::setDeadlineUnixMillis);
-        options.maxRounds.ifPresent(change::setMaxRound);
-        options.maxWorkerSeconds.ifPresent(seconds -> change.setMaxWorkerSeconds(seconds)
-                .setWorkerLimitCommitCount(
-                        status.lastRound().map(round -> round.round() + 1).orElse(0)));
+        options.maxRounds().ifPresent(change::setMaxRound);
+        options.maxWorkerSeconds()
+                .ifPresent(seconds -> change.setMaxWorkerSeconds(seconds)
+                        .setWorkerLimitCommitCount(status.lastRound()
+                                .map(round -> round.round() + 1)
+                                .orElse(0)));
         return change.build();
     }
 

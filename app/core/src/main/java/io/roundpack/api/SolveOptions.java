@@ -58,6 +58,30 @@ public final class SolveOptions implements Cloneable {
         }
     }
 
+    SolveSettings toSolveSettings() {
+        return new SolveSettings(
+                deadline,
+                elapsedTime,
+                maxRounds,
+                maxWorkerSeconds,
+                maxHosts,
+                maxGap,
+                backendSelector,
+                workerCount,
+                moveLimits,
+                sharesLimits,
+                keepsReachedLimits,
+                fleetReserve,
+                labels,
+                submissionId,
+                seed,
+                usesAllWorkers,
+                heuristicsDisabled,
+                solverParameters,
+                clusterRequired,
+                planningOverride);
+    }
+
     /** Sets the time from {@link Run#create} or {@link Run#open} by which the result is on disk. */
     @CanIgnoreReturnValue
     public SolveOptions setDeadline(Duration deadline) {
