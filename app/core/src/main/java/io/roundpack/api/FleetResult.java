@@ -112,7 +112,7 @@ public record FleetResult(List<RunResult> clusterResults, SiteLimits limits) {
                 !listRefusedClusters().isEmpty());
     }
 
-    int countSpareHosts() {
+    public int countSpareHosts() {
         return listPlans().stream()
                 .mapToInt(plan -> plan.getWorkload().getSpareHostCount())
                 .sum();

@@ -1,21 +1,29 @@
 package io.roundpack.api;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static io.roundpack.api.ClusterTasks.runForEachCluster;
+import static io.roundpack.site.ClusterTasks.runForEachCluster;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
 import com.google.common.io.Closer;
+import io.roundpack.deadline.RunDeadlines;
+import io.roundpack.deadline.WriteTime;
+import io.roundpack.execution.LocalWorkers;
+import io.roundpack.execution.cluster.RunFetcher;
 import io.roundpack.formats.output.FleetIndex;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.ObjectiveUnit;
 import io.roundpack.model.SiteLimits;
 import io.roundpack.model.Workload;
-import io.roundpack.output.Delivery;
 import io.roundpack.output.DirectoryBusyException;
 import io.roundpack.output.OutputDirectory;
-import io.roundpack.output.ResultBuilder;
 import io.roundpack.output.proto.RunFile;
+import io.roundpack.result.Delivery;
+import io.roundpack.result.ResultBuilder;
+import io.roundpack.setup.RunFiles;
+import io.roundpack.setup.RunSetup;
+import io.roundpack.site.FleetDelivery;
+import io.roundpack.site.FleetDirectory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;

@@ -6,6 +6,7 @@ import com.google.common.util.concurrent.MoreExecutors;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.Deadline;
 import io.roundpack.engine.RoundReport;
+import io.roundpack.runtime.DaemonThreads;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 

@@ -7,7 +7,7 @@ import java.io.IOException;
 public final class RunDeletedException extends IOException {
     private static final long serialVersionUID = 1;
 
-    RunDeletedException(IOException cause) {
+    public RunDeletedException(IOException cause) {
         super(describeMissingRun(cause) + " To continue it on this machine, resume it with --backend local.", cause);
     }
 
@@ -16,7 +16,7 @@ public final class RunDeletedException extends IOException {
         return String.valueOf(Status.fromThrowable(failure).getDescription());
     }
 
-    RunDeletedException(RunDeletedException cause, String message) {
+    public RunDeletedException(RunDeletedException cause, String message) {
         super(message, cause);
     }
 

@@ -10,6 +10,7 @@ import io.roundpack.model.ScheduleLimits;
 import io.roundpack.packing.ParameterParser;
 import io.roundpack.records.packing.SolverParameters;
 import io.roundpack.service.client.RunLabels;
+import io.roundpack.setup.SolveSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

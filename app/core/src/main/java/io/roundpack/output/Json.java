@@ -30,7 +30,7 @@ public final class Json {
     }
 
     /** Returns no fields if the content of {@code file} is damaged. A failure to read it is thrown. */
-    static Map<String, Object> readObjectOrEmpty(Path file) throws IOException {
+    public static Map<String, Object> readObjectOrEmpty(Path file) throws IOException {
         byte[] content = Files.readAllBytes(file);
         try {
             return JSON.std.mapFrom(content);
@@ -39,7 +39,7 @@ public final class Json {
         }
     }
 
-    static Map<String, Object> parseObject(String text) throws IOException {
+    public static Map<String, Object> parseObject(String text) throws IOException {
         return JSON.std.mapFrom(text);
     }
 

@@ -7,6 +7,7 @@ import io.roundpack.formats.output.InstanceJson;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.ObjectiveUnit;
 import io.roundpack.output.proto.RunFile;
+import io.roundpack.result.ResultFiles;
 import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.ChecksummedFiles;
 import io.roundpack.store.DirectoryRunStore;
@@ -186,7 +187,7 @@ public final class OutputDirectory implements Closeable {
         isRunFileDeferred = true;
     }
 
-    void stageRunFile(FileTransaction transaction) throws IOException {
+    public void stageRunFile(FileTransaction transaction) throws IOException {
         if (isRunFileDeferred) {
             transaction.stageFile(
                     path.resolve(RUN_FILE_NAME),
@@ -216,7 +217,7 @@ public final class OutputDirectory implements Closeable {
         lock.checkHeld();
     }
 
-    void runWrite(DirectoryLock.Write write) throws IOException {
+    public void runWrite(DirectoryLock.Write write) throws IOException {
         lock.runWrite(write);
     }
 

@@ -187,7 +187,7 @@ public final class RoundLog {
         return fields;
     }
 
-    static void putEstimates(Estimates estimates, ObjectiveUnit unit, Map<String, Object> fields) {
+    public static void putEstimates(Estimates estimates, ObjectiveUnit unit, Map<String, Object> fields) {
         estimates.relaxationValue().ifPresent(value -> fields.put("lp_estimate", unit.toEstimate(value)));
     }
 

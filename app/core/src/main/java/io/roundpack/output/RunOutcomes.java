@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** The condition of each {@link Outcome} for one run. */
-final class RunOutcomes {
+public final class RunOutcomes {
     private RunOutcomes() {}
 
     static Outcome selectOutcome(RunResult result) {
@@ -23,7 +23,7 @@ final class RunOutcomes {
     }
 
     /** Returns whether no task of the search for fewer hosts has completed. Those of the migration phase do not count. */
-    static boolean isSearchMissing(List<RoundReport> rounds) {
+    public static boolean isSearchMissing(List<RoundReport> rounds) {
         long previousTaskCount = 0;
         for (RoundReport round : rounds) {
             if (round.totalCompleteTaskCount() > previousTaskCount
@@ -36,7 +36,7 @@ final class RunOutcomes {
     }
 
     /** Returns whether the run's options ask for no further search for fewer hosts. */
-    static boolean isSearchWaived(RunFile runFile, RoundReport lastRound) throws IOException {
+    public static boolean isSearchWaived(RunFile runFile, RoundReport lastRound) throws IOException {
         int hostCount = lastRound.incumbentObjective();
         return runFile.getMaxRound() == 0
                 || PlanningOptions.parseFrom(runFile.getDefinition().getSpec().getPlanningOptions())
@@ -46,7 +46,7 @@ final class RunOutcomes {
     }
 
     /** Returns whether no search ran although it had to decide whether the usable hosts suffice, and the best plan exceeds them with {@code hostCount}. */
-    static boolean isUsableHostSearchMissing(RunFile runFile, List<RoundReport> rounds, int hostCount)
+    public static boolean isUsableHostSearchMissing(RunFile runFile, List<RoundReport> rounds, int hostCount)
             throws IOException {
         int lowerBound = rounds.get(rounds.size() - 1).lowerBound();
         return runFile.getMaxRound() != 0
@@ -57,7 +57,7 @@ final class RunOutcomes {
                         .anyMatch(target -> lowerBound <= target && target < hostCount);
     }
 
-    static boolean meetsCondition(RunResult result, Outcome outcome) {
+    public static boolean meetsCondition(RunResult result, Outcome outcome) {
         Optional<Answer> answer = result.getAnswer();
         StopReason reason = result.stop().reason();
         return switch (outcome) {

@@ -60,7 +60,7 @@ public record RunResult(
     }
 
     /** Returns the answer for hosts of the planned size, which is all that a search can decide. */
-    Optional<Answer> getPlannedSizeAnswer() {
+    public Optional<Answer> getPlannedSizeAnswer() {
         return findAnswer(getLowerBound());
     }
 

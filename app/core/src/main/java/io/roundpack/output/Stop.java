@@ -11,7 +11,8 @@ import io.roundpack.service.proto.RunStatus;
  * @param cause the error behind the reason, or empty
  */
 public record Stop(StopReason reason, String cause) {
-    static final Stop REMOTE_CANCELLATION = new Stop(StopReason.CANCELLED, "The run was cancelled on its cluster.");
+    public static final Stop REMOTE_CANCELLATION =
+            new Stop(StopReason.CANCELLED, "The run was cancelled on its cluster.");
 
     public static final Stop INCOMPLETE_COPY = new Stop(
             StopReason.DETACHED,

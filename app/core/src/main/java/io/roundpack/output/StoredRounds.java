@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.google.common.base.CharMatcher;
 import io.roundpack.engine.CommittedRun;
 import io.roundpack.engine.RoundReport;
+import io.roundpack.result.ResultStore;
 import io.roundpack.store.DirectoryRunStore;
 import io.roundpack.store.RunReader;
 import java.io.IOException;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.Deadline;
+import io.roundpack.deadline.PendingOutput;
 import io.roundpack.formats.output.FleetFiles;
 import io.roundpack.formats.output.FleetIndex;
 import io.roundpack.model.InputOptions;

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.roundpack.batch.Job;
 import io.roundpack.batch.Task;
 import io.roundpack.batch.slurm.SlurmBackend;
+import io.roundpack.execution.SlurmBackends;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.Workload;
 import io.roundpack.model.input.WorkloadReader;

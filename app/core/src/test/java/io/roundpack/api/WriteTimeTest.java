@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Splitter;
 import com.google.common.base.Ticker;
 import com.google.common.collect.Comparators;
+import io.roundpack.deadline.WriteTime;
 import io.roundpack.engine.StopReason;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.Workload;

@@ -14,7 +14,7 @@ import io.roundpack.model.SiteLimits;
 import io.roundpack.model.Workload;
 import io.roundpack.model.schema.InputSchema;
 import io.roundpack.output.RunResult;
-import io.roundpack.output.VerifiedResult;
+import io.roundpack.result.VerifiedResult;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -16,7 +16,7 @@ import io.roundpack.model.MoveDurations;
 import io.roundpack.model.Outcome;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Workload;
-import io.roundpack.output.VerifiedResult;
+import io.roundpack.result.VerifiedResult;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;

@@ -7,7 +7,7 @@ import io.roundpack.migration.MoveLimits;
 import io.roundpack.model.ScheduleLimits;
 import io.roundpack.model.Workload;
 import io.roundpack.output.RunResult;
-import io.roundpack.output.VerifiedResult;
+import io.roundpack.result.VerifiedResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

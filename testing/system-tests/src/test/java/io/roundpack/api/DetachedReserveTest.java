@@ -5,7 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Comparators;
 import io.grpc.Deadline;
+import io.roundpack.deadline.PendingOutput;
+import io.roundpack.deadline.RunDeadlines;
 import io.roundpack.engine.StopReason;
+import io.roundpack.execution.Execution;
+import io.roundpack.execution.ExecutionMonitor;
+import io.roundpack.execution.RunLauncher;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.Stop;

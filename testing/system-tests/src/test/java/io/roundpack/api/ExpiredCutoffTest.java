@@ -4,8 +4,16 @@ import static io.roundpack.system.harness.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.Deadline;
-import io.roundpack.api.ClusterExecution.StartMode;
+import io.roundpack.deadline.RunDeadlines;
 import io.roundpack.engine.StopReason;
+import io.roundpack.execution.Execution;
+import io.roundpack.execution.ExecutionMonitor;
+import io.roundpack.execution.RunLauncher;
+import io.roundpack.execution.cluster.AttachWindow;
+import io.roundpack.execution.cluster.ClusterExecution;
+import io.roundpack.execution.cluster.ClusterExecution.StartMode;
+import io.roundpack.execution.cluster.ClusterSubmission;
+import io.roundpack.execution.cluster.ClusterWarnings;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.output.Stop;

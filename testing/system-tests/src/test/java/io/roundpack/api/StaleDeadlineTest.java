@@ -3,7 +3,10 @@ package io.roundpack.api;
 import static io.roundpack.system.harness.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.roundpack.deadline.RunDeadlines;
 import io.roundpack.engine.StopReason;
+import io.roundpack.execution.Execution;
+import io.roundpack.execution.RunLauncher;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.output.Stop;

@@ -3,6 +3,7 @@ package io.roundpack.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Stopwatch;
+import io.roundpack.deadline.CpuPermit;
 import io.roundpack.engine.StopReason;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.Workload;

@@ -1,7 +1,7 @@
 package io.roundpack.cli.run;
 
 import io.roundpack.cli.Console;
-import io.roundpack.output.ClaimLimits;
+import io.roundpack.result.ClaimLimits;
 import io.roundpack.service.client.ClusterClient;
 import io.roundpack.service.client.ClusterUnreachableException;
 import io.roundpack.service.proto.RunDefinition;

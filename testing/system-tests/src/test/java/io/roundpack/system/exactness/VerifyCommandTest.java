@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
-import io.roundpack.output.ResultAudit;
 import io.roundpack.records.ledger.TaskRecord;
+import io.roundpack.result.ResultAudit;
 import io.roundpack.store.BlobId;
 import io.roundpack.store.ChecksummedFiles;
 import io.roundpack.store.DirectoryRunStore;

@@ -1,0 +1,122 @@
+package io.roundpack.execution;
+
+import io.roundpack.api.Backend;
+import io.roundpack.batch.BatchBackend;
+import io.roundpack.batch.cluster.local.LocalCluster;
+import io.roundpack.batch.cluster.local.WorkerJvm;
+import io.roundpack.batch.cluster.scheduler.SchedulerOptions;
+import io.roundpack.batch.slurm.SlurmBackend;
+import io.roundpack.deadline.RunDeadlines;
+import io.roundpack.engine.RunDriver;
+import io.roundpack.engine.RunLimits;
+import io.roundpack.engine.RunOptions;
+import io.roundpack.engine.RunOutcome;
+import io.roundpack.engine.StopReason;
+import io.roundpack.model.Workload;
+import io.roundpack.output.OutputDirectory;
+import io.roundpack.output.Stop;
+import io.roundpack.output.proto.RunFile;
+import io.roundpack.runtime.DaemonThreads;
+import io.roundpack.runtime.StandbyWorker;
+import io.roundpack.runtime.TaskCode;
+import io.roundpack.runtime.WorkerTaskFunction;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the driver in this process, directly on the output directory's store. */
+final class EmbeddedExecution implements Execution {
+    private final RunFile runFile;
+    private final RunDeadlines deadlines;
+    private final RunDriver driver;
+    private final BatchBackend backend;
+    private final Runnable backendCloser;
+
+    private EmbeddedExecution(
+            OutputDirectory directory,
+            RunFile runFile,
+            RunDeadlines deadlines,
+            BatchBackend backend,
+            Runnable backendCloser) {
+        this.runFile = runFile;
+        this.deadlines = deadlines;
+        this.backend = new RunOwnedBackend(backend, runFile.getDefinition().getRunId(), directory.getStore());
+        this.backendCloser = backendCloser;
+        this.driver = new RunDriver(
+                runFile.getDefinition().getRunId(), directory.getStore(), backend, TaskCode.createTaskFunction());
+    }
+
+    /** The run starts and stops its own workers unless it has {@code sharedWorkers}. */
+    static Execution startLocalWorkers(
+            Backend.Local local,
+            OutputDirectory directory,
+            RunFile runFile,
+            RunDeadlines deadlines,
+            Workload workload,
+            @Nullable LocalWorkers sharedWorkers)
+            throws IOException {
+        // The workers' log is opened by its path.
+        directory.checkLock();
+        LocalWorkers workers = sharedWorkers == null ? new LocalWorkers(directory.getPath()) : sharedWorkers;
+        workers.reserveHeap(workload.getVms().size());
+        // Scheduler options are for tests of the workers, which must then get every job.
+        boolean startsInProcess = sharedWorkers == null
+                && local.scheduler().equals(SchedulerOptions.DEFAULT)
+                && InProcessFirstJob.isSuitable(workload);
+        if (startsInProcess) {
+            // Its compilation of the solver would take the cores from the first job.
+            var unused = StandbyWorker.takeWorker()
+                    .thenAcceptAsync(worker -> worker.ifPresent(WorkerJvm::killProcess), DaemonThreads.EXECUTOR);
+        }
+        LocalCluster cluster =
+                workers.getCluster(local, runFile.getDefinition().getSpec().getSlotCount());
+        if (!startsInProcess) {
+            cluster.startWorkers();
+        }
+        BatchBackend backend = startsInProcess
+                ? new InProcessFirstJob(
+                        cluster, cluster::startWorkers, new WorkerTaskFunction(), InProcessFirstJob.DEFAULT_TIMEOUT)
+                : cluster;
+        return new EmbeddedExecution(
+                directory, runFile, deadlines, backend, sharedWorkers == null ? workers::close : () -> {});
+    }
+
+    static Execution startSlurmBackend(
+            OutputDirectory directory, RunFile runFile, RunDeadlines deadlines, int vmCount) {
+        SlurmBackend backend = SlurmBackends.createBackend(directory, runFile, vmCount);
+        return new EmbeddedExecution(directory, runFile, deadlines, backend, backend::close);
+    }
+
+    @Override
+    public Stop runSearch(Runnable commitListener) throws IOException, InterruptedException {
+        RunOutcome outcome = driver.startRun(
+                RunOptions.fromSpec(runFile.getDefinition().getSpec()),
+                new RunLimits(RunDeadlines.getRemainingTime(deadlines.search()), runFile.getMaxRound())
+                        .withMaxWorkerSeconds(runFile.getMaxWorkerSeconds()),
+                report -> commitListener.run());
+        return new Stop(outcome.stopReason(), outcome.lastTaskError());
+    }
+
+    @Override
+    public void cancelSearch() {
+        driver.cancelRun();
+    }
+
+    @Override
+    public Stop explainTimeout(StopReason expectedReason) {
+        return new Stop(expectedReason);
+    }
+
+    @Override
+    public Optional<BatchBackend> findBackend() {
+        return Optional.of(backend);
+    }
+
+    @Override
+    public Future<?> shutDown() {
+        driver.cancelRun();
+        return CompletableFuture.runAsync(backendCloser, DaemonThreads.EXECUTOR);
+    }
+}

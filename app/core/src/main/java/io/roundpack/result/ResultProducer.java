@@ -1,0 +1,208 @@
+package io.roundpack.result;
+
+import com.google.common.collect.Comparators;
+import io.roundpack.batch.BatchBackend;
+import io.roundpack.check.BoundCheck;
+import io.roundpack.check.CheckedBound;
+import io.roundpack.check.JobRunner;
+import io.roundpack.check.ProofBudget;
+import io.roundpack.deadline.CpuPermit;
+import io.roundpack.deadline.RunDeadlines;
+import io.roundpack.engine.RoundReport;
+import io.roundpack.engine.StopReason;
+import io.roundpack.engine.plan.PlanningOptions;
+import io.roundpack.execution.cluster.ClusterExecution;
+import io.roundpack.model.Outcome;
+import io.roundpack.model.Workload;
+import io.roundpack.output.OutputDirectory;
+import io.roundpack.output.Stop;
+import io.roundpack.records.ledger.RunSpec;
+import io.roundpack.result.ResultBuilder.CheckedPlan;
+import io.roundpack.service.client.ClusterClient;
+import io.roundpack.service.proto.RunDefinition;
+import io.roundpack.setup.RunSetup;
+import io.roundpack.verifier.ledger.AuditedRun;
+import io.roundpack.verifier.ledger.LedgerAudit;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Turns the rounds in an output directory into its result, before the deadline. */
+public final class ResultProducer {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ResultProducer.class);
+
+    private final Workload workload;
+    private final OutputDirectory directory;
+    private final RunDeadlines deadlines;
+    private final @Nullable ClusterClient client;
+    /** Whether the command started after the deadline, which it therefore cannot miss. */
+    private final boolean isCollectedLate;
+    /** When the run would have started if it had never been interrupted. */
+    private final long originNanos;
+
+    /** Call it before the command adds a round. */
+    public ResultProducer(RunSetup setup, RunDeadlines deadlines) {
+        this.workload = setup.workload();
+        this.directory = setup.directory();
+        this.deadlines = deadlines;
+        this.client = setup.client();
+        this.isCollectedLate = setup.selectExecutionMode() != ClusterExecution.StartMode.CREATE
+                && deadlines.result().isExpired();
+        List<RoundReport> rounds = directory.getRoundLog().getReports();
+        this.originNanos = setup.startNanos()
+                - (rounds.isEmpty()
+                        ? 0
+                        : rounds.get(rounds.size() - 1).totalWallTime().toNanos());
+    }
+
+    /** As {@link #buildResult(RunDefinition, Stop, Optional, Runnable, BooleanSupplier)}, with the run's cluster, if any, for a large check. */
+    public Delivery buildResult(RunDefinition definition, Stop searchStop) throws IOException {
+        return buildResult(definition, searchStop, Optional.empty(), () -> {}, () -> false);
+    }
+
+    /**
+     * Checks the last round's bound and plan, and returns their result for publication.
+     *
+     * @param backend runs a large proof check unless a cluster owns the run
+     * @param backendReleaser is called once the check needs no job, so that the workers stop while the files are written
+     */
+    public Delivery buildResult(
+            RunDefinition definition,
+            Stop searchStop,
+            Optional<BatchBackend> backend,
+            Runnable backendReleaser,
+            BooleanSupplier isStopRequested)
+            throws IOException {
+        List<RoundReport> rounds = directory.getRoundLog().finishLog();
+        Stop stop = directory
+                .getRoundLog()
+                .getRejection()
+                .map(cause -> new Stop(StopReason.FAILED, cause))
+                .orElse(searchStop);
+        if (rounds.isEmpty()) {
+            throw new IOException(("Run " + definition.getRunId() + " has no result, because " + directory.getPath()
+                            + " holds no committed round (" + stop.formatReason() + "). " + stop.cause())
+                    .strip());
+        }
+        return buildResult(
+                definition,
+                rounds,
+                directory.getRoundLog().getAuditedRun(),
+                stop,
+                backend,
+                backendReleaser,
+                isStopRequested);
+    }
+
+    /**
+     * Returns the result of a run that its cluster continues. A new incumbent restarts the migration phase, so until that
+     * has a plan, this is the result of the latest round that had one.
+     */
+    public Delivery buildInterimResult(RunDefinition definition, Stop stop) throws IOException {
+        Delivery latest = buildResult(definition, stop);
+        OptionalInt round = latest.reported().getOutcome() == Outcome.MOVES_NOT_SEARCHED
+                ? new ResultBuilder(directory, workload).findEarlierPlanRound()
+                : OptionalInt.empty();
+        if (round.isEmpty()) {
+            return latest;
+        }
+        Delivery earlier = buildEarlierResult(definition, round.getAsInt());
+        return earlier.reported().getOutcome() == Outcome.EXECUTABLE || earlier.refutesBound() ? earlier : latest;
+    }
+
+    /** Returns the result that the run had after {@code round}, which must not precede that of the published result. */
+    public Delivery buildEarlierResult(RunDefinition definition, int round) throws IOException {
+        return buildResult(
+                definition,
+                directory.getRoundLog().getReports().subList(0, round + 1),
+                new LedgerAudit(directory.getStore()).auditRounds(round + 1),
+                new Stop(StopReason.DETACHED),
+                Optional.empty(),
+                () -> {},
+                () -> false);
+    }
+
+    private Delivery buildResult(
+            RunDefinition definition,
+            List<RoundReport> rounds,
+            AuditedRun auditedRun,
+            Stop stop,
+            Optional<BatchBackend> backend,
+            Runnable backendReleaser,
+            BooleanSupplier isStopRequested)
+            throws IOException {
+        RoundReport round = rounds.get(rounds.size() - 1);
+        ResultBuilder builder = new ResultBuilder(directory, workload, rounds);
+        Optional<JobRunner> jobRunner =
+                client == null ? backend.map(JobRunner::forBackend) : Optional.of(client::runJob);
+        Optional<CheckedBound> earlierVerdict = builder.findEarlierVerdict(round.lowerBound());
+        CheckedPlan plan;
+        CheckedBound bound;
+        if (earlierVerdict.isPresent() && earlierVerdict.get().status() == CheckedBound.Status.FAILED) {
+            plan = preparePlan(builder);
+            bound = earlierVerdict.get();
+        } else {
+            try (BoundCheck check = new BoundCheck(
+                    workload,
+                    auditedRun,
+                    round.lowerBound(),
+                    earlierVerdict.isPresent(),
+                    selectBudget(definition.getSpec(), round, stop),
+                    jobRunner)) {
+                if (!check.usesJob()) {
+                    backendReleaser.run();
+                }
+                plan = preparePlan(builder);
+                bound = check.awaitBound(isStopRequested);
+            }
+            backendReleaser.run();
+        }
+        Delivery delivery;
+        try (CpuPermit unused = acquirePermit()) {
+            delivery = builder.buildResult(plan, stop, bound, measureWallTime(round));
+        }
+        LOGGER.info(
+                "Run {} has the result of round {}: {}",
+                definition.getRunId(),
+                round.round(),
+                delivery.reported().stop().formatReason());
+        return delivery;
+    }
+
+    private CheckedPlan preparePlan(ResultBuilder builder) throws IOException {
+        try (CpuPermit unused = acquirePermit()) {
+            return builder.preparePlan(
+                    (isCollectedLate ? deadlines.extendTo(RunDeadlines.LATE_SPARE_TIME) : deadlines).getFallbackTime());
+        }
+    }
+
+    private CpuPermit acquirePermit() {
+        return CpuPermit.acquire(
+                RunDeadlines.getRemainingTime(deadlines.cutoff()),
+                workload.getVms().size());
+    }
+
+    private ProofBudget selectBudget(RunSpec spec, RoundReport round, Stop stop) throws IOException {
+        ProofBudget budget = ProofBudget.forDeadline(
+                isCollectedLate ? RunDeadlines.LATE_SPARE_TIME : RunDeadlines.getRemainingTime(deadlines.cutoff()),
+                spec.getSlotCount(),
+                PlanningOptions.parseFrom(spec.getPlanningOptions()).launchCost());
+        int maxWorkerSeconds = directory.getRunFile().getMaxWorkerSeconds();
+        // Without the check, rounded demands lose their bound, and a failure may be due to a false one.
+        return maxWorkerSeconds == 0
+                        || stop.reason() == StopReason.FAILED
+                        || BoundCheck.dependsOnRounding(workload, round.lowerBound())
+                ? budget
+                : budget.limitWorkerTime(round.totalWorkerTime(), Duration.ofSeconds(maxWorkerSeconds));
+    }
+
+    private Duration measureWallTime(RoundReport round) {
+        return Comparators.max(round.totalWallTime(), Duration.ofNanos(System.nanoTime() - originNanos));
+    }
+}

@@ -1,0 +1,212 @@
+package io.roundpack.site;
+
+import static io.roundpack.site.ClusterTasks.runForEachCluster;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
+import io.roundpack.api.FleetResult;
+import io.roundpack.deadline.CpuPermit;
+import io.roundpack.engine.StopReason;
+import io.roundpack.formats.output.FleetIndex;
+import io.roundpack.migration.MoveSummary;
+import io.roundpack.migration.SitePlans;
+import io.roundpack.model.BadInputException;
+import io.roundpack.model.SiteLimits;
+import io.roundpack.output.OutputDirectory;
+import io.roundpack.output.RunResult;
+import io.roundpack.output.Stop;
+import io.roundpack.result.DeliveredResult;
+import io.roundpack.result.Delivery;
+import io.roundpack.result.ResultBuilder;
+import io.roundpack.result.ResultFiles;
+import io.roundpack.site.ClusterTasks.ClusterTask;
+import io.roundpack.verifier.VerificationException;
+import io.roundpack.verifier.output.FleetAudit;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
+
+/**
+ * The results of one command on a fleet. Totals follow from the clusters' results, so all of them are published together or
+ * not at all. Where no totals depend on it, a cluster also gets its result as soon as it has one.
+ */
+public final class FleetDelivery {
+    private final FleetDirectory directory;
+    private final List<Path> runPaths;
+    private final boolean hadTotals;
+
+    private final Map<Path, ResultFiles> resultFiles = new ConcurrentHashMap<>();
+
+    public FleetDelivery(FleetDirectory directory) {
+        this.directory = directory;
+        runPaths = directory.listRunDirectories();
+        hadTotals = directory.hasTotals();
+    }
+
+    /** Call it before {@code runDirectory} gets its result. The caller closes it after {@link #collectResults}. */
+    public void addDirectory(OutputDirectory runDirectory) {
+        resultFiles.put(runDirectory.getPath(), new ResultFiles(runDirectory));
+    }
+
+    /** Runs {@code task} for all clusters, and publishes their results and the totals unless a failure must not replace them. */
+    public FleetResult collectResults(ClusterTask<Delivery> task) throws IOException {
+        List<Delivery> deliveries = runTasks(task);
+        List<ResultBuilder> builders = runForEachCluster(
+                directory,
+                cluster -> new ResultBuilder(
+                        getRunDirectory(cluster),
+                        deliveries.get(cluster).reported().plan().getWorkload()));
+        int failedCluster = Iterables.indexOf(deliveries, Delivery::hasFailed);
+        if (failedCluster >= 0) {
+            List<Optional<DeliveredResult>> published = runForEachCluster(
+                    directory, cluster -> builders.get(cluster).readResult());
+            boolean hasNewFailure =
+                    deliveries.stream().anyMatch(delivery -> delivery.hasFailed() && !delivery.keepsEarlierResult());
+            if (!hasNewFailure && !directory.hasTotals()) {
+                throw new IOException(ClusterTasks.describeFailure(
+                        directory.getIndex(),
+                        failedCluster,
+                        deliveries.get(failedCluster).reported().stop().cause()));
+            } else if (!hasNewFailure
+                    || (directory.hasTotals()
+                            && published.stream()
+                                    .allMatch(result -> result.filter(DeliveredResult::isKeptAfterFailure)
+                                            .isPresent()))) {
+                return restoreFailures(
+                        createResult(
+                                published.stream().map(Optional::orElseThrow).toList()),
+                        deliveries,
+                        this::explainRollback);
+            }
+        }
+        List<DeliveredResult> results =
+                applyLimits(deliveries.stream().map(Delivery::delivered).toList(), builders);
+        FleetResult fleet = createResult(results);
+        directory.publishResults(
+                runPaths.stream()
+                        .map(path -> requireNonNull(resultFiles.get(path)))
+                        .toList(),
+                results,
+                fleet);
+        return restoreFailures(fleet, deliveries, cause -> cause);
+    }
+
+    private List<Delivery> runTasks(ClusterTask<Delivery> task) throws IOException {
+        try {
+            return runForEachCluster(directory, cluster -> {
+                Delivery delivery = task.runTask(cluster);
+                if (delivery.refutesBound()) {
+                    // No file may state a refuted bound while the other clusters still search, or after they fail.
+                    directory.invalidateTotals();
+                }
+                if (!hadTotals || delivery.refutesBound() || !ResultFiles.hasHadResult(runPaths.get(cluster))) {
+                    try (CpuPermit unused = CpuPermit.acquire(getRunDirectory(cluster), delivery.reported())) {
+                        getResultFiles(cluster).publishResult(delivery);
+                    }
+                }
+                return delivery;
+            });
+        } catch (BadInputException e) {
+            if (resultFiles.isEmpty()) {
+                throw e;
+            }
+            // That exception states that nothing was written, but the other clusters have copied their rounds.
+            throw explainFailure(new IOException(e.getMessage(), e));
+        } catch (IOException e) {
+            throw explainFailure(e);
+        }
+    }
+
+    private IOException explainFailure(IOException failure) {
+        return directory.hasTotals() && !Thread.currentThread().isInterrupted()
+                ? ClusterTasks.wrapFailure(failure, explainRollback(String.valueOf(failure.getMessage())))
+                : failure;
+    }
+
+    private String explainRollback(String cause) {
+        return CharMatcher.is('.').trimTrailingFrom(cause)
+                + ". All clusters and the totals keep their results. The status of " + directory.getPath()
+                + " names the next command.";
+    }
+
+    /** Returns {@code published} with the stops of the failed ones among {@code deliveries}. */
+    private static FleetResult restoreFailures(
+            FleetResult published, List<Delivery> deliveries, UnaryOperator<String> causeFormatter) {
+        return new FleetResult(
+                Streams.zip(
+                                published.clusterResults().stream(),
+                                deliveries.stream(),
+                                (result, delivery) -> delivery.hasFailed()
+                                        ? result.withStop(new Stop(
+                                                StopReason.FAILED,
+                                                causeFormatter.apply(delivery.reported()
+                                                        .stop()
+                                                        .cause())))
+                                        : result)
+                        .toList(),
+                published.limits());
+    }
+
+    /** Each run has selected the plan that suits it alone. This replaces those that do not suit the limits on the totals. */
+    private List<DeliveredResult> applyLimits(List<DeliveredResult> results, List<ResultBuilder> builders)
+            throws IOException {
+        FleetResult fleet = createResult(results);
+        if (fleet.limits().equals(SiteLimits.NONE)
+                || results.get(0).result().moves().isEmpty()) {
+            return runForEachCluster(directory, cluster -> builders.get(cluster).reviseResult(results.get(cluster)));
+        }
+        List<SitePlans.Selection> selections = SitePlans.selectPlans(
+                Streams.zip(builders.stream(), results.stream(), ResultBuilder::getPlans)
+                        .toList(),
+                fleet.limits().maxHosts().orElse(Integer.MAX_VALUE) - fleet.countSpareHosts());
+        return runForEachCluster(
+                directory,
+                cluster -> builders.get(cluster)
+                        .reviseResult(
+                                results.get(cluster),
+                                selections.get(cluster).content(),
+                                selections.get(cluster).hostCount()));
+    }
+
+    private FleetResult createResult(List<DeliveredResult> delivered) throws IOException {
+        List<RunResult> results =
+                delivered.stream().map(DeliveredResult::result).toList();
+        try {
+            FleetAudit.checkSources(
+                    directory.getIndex(),
+                    results.stream()
+                            .map(result -> result.plan().getWorkload().getSource())
+                            .toList());
+        } catch (VerificationException e) {
+            throw new IOException(
+                    directory.getPath().resolve(FleetIndex.RUNS_DIRECTORY_NAME)
+                            + " holds a run of another cluster or input (" + e.getMessage()
+                            + "), so no totals were written.",
+                    e);
+        }
+        if (results.stream()
+                        .flatMap(result -> result.moves().stream())
+                        .map(MoveSummary::limits)
+                        .distinct()
+                        .count()
+                > 1) {
+            throw new IOException(directory.getPath().resolve(FleetIndex.RUNS_DIRECTORY_NAME)
+                    + " holds runs with different options for moves, so no totals were written.");
+        }
+        return new FleetResult(results, directory.getIndex().limits());
+    }
+
+    private OutputDirectory getRunDirectory(int cluster) {
+        return getResultFiles(cluster).getDirectory();
+    }
+
+    private ResultFiles getResultFiles(int cluster) {
+        return requireNonNull(resultFiles.get(runPaths.get(cluster)));
+    }
+}

@@ -1,0 +1,240 @@
+package io.roundpack.site;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.io.MoreFiles;
+import io.roundpack.api.FleetResult;
+import io.roundpack.deadline.CpuPermit;
+import io.roundpack.engine.StopReason;
+import io.roundpack.formats.output.FleetFiles;
+import io.roundpack.formats.output.FleetIndex;
+import io.roundpack.model.BadInputException;
+import io.roundpack.model.ObjectiveUnit;
+import io.roundpack.output.DirectoryLock;
+import io.roundpack.output.Json;
+import io.roundpack.output.OutputDirectory;
+import io.roundpack.planning.PlanRisks;
+import io.roundpack.report.AppliedReport;
+import io.roundpack.report.ReportHtml;
+import io.roundpack.report.SiteReport;
+import io.roundpack.result.DeliveredResult;
+import io.roundpack.result.NextHostsFile;
+import io.roundpack.result.ReportFile;
+import io.roundpack.result.ResultFiles;
+import io.roundpack.result.ResultStore;
+import io.roundpack.result.StoredProof;
+import io.roundpack.store.AtomicFiles;
+import io.roundpack.store.FileTransaction;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The locked output directory of a fleet. The fleet exists once its index does, and no run is searched or submitted
+ * before that. So a directory without an index can be set up again, and one with an index can be resumed.
+ */
+public final class FleetDirectory implements Closeable {
+    private static final Set<StopReason> INTERRUPTION_REASONS = Set.of(
+            StopReason.CANCELLED,
+            StopReason.DETACHED,
+            StopReason.CLUSTER_UNREACHABLE,
+            StopReason.FAILED,
+            StopReason.TASKS_FAILED);
+
+    private final Path path;
+    private final FleetIndex index;
+    /** Whether the directory did not exist before this command. */
+    private final boolean isCreated;
+
+    private final DirectoryLock lock;
+
+    private FleetDirectory(Path path, FleetIndex index, boolean isCreated) throws IOException {
+        this.isCreated = isCreated;
+        this.path = path;
+        this.index = index;
+        this.lock = DirectoryLock.acquireLock(path);
+    }
+
+    /** Prepares {@code path} for the runs of {@code index}. {@link #publishIndex} completes the setup. */
+    public static FleetDirectory createFleet(Path path, FleetIndex index) throws IOException {
+        OutputDirectory.checkAvailable(path);
+        boolean isCreated = Files.notExists(path);
+        AtomicFiles.createDirectories(path);
+        FleetDirectory directory = new FleetDirectory(path, index, isCreated);
+        try {
+            if (FleetIndex.holdsFleet(path)) {
+                throw new BadInputException("Another command has just created a run in " + path + ".");
+            }
+            directory.deleteUnstartedRuns();
+        } catch (IOException | RuntimeException e) {
+            directory.close();
+            throw e;
+        }
+        return directory;
+    }
+
+    public static FleetDirectory openFleet(Path path) throws IOException {
+        return new FleetDirectory(path, FleetIndex.readIndex(path), /* isCreated= */ false);
+    }
+
+    public Path getPath() {
+        return path;
+    }
+
+    public FleetIndex getIndex() {
+        return index;
+    }
+
+    public List<Path> listRunDirectories() {
+        return index.listRunDirectories(path);
+    }
+
+    /** Call it once every run exists. */
+    public void publishIndex() throws IOException {
+        AtomicFiles.createDirectories(OutputDirectory.getLogDirectory(path));
+        AtomicFiles.writeFile(path.resolve(FleetIndex.FILE_NAME), index.formatIndex());
+    }
+
+    /** Deletes what a setup has left that did not publish its index. */
+    private void deleteUnstartedRuns() throws IOException {
+        Path parent = path.resolve(FleetIndex.RUNS_DIRECTORY_NAME);
+        if (Files.isDirectory(parent)) {
+            for (Path runDirectory : MoreFiles.listFiles(parent)) {
+                OutputDirectory.deleteIfUnstarted(runDirectory);
+            }
+        }
+    }
+
+    /** Returns whether every cluster has a result that no interruption has ended. */
+    public boolean hasStopped() {
+        return listRunDirectories().stream().allMatch(FleetDirectory::hasRunStopped);
+    }
+
+    private static boolean hasRunStopped(Path runDirectory) {
+        try {
+            return ResultStore.readStop(runDirectory)
+                    .filter(stop -> !INTERRUPTION_REASONS.contains(stop.reason()))
+                    .isPresent();
+        } catch (IOException e) {
+            // Opening the run reports the damage.
+            return false;
+        }
+    }
+
+    /** Returns the unit of each readable run. The files are read when the stream is consumed. */
+    public Stream<ObjectiveUnit> readObjectiveUnits() {
+        return listRunDirectories().stream().flatMap(runDirectory -> {
+            try {
+                return Stream.of(ObjectiveUnit.parseCostUnit(OutputDirectory.readRunFile(runDirectory)
+                        .getDefinition()
+                        .getCostUnit()));
+            } catch (IOException | BadInputException e) {
+                // Opening the run reports the damage.
+                return Stream.empty();
+            }
+        });
+    }
+
+    boolean hasTotals() {
+        return Files.exists(path.resolve(FleetFiles.RESULT_FILE_NAME));
+    }
+
+    /** Publishes {@code results} and their totals, {@code fleet}, in one transaction. */
+    void publishResults(List<ResultFiles> clusters, List<DeliveredResult> results, FleetResult fleet)
+            throws IOException {
+        lock.runWrite(() -> {
+            try (FileTransaction transaction = new FileTransaction(path)) {
+                stageTotals(transaction, fleet, ClusterTasks.runForEachCluster(this, cluster -> {
+                    try (CpuPermit unused = CpuPermit.acquire(
+                            clusters.get(cluster).getDirectory(),
+                            results.get(cluster).result())) {
+                        return clusters.get(cluster).stageResult(transaction, results.get(cluster));
+                    }
+                }));
+                lock.checkHeld();
+                for (ResultFiles cluster : clusters) {
+                    cluster.getDirectory().checkLock();
+                }
+                transaction.commitFiles();
+            }
+        });
+    }
+
+    private void stageTotals(FileTransaction transaction, FleetResult fleet, List<FleetFiles.ClusterFiles> clusters)
+            throws IOException {
+        Map<String, byte[]> tables = new LinkedHashMap<>(FleetFiles.deriveFiles(clusters, index));
+        byte[] json = requireNonNull(tables.remove(FleetFiles.RESULT_FILE_NAME));
+        for (Map.Entry<String, byte[]> table : tables.entrySet()) {
+            transaction.stageFile(path.resolve(table.getKey()), table.getValue());
+        }
+        if (fleet.listPlans().get(0).getWorkload().hasCurrentHosts()) {
+            NextHostsFile.stageFile(transaction, path, fleet.listPlans(), ResultFiles.holdsTables(path, tables));
+        }
+        Path jsonFile = path.resolve(FleetFiles.RESULT_FILE_NAME);
+        transaction.stageFile(jsonFile, json);
+        Set<String> resultIds = clusters.stream()
+                .map(cluster -> String.valueOf(cluster.fields().get(FleetFiles.RESULT_ID_FIELD)))
+                .collect(Collectors.toSet());
+        ReportFile.stageReport(
+                transaction,
+                path,
+                !AtomicFiles.hasContent(jsonFile, json),
+                () -> AppliedReport.addStoredResult(formatReport(fleet), path, resultIds));
+    }
+
+    /** Returns whether the bound of the run in {@code runDirectory} was refuted after the totals were written. */
+    public boolean hidesRefutation(Path runDirectory) {
+        try {
+            return StoredProof.isRefuted(runDirectory)
+                    && !"failed"
+                            .equals(Json.readObject(path.resolve(FleetFiles.RESULT_FILE_NAME))
+                                    .get("proof_check"));
+        } catch (IOException e) {
+            // A missing or damaged file states no verdict.
+            return false;
+        }
+    }
+
+    /** Deletes the files that state the outcome and the bound of the totals. */
+    public void invalidateTotals() throws IOException {
+        lock.runWrite(() -> {
+            Files.deleteIfExists(path.resolve(FleetFiles.RESULT_FILE_NAME));
+            Files.deleteIfExists(path.resolve(ReportHtml.FILE_NAME));
+            AtomicFiles.syncPath(path);
+        });
+    }
+
+    private byte[] formatReport(FleetResult fleet) throws IOException {
+        List<String> risks = new ArrayList<>();
+        PlanRisks.describeOutcome(fleet.getOutcome()).ifPresent(risks::add);
+        fleet.explainExceededLimit().ifPresent(risks::add);
+        fleet.listRefusedClusters().forEach(cluster -> risks.add(PlanRisks.describeRefusal(cluster)));
+        return SiteReport.formatReport(index, fleet.clusterResults(), fleet.getOutcome(), risks);
+    }
+
+    /** Removes what a failed setup has written. Call it after closing the runs. */
+    public void discardSetup() throws IOException {
+        deleteUnstartedRuns();
+        Path parent = path.resolve(FleetIndex.RUNS_DIRECTORY_NAME);
+        if (Files.isDirectory(parent) && MoreFiles.listFiles(parent).isEmpty()) {
+            Files.delete(parent);
+        }
+        // The one file is the lock.
+        if (isCreated && MoreFiles.listFiles(path).size() == 1) {
+            MoreFiles.deleteRecursively(path);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        lock.close();
+    }
+}
