@@ -1,7 +1,7 @@
 package io.roundpack.api;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static io.roundpack.site.ClusterTasks.runForEachCluster;
+import static io.roundpack.site.HostClusterTasks.runForEachCluster;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
@@ -22,8 +22,8 @@ import io.roundpack.result.Delivery;
 import io.roundpack.result.ResultBuilder;
 import io.roundpack.setup.RunFiles;
 import io.roundpack.setup.RunSetup;
-import io.roundpack.site.FleetDelivery;
-import io.roundpack.site.FleetDirectory;
+import io.roundpack.site.SiteDelivery;
+import io.roundpack.site.SiteDirectory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -50,7 +50,7 @@ public final class FleetRun implements Closeable {
     private static final Duration RESERVE_PER_CLUSTER = Duration.ofMillis(30);
     private static final int MAX_RESERVE_DIVISOR = 4;
 
-    private final FleetDirectory directory;
+    private final SiteDirectory directory;
     /** In the order of the index once the setup is complete. */
     private final SortedMap<Integer, Run> runs = new ConcurrentSkipListMap<>();
 
@@ -63,7 +63,7 @@ public final class FleetRun implements Closeable {
         Optional<Run> createRun(int cluster, Path runDirectory, SolveOptions options) throws IOException;
     }
 
-    private FleetRun(FleetDirectory directory) {
+    private FleetRun(SiteDirectory directory) {
         this.directory = directory;
         localWorkers = new LocalWorkers(directory.getPath());
     }
@@ -99,7 +99,7 @@ public final class FleetRun implements Closeable {
         checkMaxGap(options, workloads.stream().map(Workload::getObjectiveUnit));
         SiteLimits limits = new SiteLimits(options.maxHosts, options.moveLimits.maxMoves());
         FleetRun fleet =
-                new FleetRun(FleetDirectory.createFleet(outputDirectory, FleetIndex.fromWorkloads(workloads, limits)));
+                new FleetRun(SiteDirectory.createFleet(outputDirectory, FleetIndex.fromWorkloads(workloads, limits)));
         SolveOptions fleetOptions =
                 options.copyOptions().setDeadline(options.deadline.orElse(SolveOptions.DEFAULT_DEADLINE));
         fleetOptions.submissionId = RunFiles.generateRunId();
@@ -111,7 +111,7 @@ public final class FleetRun implements Closeable {
                             Optional.of(Run.create(workloads.get(cluster), runDirectory, runOptions)));
             fleet.directory.publishIndex();
         } catch (IOException | RuntimeException e) {
-            try (FleetDirectory directory = fleet.directory) {
+            try (SiteDirectory directory = fleet.directory) {
                 fleet.closeRuns();
                 directory.discardSetup();
             }
@@ -126,7 +126,7 @@ public final class FleetRun implements Closeable {
      */
     public static FleetRun open(Path outputDirectory, SolveOptions options) throws IOException {
         long startNanos = System.nanoTime() - options.elapsedTime.toNanos();
-        FleetRun fleet = new FleetRun(FleetDirectory.openFleet(outputDirectory));
+        FleetRun fleet = new FleetRun(SiteDirectory.openFleet(outputDirectory));
         Map<Integer, RunFile> previousRunFiles = new ConcurrentHashMap<>();
         try {
             checkMaxGap(options, fleet.directory.readObjectiveUnits());
@@ -207,11 +207,11 @@ public final class FleetRun implements Closeable {
      * options}, only the backend and the limit on the gap are used.
      */
     public static FleetResult fetch(Path outputDirectory, SolveOptions options) throws IOException {
-        try (FleetDirectory directory = FleetDirectory.openFleet(outputDirectory);
+        try (SiteDirectory directory = SiteDirectory.openFleet(outputDirectory);
                 Closer closer = Closer.create()) {
             checkMaxGap(options, directory.readObjectiveUnits());
             List<Path> runPaths = directory.listRunDirectories();
-            FleetDelivery delivery = new FleetDelivery(directory);
+            SiteDelivery delivery = new SiteDelivery(directory);
             Consumer<OutputDirectory> owner = runDirectory -> {
                 synchronized (closer) {
                     closer.register(runDirectory);
@@ -290,7 +290,7 @@ public final class FleetRun implements Closeable {
         List<ProgressListener> clusterListeners =
                 directory.getIndex().clusterNames().stream().map(listeners).toList();
         Duration outputDelay = estimateOutputDelay();
-        FleetDelivery delivery = new FleetDelivery(directory);
+        SiteDelivery delivery = new SiteDelivery(directory);
         runs.values().forEach(run -> delivery.addDirectory(run.getDirectory()));
         openFailures.forEach(
                 (cluster, failure) -> new ListenerQueue(clusterListeners.get(cluster), failure::addSuppressed)

@@ -59,7 +59,7 @@ final class NightWarmUp {
     @CanIgnoreReturnValue
     static CommittedRun solveNight(int seed, long budget, int roundCount) throws IOException, InterruptedException {
         ByteString problem = MigrationRecords.createProblemRecord(
-                        SampleFleet.createNight(VM_COUNTS.get(seed % VM_COUNTS.size()), seed), MoveLimits.DEFAULT)
+                        SampleWorkload.createNight(VM_COUNTS.get(seed % VM_COUNTS.size()), seed), MoveLimits.DEFAULT)
                 .toByteString();
         RunOptions options = new RunOptions(problem, 0, 2, PlanningOptions.DEFAULT.withBudgetRange(budget, budget));
         SearchTaskFunction function = TaskCode.createTaskFunction();

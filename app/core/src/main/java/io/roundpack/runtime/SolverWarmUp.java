@@ -14,7 +14,7 @@ import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.packing.pricing.PriceVector;
 import io.roundpack.search.WorkBudget;
 
-/** Runs the kernels of round 1 on a {@link SampleFleet}, so that the JIT compiler has optimized them when a task needs them. */
+/** Runs the kernels of round 1 on a {@link SampleWorkload}, so that the JIT compiler has optimized them when a task needs them. */
 final class SolverWarmUp {
     private static final int VM_COUNT = 400;
     private static final int MAX_VMS_PER_HOST = 26;
@@ -26,8 +26,8 @@ final class SolverWarmUp {
     private SolverWarmUp() {}
 
     static PackingNode createRoot() {
-        return new RootTypes(
-                        SampleFleet.createWorkload(VM_COUNT, MAX_VMS_PER_HOST).getInstance())
+        return new RootTypes(SampleWorkload.createWorkload(VM_COUNT, MAX_VMS_PER_HOST)
+                        .getInstance())
                 .getNode();
     }
 

@@ -75,7 +75,8 @@ public final class WarmUp {
     public static void startSearch() {
         startThread(
                 "search",
-                () -> solveWorkload(SampleFleet.createWorkload(LARGE_VM_COUNT, LARGE_VMS_PER_HOST), LARGE_BUDGET, 1));
+                () -> solveWorkload(
+                        SampleWorkload.createWorkload(LARGE_VM_COUNT, LARGE_VMS_PER_HOST), LARGE_BUDGET, 1));
     }
 
     /** Loads and compiles the reader of input files. It does not log. */
@@ -117,7 +118,8 @@ public final class WarmUp {
     public static void startTasks() {
         startThread(
                 "tasks",
-                () -> solveWorkload(SampleFleet.createWorkload(SMALL_VM_COUNT, LARGE_VMS_PER_HOST), SMALL_BUDGET, 1));
+                () -> solveWorkload(
+                        SampleWorkload.createWorkload(SMALL_VM_COUNT, LARGE_VMS_PER_HOST), SMALL_BUDGET, 1));
     }
 
     /** Loads round 0, which a cluster's client may have to compute, and the writers of the output directory. Acts once. */
@@ -126,8 +128,8 @@ public final class WarmUp {
             return;
         }
         startThread("output", () -> {
-            Workload workload =
-                    SampleFleet.createWorkload(HAS_SPARE_CORES ? MEDIUM_VM_COUNT : SMALL_VM_COUNT, SMALL_VMS_PER_HOST);
+            Workload workload = SampleWorkload.createWorkload(
+                    HAS_SPARE_CORES ? MEDIUM_VM_COUNT : SMALL_VM_COUNT, SMALL_VMS_PER_HOST);
             InstanceJson.formatWorkload(workload);
             formatResult(workload, solveWorkload(workload, SMALL_BUDGET, 0));
         });

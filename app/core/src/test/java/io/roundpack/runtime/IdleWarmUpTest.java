@@ -35,7 +35,7 @@ class IdleWarmUpTest {
     @Test
     void sampleNightsAreValidAndHaveCurrentHosts() {
         for (int seed = 0; seed < 60; seed++) {
-            Workload night = SampleFleet.createNight(200, seed);
+            Workload night = SampleWorkload.createNight(200, seed);
 
             assertThat(night.hasCurrentHosts()).isTrue();
         }

@@ -20,16 +20,16 @@ import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 
 /** Runs a task for all clusters of a fleet at once. The first failure is thrown, but only after all tasks have ended. */
-public final class ClusterTasks {
+public final class HostClusterTasks {
     public interface ClusterTask<T> {
         T runTask(int cluster) throws IOException, InterruptedException;
     }
 
-    private ClusterTasks() {}
+    private HostClusterTasks() {}
 
     /** An interrupt is passed on to the tasks. */
     @CanIgnoreReturnValue
-    public static <T> List<T> runForEachCluster(FleetDirectory directory, ClusterTask<T> task) throws IOException {
+    public static <T> List<T> runForEachCluster(SiteDirectory directory, ClusterTask<T> task) throws IOException {
         FleetIndex index = directory.getIndex();
         List<Callable<T>> tasks = IntStream.range(0, index.clusterNames().size())
                 .<Callable<T>>mapToObj(cluster -> () -> task.runTask(cluster))

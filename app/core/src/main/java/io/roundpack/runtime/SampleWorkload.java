@@ -17,7 +17,7 @@ import java.util.List;
  * The throwaway input of the warm-ups. Compiled code is discarded when it takes a branch that it has never seen, so the
  * input has what fleets have: sizes from a catalogue, measured demands, equal VMs and conflicts.
  */
-final class SampleFleet {
+final class SampleWorkload {
     private static final int RESOURCE_COUNT = 5;
     private static final long CAPACITY = 100_000;
     // The lengths are coprime, so that the combinations vary.
@@ -34,7 +34,7 @@ final class SampleFleet {
 
     private static final int DRIFT_DIVISOR = 20;
 
-    private SampleFleet() {}
+    private SampleWorkload() {}
 
     /** The largest VMs are eight times the smallest, of which a host holds {@code maxVmsPerHost}. */
     static Workload createWorkload(int vmCount, int maxVmsPerHost) {

@@ -1,6 +1,6 @@
 package io.roundpack.site;
 
-import static io.roundpack.site.ClusterTasks.runForEachCluster;
+import static io.roundpack.site.HostClusterTasks.runForEachCluster;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.CharMatcher;
@@ -21,7 +21,7 @@ import io.roundpack.result.DeliveredResult;
 import io.roundpack.result.Delivery;
 import io.roundpack.result.ResultBuilder;
 import io.roundpack.result.ResultFiles;
-import io.roundpack.site.ClusterTasks.ClusterTask;
+import io.roundpack.site.HostClusterTasks.ClusterTask;
 import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.output.FleetAudit;
 import java.io.IOException;
@@ -36,14 +36,14 @@ import java.util.function.UnaryOperator;
  * The results of one command on a fleet. Totals follow from the clusters' results, so all of them are published together or
  * not at all. Where no totals depend on it, a cluster also gets its result as soon as it has one.
  */
-public final class FleetDelivery {
-    private final FleetDirectory directory;
+public final class SiteDelivery {
+    private final SiteDirectory directory;
     private final List<Path> runPaths;
     private final boolean hadTotals;
 
     private final Map<Path, ResultFiles> resultFiles = new ConcurrentHashMap<>();
 
-    public FleetDelivery(FleetDirectory directory) {
+    public SiteDelivery(SiteDirectory directory) {
         this.directory = directory;
         runPaths = directory.listRunDirectories();
         hadTotals = directory.hasTotals();
@@ -69,7 +69,7 @@ public final class FleetDelivery {
             boolean hasNewFailure =
                     deliveries.stream().anyMatch(delivery -> delivery.hasFailed() && !delivery.keepsEarlierResult());
             if (!hasNewFailure && !directory.hasTotals()) {
-                throw new IOException(ClusterTasks.describeFailure(
+                throw new IOException(HostClusterTasks.describeFailure(
                         directory.getIndex(),
                         failedCluster,
                         deliveries.get(failedCluster).reported().stop().cause()));
@@ -125,7 +125,7 @@ public final class FleetDelivery {
 
     private IOException explainFailure(IOException failure) {
         return directory.hasTotals() && !Thread.currentThread().isInterrupted()
-                ? ClusterTasks.wrapFailure(failure, explainRollback(String.valueOf(failure.getMessage())))
+                ? HostClusterTasks.wrapFailure(failure, explainRollback(String.valueOf(failure.getMessage())))
                 : failure;
     }
 

@@ -41,7 +41,7 @@ import java.util.stream.Stream;
  * The locked output directory of a fleet. The fleet exists once its index does, and no run is searched or submitted
  * before that. So a directory without an index can be set up again, and one with an index can be resumed.
  */
-public final class FleetDirectory implements Closeable {
+public final class SiteDirectory implements Closeable {
     private static final Set<StopReason> INTERRUPTION_REASONS = Set.of(
             StopReason.CANCELLED,
             StopReason.DETACHED,
@@ -56,7 +56,7 @@ public final class FleetDirectory implements Closeable {
 
     private final DirectoryLock lock;
 
-    private FleetDirectory(Path path, FleetIndex index, boolean isCreated) throws IOException {
+    private SiteDirectory(Path path, FleetIndex index, boolean isCreated) throws IOException {
         this.isCreated = isCreated;
         this.path = path;
         this.index = index;
@@ -64,11 +64,11 @@ public final class FleetDirectory implements Closeable {
     }
 
     /** Prepares {@code path} for the runs of {@code index}. {@link #publishIndex} completes the setup. */
-    public static FleetDirectory createFleet(Path path, FleetIndex index) throws IOException {
+    public static SiteDirectory createFleet(Path path, FleetIndex index) throws IOException {
         OutputDirectory.checkAvailable(path);
         boolean isCreated = Files.notExists(path);
         AtomicFiles.createDirectories(path);
-        FleetDirectory directory = new FleetDirectory(path, index, isCreated);
+        SiteDirectory directory = new SiteDirectory(path, index, isCreated);
         try {
             if (FleetIndex.holdsFleet(path)) {
                 throw new BadInputException("Another command has just created a run in " + path + ".");
@@ -81,8 +81,8 @@ public final class FleetDirectory implements Closeable {
         return directory;
     }
 
-    public static FleetDirectory openFleet(Path path) throws IOException {
-        return new FleetDirectory(path, FleetIndex.readIndex(path), /* isCreated= */ false);
+    public static SiteDirectory openFleet(Path path) throws IOException {
+        return new SiteDirectory(path, FleetIndex.readIndex(path), /* isCreated= */ false);
     }
 
     public Path getPath() {
@@ -115,7 +115,7 @@ public final class FleetDirectory implements Closeable {
 
     /** Returns whether every cluster has a result that no interruption has ended. */
     public boolean hasStopped() {
-        return listRunDirectories().stream().allMatch(FleetDirectory::hasRunStopped);
+        return listRunDirectories().stream().allMatch(SiteDirectory::hasRunStopped);
     }
 
     private static boolean hasRunStopped(Path runDirectory) {
@@ -152,7 +152,7 @@ public final class FleetDirectory implements Closeable {
             throws IOException {
         lock.runWrite(() -> {
             try (FileTransaction transaction = new FileTransaction(path)) {
-                stageTotals(transaction, fleet, ClusterTasks.runForEachCluster(this, cluster -> {
+                stageTotals(transaction, fleet, HostClusterTasks.runForEachCluster(this, cluster -> {
                     try (CpuPermit unused = CpuPermit.acquire(
                             clusters.get(cluster).getDirectory(),
                             results.get(cluster).result())) {
