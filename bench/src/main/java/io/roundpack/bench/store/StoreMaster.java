@@ -10,7 +10,7 @@ import io.roundpack.store.replicated.LeadershipListener;
 import io.roundpack.store.replicated.Replica;
 import io.roundpack.store.replicated.ReplicaOptions;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
-import io.roundpack.store.replicated.RunInfo;
+import io.roundpack.store.replicated.catalog.RunInfo;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;

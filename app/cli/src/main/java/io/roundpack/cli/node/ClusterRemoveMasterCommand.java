@@ -4,7 +4,7 @@ import com.google.common.base.Joiner;
 import com.google.common.net.HostAndPort;
 import io.roundpack.cli.ClusterOptions;
 import io.roundpack.cli.Console;
-import io.roundpack.store.replicated.MemberAdminClient;
+import io.roundpack.store.replicated.membership.MemberAdminClient;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;

@@ -9,7 +9,7 @@ import io.roundpack.cli.Console;
 import io.roundpack.cli.StateHome;
 import io.roundpack.model.BadInputException;
 import io.roundpack.store.AtomicFiles;
-import io.roundpack.store.replicated.MemberAdminClient;
+import io.roundpack.store.replicated.membership.MemberAdminClient;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;

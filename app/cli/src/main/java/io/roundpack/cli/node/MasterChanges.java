@@ -5,7 +5,7 @@ import com.google.common.net.HostAndPort;
 import io.roundpack.api.Backend;
 import io.roundpack.cli.Console;
 import io.roundpack.model.BadInputException;
-import io.roundpack.store.replicated.ChangeRefusedException;
+import io.roundpack.store.replicated.membership.ChangeRefusedException;
 import java.io.IOException;
 import java.util.List;
 

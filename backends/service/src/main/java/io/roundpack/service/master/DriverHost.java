@@ -5,7 +5,7 @@ import io.roundpack.batch.JobResult;
 import io.roundpack.engine.RoundReport;
 import io.roundpack.records.ledger.RunSpec;
 import io.roundpack.store.RunStore;
-import io.roundpack.store.replicated.RunInfo;
+import io.roundpack.store.replicated.catalog.RunInfo;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 

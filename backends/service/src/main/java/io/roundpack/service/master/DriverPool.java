@@ -1,6 +1,6 @@
 package io.roundpack.service.master;
 
-import io.roundpack.store.replicated.RunInfo;
+import io.roundpack.store.replicated.catalog.RunInfo;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;

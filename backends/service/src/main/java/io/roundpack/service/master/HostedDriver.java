@@ -20,7 +20,7 @@ import io.roundpack.service.proto.RunMetadata;
 import io.roundpack.store.RunStore;
 import io.roundpack.store.WriteRejectedException;
 import io.roundpack.store.replicated.DiskFullException;
-import io.roundpack.store.replicated.RunInfo;
+import io.roundpack.store.replicated.catalog.RunInfo;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;

@@ -24,7 +24,7 @@ import io.roundpack.store.CrashPoints;
 import io.roundpack.store.replicated.MasterList;
 import io.roundpack.store.replicated.Replica;
 import io.roundpack.store.replicated.ReplicaOptions;
-import io.roundpack.store.replicated.RunCatalog;
+import io.roundpack.store.replicated.catalog.RunCatalog;
 import io.roundpack.store.replicated.proto.BackupGrpc;
 import io.roundpack.store.replicated.proto.MemberAdminGrpc;
 import io.roundpack.store.replicated.proto.ReplicationGrpc;

@@ -2,7 +2,7 @@ package io.roundpack.service.master;
 
 import io.roundpack.service.proto.ResumeRunRequest;
 import io.roundpack.service.proto.RunMetadata;
-import io.roundpack.store.replicated.RunInfo;
+import io.roundpack.store.replicated.catalog.RunInfo;
 import java.util.List;
 
 /** Decides what a ResumeRun call changes. The caller holds the run's lock. */

@@ -1,6 +1,6 @@
 package io.roundpack.service.master;
 
-import io.roundpack.store.replicated.RunCatalog;
+import io.roundpack.store.replicated.catalog.RunCatalog;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

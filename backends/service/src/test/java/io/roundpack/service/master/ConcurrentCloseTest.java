@@ -20,7 +20,7 @@ import io.roundpack.service.proto.SubmitRunRequest;
 import io.roundpack.store.CrashPoints;
 import io.roundpack.store.replicated.Replica;
 import io.roundpack.store.replicated.ReplicaOptions;
-import io.roundpack.store.replicated.RunInfo;
+import io.roundpack.store.replicated.catalog.RunInfo;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

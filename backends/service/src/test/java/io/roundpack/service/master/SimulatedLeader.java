@@ -12,7 +12,7 @@ import io.roundpack.service.proto.SubmitRunRequest;
 import io.roundpack.store.Blob;
 import io.roundpack.store.InMemoryRunStore;
 import io.roundpack.store.RunStore;
-import io.roundpack.store.replicated.RunInfo;
+import io.roundpack.store.replicated.catalog.RunInfo;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;

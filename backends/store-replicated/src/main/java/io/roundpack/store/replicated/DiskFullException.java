@@ -6,7 +6,7 @@ import java.io.IOException;
 public final class DiskFullException extends IOException {
     private final boolean majorityFull;
 
-    DiskFullException(String message, boolean majorityFull) {
+    public DiskFullException(String message, boolean majorityFull) {
         super(message);
         this.majorityFull = majorityFull;
     }

@@ -3,6 +3,7 @@ package io.roundpack.store.replicated;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Sets;
+import io.roundpack.store.replicated.membership.MasterExclusion;
 import java.util.Collections;
 import java.util.Set;
 
@@ -23,55 +24,55 @@ public record Quorum(int masterCount) {
         return MASTER_COUNTS.contains(masterCount);
     }
 
-    static boolean includesMajority(Set<Integer> indexes, Set<Integer> voters) {
+    public static boolean includesMajority(Set<Integer> indexes, Set<Integer> voters) {
         return new Quorum(voters.size())
                 .isMajority(Sets.intersection(voters, indexes).size());
     }
 
     /** Returns the number of masters that an election, a commit, a pack and a read each need. */
-    int getMajority() {
+    public int getMajority() {
         return masterCount / 2 + 1;
     }
 
     /** Such a set shares a master with every quorum, also while one master is excluded. */
-    boolean isMajority(long count) {
+    public boolean isMajority(long count) {
         return count >= getMajority();
     }
 
-    int getPeerCount() {
+    public int getPeerCount() {
         return masterCount - 1;
     }
 
     /** Returns the number of other masters that form a majority with this one. */
-    int getRequiredPeerCount() {
+    public int getRequiredPeerCount() {
         return getMajority() - 1;
     }
 
     /** Returns the size of the smallest set that shares a master with every majority. */
-    int getWitnessCount() {
+    public int getWitnessCount() {
         return masterCount - getMajority() + 1;
     }
 
     /** Like {@link #isMajority}, but one of two masters has only one peer. */
-    boolean isMajorityOrAllPeers(long peerCount) {
+    public boolean isMajorityOrAllPeers(long peerCount) {
         return isMajority(peerCount) || (peerCount > 0 && peerCount == getPeerCount());
     }
 
     /**
      * Returns whether the other masters still include the witnesses if one of them is absent. A master can then restart without
-     * that one ({@link PartialRecovery}). One of three must be excluded first ({@link MasterExclusion}).
+     * that one ({@code PartialRecovery}). One of three must be excluded first ({@link MasterExclusion}).
      */
-    boolean allowsPartialRecovery() {
+    public boolean allowsPartialRecovery() {
         return getPeerCount() - 1 >= getWitnessCount();
     }
 
-    /** Returns whether a starting master and another may both have lost their disks ({@link ProbeRounds}). */
-    boolean toleratesSeveralLostDisks() {
+    /** Returns whether a starting master and another may both have lost their disks ({@code ProbeRounds}). */
+    public boolean toleratesSeveralLostDisks() {
         return masterCount - getMajority() > 1;
     }
 
     /** Returns the size of the smallest Raft configuration that a cluster of this size can have. */
-    int getMinMemberCount() {
+    public int getMinMemberCount() {
         return allowsPartialRecovery() ? masterCount : getMajority();
     }
 }

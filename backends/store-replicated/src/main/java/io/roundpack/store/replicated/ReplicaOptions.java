@@ -4,6 +4,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Splitter;
 import com.google.common.net.HostAndPort;
+import io.roundpack.store.replicated.disk.DataDirectory;
+import io.roundpack.store.replicated.membership.InitialMembers;
+import io.roundpack.store.replicated.membership.MemberView;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -101,11 +104,11 @@ public record ReplicaOptions(
     }
 
     /** Returns the position of {@code address} in {@code masterAddresses}, or {@link MemberView#NO_INDEX}. */
-    int masterIndex() {
+    public int masterIndex() {
         return masterAddresses.indexOf(address);
     }
 
-    boolean isSingleMaster() {
+    public boolean isSingleMaster() {
         return masterAddresses.equals(List.of(address));
     }
 }

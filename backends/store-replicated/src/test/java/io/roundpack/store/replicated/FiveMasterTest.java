@@ -7,6 +7,7 @@ import com.google.common.collect.Iterables;
 import io.roundpack.store.ChecksummedFiles;
 import io.roundpack.store.RunStore;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
+import io.roundpack.store.replicated.membership.MemberBinding;
 import io.roundpack.store.replicated.proto.ReplicationGrpc;
 import io.roundpack.store.replicated.proto.StoredMember;
 import java.io.IOException;

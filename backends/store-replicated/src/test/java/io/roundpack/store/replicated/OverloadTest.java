@@ -9,6 +9,8 @@ import com.google.protobuf.ByteString;
 import io.roundpack.store.BlobId;
 import io.roundpack.store.RunStore;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
+import io.roundpack.store.replicated.catalog.RunCatalog;
+import io.roundpack.store.replicated.catalog.RunInfo;
 import io.roundpack.store.replicated.proto.ReplicationGrpc;
 import java.io.IOException;
 import java.time.Duration;

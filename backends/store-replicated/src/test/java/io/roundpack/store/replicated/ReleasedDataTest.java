@@ -8,6 +8,8 @@ import io.roundpack.store.Blob;
 import io.roundpack.store.Commit;
 import io.roundpack.store.RunStore;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
+import io.roundpack.store.replicated.catalog.RunCatalog;
+import io.roundpack.store.replicated.catalog.RunInfo;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -22,6 +22,13 @@ import io.roundpack.rpc.Credentials;
 import io.roundpack.rpc.Rpc;
 import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
+import io.roundpack.store.replicated.backup.BackupFile;
+import io.roundpack.store.replicated.backup.BackupReport;
+import io.roundpack.store.replicated.catalog.RunCatalog;
+import io.roundpack.store.replicated.clock.Uptime;
+import io.roundpack.store.replicated.concurrent.Waiting;
+import io.roundpack.store.replicated.disk.FileSyncer;
+import io.roundpack.store.replicated.membership.MemberAdminClient;
 import io.roundpack.store.replicated.proto.PackContent;
 import io.roundpack.store.replicated.proto.ProbeReply;
 import io.roundpack.store.replicated.proto.RaftMessage;
@@ -55,7 +62,7 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
  * Replicas in one process that talk over loopback. Each direction between two masters has its own port, so that a test
  * can cut it alone.
  */
-final class ReplicaCluster implements AutoCloseable {
+public final class ReplicaCluster implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
     private final Path root;
@@ -97,11 +104,11 @@ final class ReplicaCluster implements AutoCloseable {
     private record Endpoint(int callee, MethodDescriptor<?, ?> method) {}
 
     /** Starts no master. */
-    ReplicaCluster(Path root, int masterCount, int snapshotInterval) throws IOException {
+    public ReplicaCluster(Path root, int masterCount, int snapshotInterval) throws IOException {
         this(root, masterCount, masterCount, snapshotInterval);
     }
 
-    ReplicaCluster(Path root, int initialMasterCount, int masterCount, int snapshotInterval) throws IOException {
+    public ReplicaCluster(Path root, int initialMasterCount, int masterCount, int snapshotInterval) throws IOException {
         this.root = root;
         this.initialMasterCount = initialMasterCount;
         this.masterCount = masterCount;
@@ -117,25 +124,25 @@ final class ReplicaCluster implements AutoCloseable {
         }
     }
 
-    static void waitUntil(Callable<Boolean> condition) {
+    public static void waitUntil(Callable<Boolean> condition) {
         await().atMost(TIMEOUT).pollInterval(Duration.ofMillis(10)).until(condition);
     }
 
     /** For a condition on files that a running master may rename or delete. */
-    static void waitUntilFilesMatch(Callable<Boolean> condition) {
+    public static void waitUntilFilesMatch(Callable<Boolean> condition) {
         await().atMost(TIMEOUT)
                 .pollInterval(Duration.ofMillis(10))
                 .ignoreExceptions()
                 .until(condition);
     }
 
-    void startAll(StartMode mode) throws IOException {
+    public void startAll(StartMode mode) throws IOException {
         for (int index = 0; index < initialMasterCount; index++) {
             startMaster(index, mode);
         }
     }
 
-    void startMaster(int index, StartMode mode) throws IOException {
+    public void startMaster(int index, StartMode mode) throws IOException {
         startMaster(index, mode, ReplicaOptions.DEFAULT_RESERVED_BYTES);
     }
 
@@ -150,19 +157,19 @@ final class ReplicaCluster implements AutoCloseable {
     }
 
     /** The disk of a stopped master reports {@code freeBytes}, and more once the master deletes its reserve file. */
-    void setFreeBytes(int index, long freeBytes) {
+    public void setFreeBytes(int index, long freeBytes) {
         freeBytesByMaster.put(
                 index,
                 freeBytes + getDirectory(index).resolve("reserve").toFile().length());
     }
 
     /** Answers probes like a master whose disk has no room even for the log. */
-    void startWithoutLog(int index) throws IOException {
+    public void startWithoutLog(int index) throws IOException {
         openReplica(index, StartMode.JOIN, Long.MAX_VALUE);
     }
 
     /** Answers calls, and loads no log. */
-    void openReplica(int index, StartMode mode, long reservedBytes) throws IOException {
+    public void openReplica(int index, StartMode mode, long reservedBytes) throws IOException {
         List<HostAndPort> addresses =
                 listAddresses(IntStream.range(0, masterCount).boxed().toList());
         List<HostAndPort> listedAddresses = listedMastersByMaster.containsKey(index)
@@ -211,20 +218,20 @@ final class ReplicaCluster implements AutoCloseable {
         });
     }
 
-    void stopMaster(int index) throws IOException {
+    public void stopMaster(int index) throws IOException {
         replicas.remove(index).close();
         termByLeader.remove(index);
     }
 
     /** Like {@link #stopMaster}, with the steps that a master takes at SIGTERM. */
-    void stopMasterGracefully(int index) throws IOException {
+    public void stopMasterGracefully(int index) throws IOException {
         replicas.get(index).transferLeadership();
         replicas.get(index).fetchPacksOfLog();
         stopMaster(index);
     }
 
     /** Stops all masters at one instant, so that none is excluded. */
-    void stopAll() throws IOException {
+    public void stopAll() throws IOException {
         List<Replica> running = List.copyOf(replicas.values());
         replicas.clear();
         for (Replica replica : running) {
@@ -233,82 +240,82 @@ final class ReplicaCluster implements AutoCloseable {
         termByLeader.clear();
     }
 
-    void cutCalls(int caller, int callee) {
+    public void cutCalls(int caller, int callee) {
         cutLinks.add(new Link(caller, callee));
     }
 
-    void isolateMaster(int index) {
+    public void isolateMaster(int index) {
         for (int other = 0; other < masterCount; other++) {
             cutCalls(index, other);
             cutCalls(other, index);
         }
     }
 
-    void connectMasters(int first, int second) {
+    public void connectMasters(int first, int second) {
         cutLinks.removeAll(Set.of(new Link(first, second), new Link(second, first)));
     }
 
     /** Until {@link #healNetwork}, the master answers nothing, but its port accepts connections. */
-    void pauseMaster(int index) {
+    public void pauseMaster(int index) {
         pausedMasters.add(index);
         isolateMaster(index);
     }
 
     /** Until {@link #healNetwork}, calls of {@code method} take effect at once and return after {@code delay}. */
-    void delayReplies(MethodDescriptor<?, ?> method, Duration delay) {
+    public void delayReplies(MethodDescriptor<?, ?> method, Duration delay) {
         replyDelays.put(method, delay);
     }
 
-    void failCalls(MethodDescriptor<?, ?> method) {
+    public void failCalls(MethodDescriptor<?, ?> method) {
         IntStream.range(0, masterCount).forEach(callee -> failCalls(callee, method));
     }
 
-    void failCalls(int callee, MethodDescriptor<?, ?> method) {
+    public void failCalls(int callee, MethodDescriptor<?, ?> method) {
         failingEndpoints.add(new Endpoint(callee, method));
     }
 
-    void restoreCalls(int callee, MethodDescriptor<?, ?> method) {
+    public void restoreCalls(int callee, MethodDescriptor<?, ?> method) {
         failingEndpoints.remove(new Endpoint(callee, method));
         stalledEndpoints.remove(new Endpoint(callee, method));
     }
 
     /** The calls of {@code method} that reach {@code callee} before {@link #healNetwork} are never answered. */
-    void stallCalls(int callee, MethodDescriptor<?, ?> method) {
+    public void stallCalls(int callee, MethodDescriptor<?, ?> method) {
         stalledEndpoints.add(new Endpoint(callee, method));
     }
 
     /** Until {@link #healNetwork}, fails each request that would append a matching entry to the log of {@code callee}. */
-    void dropEntries(int callee, Predicate<LogEntryProto> isDropped) {
+    public void dropEntries(int callee, Predicate<LogEntryProto> isDropped) {
         droppedEntries.put(callee, isDropped);
     }
 
     /** The next reply of {@code callee} to appended entries ends the leader's appender with an exception. */
-    void invalidateNextAppendReply(int callee) {
+    public void invalidateNextAppendReply(int callee) {
         invalidReplySenders.add(callee);
     }
 
     /** No probe reply has the cluster clock, as if the leader that set it had failed before the next probe. */
-    void omitClusterClockFromProbes() {
+    public void omitClusterClockFromProbes() {
         probesOmitClusterClock = true;
     }
 
     /** Returns the most bytes that unfinished replies to fetches have held at one time. */
-    long getMaxFetchBytes() {
+    public long getMaxFetchBytes() {
         return maxFetchBytes.get();
     }
 
-    int countCalls(MethodDescriptor<?, ?> method) {
+    public int countCalls(MethodDescriptor<?, ?> method) {
         return calledMethods.count(method);
     }
 
     /** Returns the files and directories of the Raft logs that the masters have synced since the last call, in order. */
-    List<Path> drainSyncedPaths() {
+    public List<Path> drainSyncedPaths() {
         List<Path> paths = new ArrayList<>();
         syncedPaths.drainTo(paths);
         return paths;
     }
 
-    void healNetwork() {
+    public void healNetwork() {
         cutLinks.clear();
         pausedMasters.clear();
         replyDelays.clear();
@@ -317,54 +324,54 @@ final class ReplicaCluster implements AutoCloseable {
         droppedEntries.clear();
     }
 
-    void setSyncListener(FileSyncer listener) {
+    public void setSyncListener(FileSyncer listener) {
         syncListener = listener;
     }
 
-    void failSyncs(int index) {
+    public void failSyncs(int index) {
         mastersWithFailingSyncs.add(index);
     }
 
-    void repairSyncs() {
+    public void repairSyncs() {
         mastersWithFailingSyncs.clear();
     }
 
-    void setClockOffset(int index, Duration offset) {
+    public void setClockOffset(int index, Duration offset) {
         clockOffsets.put(index, offset);
     }
 
-    void advanceUptime(Duration duration) {
+    public void advanceUptime(Duration duration) {
         uptimeOffsetMillis.addAndGet(duration.toMillis());
     }
 
     /** Advances every wall clock and uptime in one step. */
-    void simulateSuspension(Duration duration) {
+    public void simulateSuspension(Duration duration) {
         suspendedMillis.addAndGet(duration.toMillis());
     }
 
     /** Returns how often a master was told that it leads. */
-    int getAnnouncementCount() {
+    public int getAnnouncementCount() {
         return announcementCount.get();
     }
 
     /** Must precede the start of the master, which otherwise has a machine of its own. */
-    void setMachine(int index, int machineIndex) {
+    public void setMachine(int index, int machineIndex) {
         machineByMaster.put(index, machineIndex);
     }
 
-    void rebootMachines() {
+    public void rebootMachines() {
         bootCount.incrementAndGet();
     }
 
-    Path getDirectory(int index) {
+    public Path getDirectory(int index) {
         return root.resolve("master-" + index);
     }
 
-    RunCatalog getCatalog(int index) {
+    public RunCatalog getCatalog(int index) {
         return replicas.get(index).getCatalog();
     }
 
-    Optional<RunCatalog> findCatalog(int index) {
+    public Optional<RunCatalog> findCatalog(int index) {
         return Optional.ofNullable(replicas.get(index)).map(Replica::getCatalog);
     }
 
@@ -372,7 +379,7 @@ final class ReplicaCluster implements AutoCloseable {
         return (ReplicationGrpc.AsyncService) replicas.get(index).getService();
     }
 
-    BackupReport downloadBackup(int index, Path file) throws IOException {
+    public BackupReport downloadBackup(int index, Path file) throws IOException {
         Server server = Rpc.startServer(
                 HostAndPort.fromParts("127.0.0.1", 0),
                 credentials,
@@ -385,33 +392,33 @@ final class ReplicaCluster implements AutoCloseable {
     }
 
     /** Sets the {@code --cluster} of the master's next start. */
-    void setListedMasters(int index, Integer... listedMasters) {
+    public void setListedMasters(int index, Integer... listedMasters) {
         listedMastersByMaster.put(index, List.of(listedMasters));
     }
 
-    void restartWithListedMasters(int index, Integer... listedMasters) throws IOException {
+    public void restartWithListedMasters(int index, Integer... listedMasters) throws IOException {
         stopMaster(index);
         setListedMasters(index, listedMasters);
         startMaster(index, StartMode.JOIN);
     }
 
-    List<HostAndPort> listAddresses(List<Integer> indexes) {
+    public List<HostAndPort> listAddresses(List<Integer> indexes) {
         return indexes.stream().map(index -> getAddress(new Link(index, index))).toList();
     }
 
-    MasterList getMasterList(int index) {
+    public MasterList getMasterList(int index) {
         return replicas.get(index).getMasterList();
     }
 
-    boolean isRunning(int index) {
+    public boolean isRunning(int index) {
         return replicas.containsKey(index);
     }
 
-    void addMasters(Integer... indexes) throws IOException {
+    public void addMasters(Integer... indexes) throws IOException {
         changeMembers(client -> client.addMasters(listAddresses(List.of(indexes))));
     }
 
-    void removeMasters(Integer... indexes) throws IOException {
+    public void removeMasters(Integer... indexes) throws IOException {
         changeMembers(client -> client.removeMasters(listAddresses(List.of(indexes))));
     }
 
@@ -445,16 +452,16 @@ final class ReplicaCluster implements AutoCloseable {
         return HostAndPort.fromParts("127.0.0.1", servers.get(link).getPort());
     }
 
-    ReplicaStatus getStatus(int index) {
+    public ReplicaStatus getStatus(int index) {
         return replicas.get(index).getStatus();
     }
 
-    Set<Integer> getLeaders() {
+    public Set<Integer> getLeaders() {
         return Set.copyOf(termByLeader.keySet());
     }
 
     /** Returns the index of a master that was told that it leads, and that a majority confirms. */
-    int waitForLeader() {
+    public int waitForLeader() {
         return await().atMost(TIMEOUT)
                 .pollInterval(Duration.ofMillis(10))
                 .until(this::findConfirmedLeader, Optional::isPresent)
@@ -462,14 +469,14 @@ final class ReplicaCluster implements AutoCloseable {
     }
 
     /** Waits until both other masters report that the quorum excludes {@code index}. */
-    void waitForExclusion(int index) {
+    public void waitForExclusion(int index) {
         waitUntil(() -> IntStream.range(0, initialMasterCount)
                 .filter(other -> other != index)
                 .allMatch(other -> getStatus(other).problem().contains("The quorum excludes")));
     }
 
     /** Waits until every running master has caught up, and returns the leader's index. */
-    int waitForRecovery() {
+    public int waitForRecovery() {
         waitUntil(() -> replicas.values().stream()
                 .allMatch(replica -> replica.getStatus().problem().isEmpty()));
         return waitForLeader();

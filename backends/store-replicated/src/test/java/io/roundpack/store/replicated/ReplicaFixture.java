@@ -20,7 +20,12 @@ import io.roundpack.store.PackId;
 import io.roundpack.store.PackLocation;
 import io.roundpack.store.RunStore;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
-import io.roundpack.store.replicated.SegmentFile.StoredEntry;
+import io.roundpack.store.replicated.backup.ClusterRestore;
+import io.roundpack.store.replicated.membership.MemberList;
+import io.roundpack.store.replicated.membership.MemberView;
+import io.roundpack.store.replicated.pack.SegmentFile;
+import io.roundpack.store.replicated.pack.SegmentFile.StoredEntry;
+import io.roundpack.store.replicated.raft.RaftSettings;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -47,32 +52,32 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** A new cluster with one run for each test, and a record of the commits that the cluster has acknowledged. */
 @Execution(ExecutionMode.CONCURRENT)
-abstract class ReplicaFixture {
-    static final String RUN_ID = "run";
-    static final Duration TIME_LIMIT = Duration.ofMinutes(30);
-    static final int SNAPSHOT_INTERVAL = 16;
-    static final String SEGMENTS = ".*\\.segment";
+public abstract class ReplicaFixture {
+    public static final String RUN_ID = "run";
+    public static final Duration TIME_LIMIT = Duration.ofMinutes(30);
+    public static final int SNAPSHOT_INTERVAL = 16;
+    public static final String SEGMENTS = ".*\\.segment";
 
-    static final String LOG_SEGMENTS = "log_.*";
-    static final String SNAPSHOTS = "snapshot\\.[0-9_]*";
-    static final String DAMAGED_LOGS = "raft-damaged-.*";
+    public static final String LOG_SEGMENTS = "log_.*";
+    public static final String SNAPSHOTS = "snapshot\\.[0-9_]*";
+    public static final String DAMAGED_LOGS = "raft-damaged-.*";
     /** Longer than an election takes, so that one that must not happen would have happened. */
-    static final Duration ELECTION_WINDOW = Duration.ofSeconds(4);
+    public static final Duration ELECTION_WINDOW = Duration.ofSeconds(4);
 
     @TempDir
-    Path root;
+    public Path root;
 
-    ReplicaCluster cluster;
-    final List<Commit> acknowledgedCommits = new ArrayList<>();
+    public ReplicaCluster cluster;
+    public final List<Commit> acknowledgedCommits = new ArrayList<>();
 
     /** Returns the leader's index after round 0 is committed. */
-    int startCluster(int masterCount) throws IOException {
+    public int startCluster(int masterCount) throws IOException {
         cluster = new ReplicaCluster(root, masterCount, SNAPSHOT_INTERVAL);
         return startMasters();
     }
 
     /** Like {@link #startCluster}, for a {@link #cluster} that the test has created. */
-    int startMasters() throws IOException {
+    public int startMasters() throws IOException {
         cluster.startAll(StartMode.CREATE);
         cluster.getCatalog(cluster.waitForRecovery()).createRun(RUN_ID, ByteString.EMPTY, List.of(), TIME_LIMIT);
         commitRounds(1);
@@ -84,11 +89,11 @@ abstract class ReplicaFixture {
         cluster.close();
     }
 
-    RunStore openLeaderStore() throws IOException {
+    public RunStore openLeaderStore() throws IOException {
         return cluster.getCatalog(cluster.waitForLeader()).openStore(RUN_ID);
     }
 
-    void commitRounds(int roundCount) throws IOException {
+    public void commitRounds(int roundCount) throws IOException {
         RunStore store = openLeaderStore();
         long epoch = store.acquireEpoch();
         for (int count = 0; count < roundCount; count++) {
@@ -97,7 +102,7 @@ abstract class ReplicaFixture {
         }
     }
 
-    void assertNoCommitIsLost() throws IOException {
+    public void assertNoCommitIsLost() throws IOException {
         RunStore store = openLeaderStore();
         assertThat(store.listCommits(0)).isEqualTo(acknowledgedCommits);
         for (Commit commit : acknowledgedCommits) {
@@ -106,12 +111,12 @@ abstract class ReplicaFixture {
     }
 
     /** Waits until the master has the two packs of each acknowledged commit and no other. */
-    void waitForPacks(int index) {
+    public void waitForPacks(int index) {
         await().ignoreExceptions().atMost(Duration.ofMinutes(1)).untilAsserted(() -> assertHoldsAllPacks(index));
     }
 
     /** A header alone proves nothing: its pack may be torn, or a second copy of another. */
-    void assertHoldsAllPacks(int index) throws IOException {
+    public void assertHoldsAllPacks(int index) throws IOException {
         List<PackId> packIds = new ArrayList<>();
         for (StoredEntry entry : listEntries(index)) {
             packIds.add(entry.location().readPack(entry.id()).id());
@@ -120,7 +125,7 @@ abstract class ReplicaFixture {
     }
 
     /** Returns every pack that is on the master's disk, removed ones included. */
-    List<PackLocation> listPacks(int index) throws IOException {
+    public List<PackLocation> listPacks(int index) throws IOException {
         return Lists.transform(listEntries(index), StoredEntry::location);
     }
 
@@ -133,7 +138,7 @@ abstract class ReplicaFixture {
     }
 
     /** Returns the entries in the master's log segments, in the order of their indexes. */
-    List<LogEntryProto> readLogEntries(int index) throws IOException {
+    public List<LogEntryProto> readLogEntries(int index) throws IOException {
         List<LogEntryProto> entries = new ArrayList<>();
         for (Path segment : listFiles(index, LOG_SEGMENTS)) {
             LogSegment.readSegmentFile(
@@ -148,11 +153,11 @@ abstract class ReplicaFixture {
         return entries;
     }
 
-    void waitForProblem(int index, String expectedText) {
+    public void waitForProblem(int index, String expectedText) {
         ReplicaCluster.waitUntil(() -> cluster.getStatus(index).problem().contains(expectedText));
     }
 
-    void waitForOneId() {
+    public void waitForOneId() {
         ReplicaCluster.waitUntil(() -> Files.exists(getIdFile(0))
                 && Files.exists(getIdFile(1))
                 && Files.exists(getIdFile(2))
@@ -160,17 +165,17 @@ abstract class ReplicaFixture {
                 && Files.mismatch(getIdFile(0), getIdFile(2)) < 0);
     }
 
-    Path getIdFile(int index) {
+    public Path getIdFile(int index) {
         return cluster.getDirectory(index).resolve("cluster-id");
     }
 
     /** Waits until the master has applied all that the leader has applied now. */
-    void waitForAppliedEntries(int index) {
+    public void waitForAppliedEntries(int index) {
         long appliedIndex = cluster.getStatus(cluster.waitForLeader()).appliedIndex();
         ReplicaCluster.waitUntil(() -> cluster.getStatus(index).appliedIndex() >= appliedIndex);
     }
 
-    void saveDisk(int index) throws IOException {
+    public void saveDisk(int index) throws IOException {
         cluster.stopMaster(index);
         copyDirectory(cluster.getDirectory(index), root.resolve("backup"));
         cluster.startMaster(index, StartMode.JOIN);
@@ -178,14 +183,14 @@ abstract class ReplicaFixture {
     }
 
     /** Stops the master and replaces its disk by the saved copy. */
-    void restoreDisk(int index) throws IOException {
+    public void restoreDisk(int index) throws IOException {
         cluster.stopMaster(index);
         deleteDirectory(cluster.getDirectory(index));
         copyDirectory(root.resolve("backup"), cluster.getDirectory(index));
     }
 
     /** Replaces the stopped cluster by a new one from {@code backup}, and keeps its directories as {@code replaced-INDEX}. */
-    void restoreCluster(Path backup, int masterCount, boolean allowsGaps) throws IOException {
+    public void restoreCluster(Path backup, int masterCount, boolean allowsGaps) throws IOException {
         Path restoredDirectory = root.resolve("restored");
         var unused = ClusterRestore.restoreBackup(backup, restoredDirectory, OptionalInt.of(masterCount), allowsGaps);
         cluster.close();
@@ -199,7 +204,7 @@ abstract class ReplicaFixture {
         cluster.startAll(StartMode.JOIN);
     }
 
-    void assertNeverLeader(Integer... indexes) {
+    public void assertNeverLeader(Integer... indexes) {
         Stopwatch stopwatch = Stopwatch.createStarted();
         while (stopwatch.elapsed().compareTo(ELECTION_WINDOW) < 0) {
             for (int index : indexes) {
@@ -209,7 +214,7 @@ abstract class ReplicaFixture {
         }
     }
 
-    List<Path> listFiles(int index, String namePattern) throws IOException {
+    public List<Path> listFiles(int index, String namePattern) throws IOException {
         // Unlike Files.walk, this traversal skips a file that a running master renames.
         return Streams.stream(com.google.common.io.Files.fileTraverser()
                         .depthFirstPreOrder(cluster.getDirectory(index).toFile()))
@@ -220,12 +225,12 @@ abstract class ReplicaFixture {
     }
 
     /** The next write to the log syncs {@code logDirectory} only if that has changed. */
-    static void requireDirectorySync(Path logDirectory) throws IOException {
+    public static void requireDirectorySync(Path logDirectory) throws IOException {
         Files.setLastModifiedTime(logDirectory, FileTime.fromMillis(0));
     }
 
     /** Returns the view of a master that has no connections. */
-    static MemberView createView(ReplicaOptions options) {
+    public static MemberView createView(ReplicaOptions options) {
         return new MemberView(
                 MemberList.createInitialList(options.masterAddresses()),
                 options.masterIndex(),
@@ -235,17 +240,17 @@ abstract class ReplicaFixture {
     }
 
     /** Returns the configuration of three masters, or of the two others. */
-    static List<RaftPeer> createMembers(OptionalInt excludedIndex) {
+    public static List<RaftPeer> createMembers(OptionalInt excludedIndex) {
         return RaftSettings.createMembers(
                 Sets.difference(Set.of(0, 1, 2), Set.of(excludedIndex.orElse(MemberView.NO_INDEX))),
                 /* provisional= */ false);
     }
 
-    static void deleteDirectory(Path directory) throws IOException {
+    public static void deleteDirectory(Path directory) throws IOException {
         MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
     }
 
-    static void copyDirectory(Path source, Path target) throws IOException {
+    public static void copyDirectory(Path source, Path target) throws IOException {
         try (Stream<Path> paths = Files.walk(source)) {
             for (Path path : paths.toList()) {
                 Files.copy(path, target.resolve(source.relativize(path)));
@@ -254,7 +259,7 @@ abstract class ReplicaFixture {
     }
 
     /** Changes are near the start of a file, where even a preallocated log segment holds data. */
-    enum Damage {
+    public enum Damage {
         FLIPPED_BYTE,
         TRUNCATION,
         DELETION;
@@ -262,14 +267,14 @@ abstract class ReplicaFixture {
         private static final int OFFSET = 90;
 
         /** Damages every one of {@code packs}. */
-        void applyToPacks(List<PackLocation> packs) throws IOException {
+        public void applyToPacks(List<PackLocation> packs) throws IOException {
             assertThat(packs).isNotEmpty();
             for (PackLocation pack : Lists.reverse(packs)) {
                 applyTo(pack.file(), Math.toIntExact(pack.offset() + Math.min(OFFSET, pack.maxLength() - 1)));
             }
         }
 
-        void applyTo(List<Path> files) throws IOException {
+        public void applyTo(List<Path> files) throws IOException {
             assertThat(files).isNotEmpty();
             for (Path file : files) {
                 applyTo(file, OFFSET);

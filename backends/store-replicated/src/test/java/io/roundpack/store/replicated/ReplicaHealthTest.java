@@ -10,6 +10,7 @@ import com.google.protobuf.ByteString;
 import io.roundpack.store.PackLocation;
 import io.roundpack.store.RunStore;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
+import io.roundpack.store.replicated.concurrent.Waiting;
 import io.roundpack.store.replicated.proto.ReplicationGrpc;
 import java.io.IOException;
 import java.nio.file.Files;

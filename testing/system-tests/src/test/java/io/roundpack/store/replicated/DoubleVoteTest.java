@@ -13,6 +13,7 @@ import io.grpc.stub.StreamObserver;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import io.roundpack.store.replicated.proto.RaftMessage;
 import io.roundpack.store.replicated.proto.ReplicationGrpc;
+import io.roundpack.store.replicated.raft.RaftSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

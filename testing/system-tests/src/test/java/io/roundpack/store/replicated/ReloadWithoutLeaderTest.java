@@ -3,6 +3,7 @@ package io.roundpack.store.replicated;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import io.roundpack.store.replicated.ReplicaStatus.Role;
 import io.roundpack.store.replicated.proto.ReplicationGrpc;
+import io.roundpack.store.replicated.raft.RaftSettings;
 import io.roundpack.system.harness.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;

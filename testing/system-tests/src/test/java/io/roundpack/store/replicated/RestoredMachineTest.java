@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.io.MoreFiles;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import io.roundpack.store.replicated.ReplicaStatus.Role;
+import io.roundpack.store.replicated.raft.RaftSettings;
 import io.roundpack.system.harness.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;

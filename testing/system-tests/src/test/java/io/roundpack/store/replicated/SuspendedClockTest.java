@@ -3,8 +3,10 @@ package io.roundpack.store.replicated;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.net.HostAndPort;
-import io.roundpack.store.replicated.CatalogState.ClockHistory;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
+import io.roundpack.store.replicated.catalog.CatalogState.ClockHistory;
+import io.roundpack.store.replicated.clock.ClusterClock;
+import io.roundpack.store.replicated.clock.Uptime;
 import io.roundpack.store.replicated.proto.ClockRecord;
 import io.roundpack.system.harness.ExpectedFailure;
 import java.nio.file.Path;

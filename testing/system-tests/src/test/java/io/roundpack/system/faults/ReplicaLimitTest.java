@@ -12,7 +12,7 @@ import io.roundpack.store.replicated.Replica;
 import io.roundpack.store.replicated.ReplicaOptions;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import io.roundpack.store.replicated.ReplicaStatus.Role;
-import io.roundpack.store.replicated.RunCatalog;
+import io.roundpack.store.replicated.catalog.RunCatalog;
 import io.roundpack.system.harness.ExpectedFailure;
 import io.roundpack.system.harness.TestCluster;
 import java.io.IOException;

@@ -1,0 +1,106 @@
+package io.roundpack.store.replicated.backup;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.google.common.hash.Hashing;
+import com.google.common.hash.HashingInputStream;
+import com.google.common.hash.HashingOutputStream;
+import com.google.common.net.HostAndPort;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.grpc.ManagedChannel;
+import io.grpc.StatusRuntimeException;
+import io.roundpack.rpc.Credentials;
+import io.roundpack.rpc.Rpc;
+import io.roundpack.store.AtomicFiles;
+import io.roundpack.store.replicated.NotLeaderException;
+import io.roundpack.store.replicated.pack.RunPack;
+import io.roundpack.store.replicated.proto.BackupGrpc;
+import io.roundpack.store.replicated.proto.BackupRecord;
+import io.roundpack.store.replicated.proto.ReadBackupRequest;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Iterator;
+
+/** A backup in one file: the line {@link #MAGIC}, each {@link BackupRecord} after its length, and the SHA-256 hash of these. */
+public final class BackupFile {
+    private static final byte[] MAGIC = "roundpack-backup 1\n".getBytes(US_ASCII);
+
+    private BackupFile() {}
+
+    /**
+     * Creates {@code file}, readable only by its owner, from the cluster that {@code leader} leads. After a failure or a
+     * crash there is no such file.
+     *
+     * @throws FileAlreadyExistsException if {@code file} exists
+     * @throws NotLeaderException if the transfer fails, which a call to the next leader can repeat
+     */
+    public static BackupReport downloadBackup(HostAndPort leader, Credentials credentials, Path file)
+            throws IOException {
+        BackupContent content = new BackupContent();
+        ManagedChannel channel = Rpc.openChannel(leader, credentials);
+        try {
+            if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)
+                    || !AtomicFiles.createFile(file, output -> writeRecords(channel, leader, content, output))) {
+                throw new FileAlreadyExistsException(file.toString());
+            }
+        } catch (StatusRuntimeException e) {
+            throw switch (e.getStatus().getCode()) {
+                case PERMISSION_DENIED, UNAUTHENTICATED ->
+                    new IOException(e.getStatus().getDescription(), e);
+                default -> new NotLeaderException("Cannot read a backup from master " + leader + ": " + e.getMessage());
+            };
+        } finally {
+            channel.shutdownNow();
+        }
+        return content.createReport();
+    }
+
+    /** Fails if any byte of {@code file} is damaged or missing, possibly after {@code consumer} has received records. */
+    static void readRecords(Path file, BackupContent.RecordConsumer consumer) throws IOException {
+        try (InputStream input = new BufferedInputStream(Files.newInputStream(file))) {
+            HashingInputStream hashedInput = new HashingInputStream(Hashing.sha256(), input);
+            if (!Arrays.equals(hashedInput.readNBytes(MAGIC.length), MAGIC)) {
+                throw new InvalidBackupException(file + " is no file of `roundpack cluster backup`, or is damaged.");
+            }
+            BackupRecord record;
+            do {
+                record = BackupRecord.parseDelimitedFrom(hashedInput);
+                if (record == null) {
+                    throw new InvalidBackupException("The backup " + file + " is truncated.");
+                }
+                consumer.acceptRecord(record);
+            } while (!record.hasSummary());
+            byte[] expectedHash = hashedInput.hash().asBytes();
+            if (!Arrays.equals(input.readNBytes(expectedHash.length + 1), expectedHash)) {
+                throw new InvalidBackupException(
+                        "The backup " + file + " is truncated or damaged: its SHA-256 hash does not match.");
+            }
+        } catch (InvalidProtocolBufferException e) {
+            throw new InvalidBackupException("The backup " + file + " is truncated or damaged: " + e.getMessage(), e);
+        }
+    }
+
+    private static void writeRecords(
+            ManagedChannel channel, HostAndPort leader, BackupContent content, OutputStream output) throws IOException {
+        HashingOutputStream hashedOutput = new HashingOutputStream(Hashing.sha256(), output);
+        hashedOutput.write(MAGIC);
+        Iterator<BackupRecord> records =
+                BackupGrpc.newBlockingStub(channel).readBackup(ReadBackupRequest.getDefaultInstance());
+        while (records.hasNext()) {
+            BackupRecord record = records.next();
+            if (record.hasPack()) {
+                var unused = RunPack.fromMessage(record.getPack(), "master " + leader);
+            }
+            content.addRecord(record);
+            record.writeDelimitedTo(hashedOutput);
+        }
+        output.write(hashedOutput.hash().asBytes());
+    }
+}

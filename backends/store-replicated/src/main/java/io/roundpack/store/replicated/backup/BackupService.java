@@ -1,0 +1,92 @@
+package io.roundpack.store.replicated.backup;
+
+import io.grpc.Context;
+import io.grpc.Status;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import io.roundpack.store.PackId;
+import io.roundpack.store.replicated.catalog.CatalogLog;
+import io.roundpack.store.replicated.catalog.CatalogState;
+import io.roundpack.store.replicated.concurrent.Waiting;
+import io.roundpack.store.replicated.membership.Members;
+import io.roundpack.store.replicated.pack.PackFetcher;
+import io.roundpack.store.replicated.pack.PackKey;
+import io.roundpack.store.replicated.pack.RunPack;
+import io.roundpack.store.replicated.proto.BackupGrpc;
+import io.roundpack.store.replicated.proto.BackupRecord;
+import io.roundpack.store.replicated.proto.CatalogSnapshot;
+import io.roundpack.store.replicated.proto.ReadBackupRequest;
+import java.io.IOException;
+import java.util.Optional;
+
+/** Sends the backup of a running cluster. Packs are immutable, so no commit has to wait for it. */
+public final class BackupService extends BackupGrpc.BackupImplBase {
+    private final CatalogLog log;
+    private final PackFetcher fetcher;
+    private final Members members;
+
+    public BackupService(CatalogLog log, PackFetcher fetcher, Members members) {
+        this.log = log;
+        this.fetcher = fetcher;
+        this.members = members;
+    }
+
+    @Override
+    public void readBackup(ReadBackupRequest request, StreamObserver<BackupRecord> observer) {
+        try {
+            sendBackup((ServerCallStreamObserver<BackupRecord>) observer);
+            observer.onCompleted();
+        } catch (IOException e) {
+            observer.onError(Status.UNAVAILABLE.withDescription(e.getMessage()).asException());
+        }
+    }
+
+    private void sendBackup(ServerCallStreamObserver<BackupRecord> stream) throws IOException {
+        CatalogSnapshot catalog = log.readCurrentState().captureSnapshot().get();
+        CatalogSnapshot.Builder remainder = catalog.toBuilder().clearRuns();
+        for (CatalogSnapshot.Run run : catalog.getRunsList()) {
+            // A deletion since the capture has removed the run's packs.
+            if (sendPacks(stream, CatalogState.Run.fromMessage(run))
+                    || log.readCurrentState()
+                            .findRun(run.getHeader().getRunNumber())
+                            .isPresent()) {
+                sendRecord(stream, BackupRecord.newBuilder().setRun(run));
+            } else {
+                remainder.addDeletedRunIds(run.getHeader().getRunId());
+            }
+        }
+        sendRecord(
+                stream,
+                BackupRecord.newBuilder()
+                        .setSummary(BackupRecord.Summary.newBuilder()
+                                .setCatalog(remainder)
+                                .setMasterCount(
+                                        members.get().list().getOldVoters().size())));
+    }
+
+    /** Returns whether it has sent every pack of {@code run}. */
+    private boolean sendPacks(ServerCallStreamObserver<BackupRecord> stream, CatalogState.Run run) throws IOException {
+        boolean isComplete = true;
+        for (PackId id : run.listRetainedPacks()) {
+            Optional<RunPack> pack = fetcher.readPack(new PackKey(run.getNumber(), id));
+            if (pack.isPresent()) {
+                sendRecord(stream, BackupRecord.newBuilder().setPack(pack.get().toMessage()));
+            } else {
+                isComplete = false;
+            }
+        }
+        return isComplete;
+    }
+
+    /** Waits for the client, since gRPC would buffer the whole backup. No callback runs before this call has returned. */
+    private static void sendRecord(ServerCallStreamObserver<BackupRecord> stream, BackupRecord.Builder record)
+            throws IOException {
+        for (int waitCount = 0; !stream.isReady(); waitCount++) {
+            if (Context.current().isCancelled()) {
+                throw new IOException("The client has cancelled the backup");
+            }
+            Waiting.sleepBeforeRetry(waitCount);
+        }
+        stream.onNext(record.build());
+    }
+}

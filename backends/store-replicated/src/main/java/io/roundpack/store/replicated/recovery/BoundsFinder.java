@@ -1,0 +1,128 @@
+package io.roundpack.store.replicated.recovery;
+
+import com.google.common.collect.Maps;
+import io.roundpack.store.replicated.Quorum;
+import io.roundpack.store.replicated.membership.MasterExclusion;
+import io.roundpack.store.replicated.membership.MemberView;
+import io.roundpack.store.replicated.membership.Peer;
+import io.roundpack.store.replicated.proto.DirectoryOrigin;
+import io.roundpack.store.replicated.proto.LogState;
+import io.roundpack.store.replicated.proto.ProbeReply;
+import io.roundpack.store.replicated.raft.RaftNode;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/** Derives the bounds and the fence term of a {@link RecoveryGuard} from the probes since the start of its node. */
+public final class BoundsFinder {
+    private final RaftNode node;
+    private final RecoveryGuard guard;
+    private final Supplier<MemberView> members;
+    private final PartialRecovery partialRecovery = new PartialRecovery(System.nanoTime());
+    private final ProbeRounds probeRounds = new ProbeRounds();
+
+    public BoundsFinder(RaftNode node, RecoveryGuard guard, Supplier<MemberView> members) {
+        this.node = node;
+        this.guard = guard;
+        this.members = members;
+    }
+
+    /**
+     * Passes the latest probes to the guard. The data directory must be known to belong to this cluster.
+     *
+     * @param knownBounds take effect once one peer has compared its history with that of this node
+     */
+    public void observePeers(Optional<RecoveryGuard.Bounds> knownBounds) {
+        MemberView view = members.get();
+        List<Peer> peers = view.peers();
+        guard.observeResponsivePeers(peers.stream()
+                .flatMap(peer -> peer.findLiveReply().stream())
+                .map(ProbeReply::getLog)
+                .toList());
+        List<Peer.Probe> probes = listProbesSinceStart(peers);
+        List<ProbeReply> replies = listRepliesWithLog(probes);
+        if (members.get().list().getVersion() != view.list().getVersion()) {
+            // One of these probes may have brought the newer list.
+            return;
+        }
+        LogState ownLog = node.describeLog();
+        Quorum quorum = view.getQuorum();
+        for (ProbeReply reply : replies) {
+            if (reply.getOrigin() == DirectoryOrigin.ORIGIN_VERIFIED) {
+                knownBounds.ifPresent(guard::lowerBounds);
+            }
+            LogState newestLog = RecoveryGuard.isNewer(ownLog, reply.getLog()) ? ownLog : reply.getLog();
+            if (MasterExclusion.appliesTo(view)
+                    && MasterExclusion.holdsOnly(newestLog, node.getMasterIndex(), reply.getMasterIndex())) {
+                guard.observeOnlyOtherMember(reply.getLog(), ownLog);
+            }
+        }
+        Map<Integer, LogState> logByIndex = new HashMap<>(Map.of(node.getMasterIndex(), ownLog));
+        replies.forEach(reply -> logByIndex.put(reply.getMasterIndex(), reply.getLog()));
+        List<LogState> logs = List.copyOf(logByIndex.values());
+        Set<Integer> emptyIndexes = Maps.filterValues(logByIndex, log -> log.getLastEntryIndex() < 0)
+                .keySet();
+        if (view.voterSets().size() > 1
+                && view.voterSets().stream().anyMatch(voters -> Quorum.includesMajority(emptyIndexes, voters))) {
+            // The guard counts the empty logs among all voters only.
+            return;
+        }
+        if (logs.size() == quorum.masterCount() && quorum.toleratesSeveralLostDisks()) {
+            long firstSentNanos =
+                    probes.stream().mapToLong(Peer.Probe::sentNanos).min().orElseThrow();
+            probeRounds
+                    .recordRound(logs, firstSentNanos, System.nanoTime())
+                    .ifPresent(previousLogs -> guard.observeLogs(logs, previousLogs));
+        } else if (logs.size() == quorum.masterCount()) {
+            guard.observeLogs(logs);
+        } else if (quorum.allowsPartialRecovery()) {
+            boolean hasProbedAllPeers = peers.stream()
+                    .allMatch(peer -> node.findProbeSinceStart(peer).isPresent()
+                            || !peer.getProbeError().isEmpty());
+            partialRecovery
+                    .findBounds(view.voterSets(), logByIndex, hasProbedAllPeers, System.nanoTime())
+                    .ifPresent(guard::lowerBounds);
+        }
+    }
+
+    /** Adopts the highest fence term that this master or a peer needs. It is stored first, so that it outlasts a restart. */
+    public void raiseFenceTerm() throws IOException {
+        long term = listRepliesSinceStart().stream()
+                .mapToLong(reply -> reply.getLog().getFenceTerm())
+                .reduce(partialRecovery.getRequestedFenceTerm(), Math::max);
+        if (term > guard.getFenceTerm()) {
+            node.recordTerm(term);
+            guard.raiseFenceTerm(term);
+        }
+    }
+
+    public List<ProbeReply> listRepliesSinceStart() {
+        return listRepliesWithLog(listProbesSinceStart(members.get().peers()));
+    }
+
+    private List<Peer.Probe> listProbesSinceStart(List<Peer> peers) {
+        return peers.stream()
+                .flatMap(peer -> node.findProbeSinceStart(peer).stream())
+                .toList();
+    }
+
+    private static List<ProbeReply> listRepliesWithLog(List<Peer.Probe> probes) {
+        return probes.stream()
+                .map(probe -> replaceForeignLog(probe.reply()))
+                .filter(ProbeReply::hasLog)
+                .toList();
+    }
+
+    /** A master with the directory of another cluster has lost its disk, so it counts as an empty one. */
+    private static ProbeReply replaceForeignLog(ProbeReply reply) {
+        return reply.getOrigin() == DirectoryOrigin.ORIGIN_FOREIGN
+                ? reply.toBuilder()
+                        .setLog(LogState.newBuilder().setLastEntryIndex(RecoveryGuard.EMPTY_LOG.getIndex()))
+                        .build()
+                : reply;
+    }
+}

@@ -1,0 +1,268 @@
+package io.roundpack.store.replicated.backup;
+
+import static io.roundpack.store.RunStoreContract.createBlob;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+
+import com.google.protobuf.ByteString;
+import io.roundpack.store.Blob;
+import io.roundpack.store.Commit;
+import io.roundpack.store.RunStore;
+import io.roundpack.store.replicated.NotLeaderException;
+import io.roundpack.store.replicated.ReplicaCluster;
+import io.roundpack.store.replicated.ReplicaFixture;
+import io.roundpack.store.replicated.ReplicaOptions.StartMode;
+import io.roundpack.store.replicated.catalog.RunCatalog;
+import io.roundpack.store.replicated.catalog.RunInfo;
+import java.io.IOException;
+import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.Random;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BackupTest extends ReplicaFixture {
+    private Path getBackupFile() {
+        return root.resolve("cluster.backup");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 1", "1, 3", "3, 1", "3, 3"})
+    void restoredClusterHasTheCommitsAndANewId(int masterCount, int newMasterCount) throws IOException {
+        startCluster(masterCount);
+        commitRounds(2 * SNAPSHOT_INTERVAL);
+        RunCatalog catalog = cluster.getCatalog(cluster.waitForLeader());
+        catalog.createRun("closed", ByteString.copyFromUtf8("metadata"), List.of(createBlob("input")), TIME_LIMIT);
+        catalog.closeRun("closed", "cancelled");
+        catalog.createRun("deleted", ByteString.EMPTY, List.of(), TIME_LIMIT);
+        catalog.deleteRun("deleted");
+        ReplicaCluster.waitUntil(() -> Files.exists(getIdFile(0)));
+        byte[] originalId = Files.readAllBytes(getIdFile(0));
+
+        BackupReport report = cluster.downloadBackup(cluster.waitForLeader(), getBackupFile());
+        catalog.createRun("later", ByteString.EMPTY, List.of(), TIME_LIMIT);
+        restoreCluster(getBackupFile(), newMasterCount, /* allowsGaps= */ false);
+
+        assertThat(report).isEqualTo(new BackupReport(2, acknowledgedCommits.size(), masterCount, List.of()));
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(getBackupFile())))
+                .isEqualTo("rw-------");
+        catalog = cluster.getCatalog(cluster.waitForRecovery());
+        assertNoCommitIsLost();
+        catalog.createRun("new", ByteString.EMPTY, List.of(), TIME_LIMIT);
+        assertThat(catalog.listRuns(0, Integer.MAX_VALUE).runs())
+                .extracting(
+                        RunInfo::runId, RunInfo::isOpen, run -> run.metadata().toStringUtf8())
+                .containsExactly(tuple(RUN_ID, true, ""), tuple("closed", false, "metadata"), tuple("new", true, ""));
+        assertThat(catalog.findRun(RUN_ID).orElseThrow().remainingTime()).isCloseTo(TIME_LIMIT, Duration.ofMinutes(5));
+        assertThat(catalog.peekTombstone("deleted")).isTrue();
+        assertThat(catalog.peekTombstone("later")).isFalse();
+        assertThat(Files.readAllBytes(getIdFile(newMasterCount - 1))).isNotEqualTo(originalId);
+        commitRounds(1);
+        cluster.stopAll();
+        if (newMasterCount > 1) {
+            deleteDirectory(cluster.getDirectory(newMasterCount - 1));
+        }
+        cluster.startAll(StartMode.JOIN);
+        assertNoCommitIsLost();
+    }
+
+    @Test
+    void backupsBesideCommitsAndDeletionsAreComplete() throws Exception {
+        int leader = startCluster(3);
+        RunCatalog catalog = cluster.getCatalog(leader);
+        FutureTask<Boolean> load = new FutureTask<>(() -> {
+            for (int index = 0; index < 40; index++) {
+                catalog.createRun("run " + index, ByteString.EMPTY, List.of(createBlob("input " + index)), TIME_LIMIT);
+                commitRounds(1);
+                catalog.deleteRun("run " + (index - 1));
+            }
+            return true;
+        });
+        new Thread(load).start();
+
+        for (int index = 0; !load.isDone(); index++) {
+            int commitCount = catalog.findRun(RUN_ID).orElseThrow().commitCount();
+            BackupReport report = cluster.downloadBackup(leader, root.resolve(index + ".backup"));
+
+            assertThat(report.gaps()).isEmpty();
+            assertThat(report.roundCount()).isGreaterThanOrEqualTo(commitCount);
+        }
+        assertThat(load.get()).isTrue();
+    }
+
+    @Test
+    void leaderTakesADamagedPackFromAnotherMaster() throws IOException {
+        int leader = startCluster(3);
+        Damage.FLIPPED_BYTE.applyToPacks(listPacks(leader));
+
+        assertThat(cluster.downloadBackup(leader, getBackupFile())).isEqualTo(new BackupReport(1, 1, 3, List.of()));
+    }
+
+    @Test
+    void failedBackupLeavesNoFileAndReplacesNone() throws IOException {
+        int leader = startCluster(3);
+        Path directory = Files.createDirectory(root.resolve("backups"));
+        Path file = directory.resolve("backup");
+
+        assertThatThrownBy(() -> cluster.downloadBackup((leader + 1) % 3, file)).isInstanceOf(NotLeaderException.class);
+        assertThat(directory).isEmptyDirectory();
+
+        Files.writeString(file, "earlier");
+        assertThatThrownBy(() -> cluster.downloadBackup(leader, file)).isInstanceOf(FileAlreadyExistsException.class);
+        assertThat(file).hasContent("earlier");
+    }
+
+    @Test
+    void everyDamagedOrTruncatedFileIsRefused() throws IOException {
+        startClusterWithBackup(1);
+        byte[] content = Files.readAllBytes(getBackupFile());
+        Random random = new Random(1);
+
+        for (int offset = 0; offset < content.length; offset++) {
+            byte[] damagedContent = content.clone();
+            damagedContent[offset] ^= (byte) (1 + random.nextInt(255));
+            Files.write(getBackupFile(), damagedContent);
+            assertIsRefused(getBackupFile(), /* allowsGaps= */ true);
+            Files.write(getBackupFile(), Arrays.copyOf(content, offset));
+            assertIsRefused(getBackupFile(), /* allowsGaps= */ true);
+        }
+        Files.write(getBackupFile(), Arrays.copyOf(content, content.length + 1));
+        assertIsRefused(getBackupFile(), /* allowsGaps= */ true);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void directoryWithADamagedLogSnapshotOrPackIsRefused(Damage damage) throws IOException {
+        startCluster(1);
+        commitRounds(SNAPSHOT_INTERVAL);
+        ReplicaCluster.waitUntil(() -> !listFiles(0, SNAPSHOTS).isEmpty());
+        commitRounds(2);
+        cluster.stopAll();
+        Path directory = cluster.getDirectory(0);
+        copyDirectory(directory, root.resolve("intact"));
+
+        for (String namePattern : List.of(LOG_SEGMENTS, SNAPSHOTS, SEGMENTS)) {
+            damage.applyTo(listFiles(0, namePattern));
+            assertIsRefused(directory, /* allowsGaps= */ false);
+            deleteDirectory(directory);
+            copyDirectory(root.resolve("intact"), directory);
+        }
+
+        restoreCluster(directory, 1, /* allowsGaps= */ false);
+        assertNoCommitIsLost();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void incompleteBackupRestoresItsIntactRoundsOnlyOnRequest(boolean isFile) throws IOException {
+        startCluster(1);
+        commitRounds(2);
+        cluster.getCatalog(0).closeRun(RUN_ID, "optimal");
+        Damage.FLIPPED_BYTE.applyToPacks(List.of(listPacks(0).get(4)));
+        assertThat(cluster.downloadBackup(0, getBackupFile()).gaps())
+                .containsExactly("Run run has only the first 2 of its 3 rounds.");
+        cluster.stopAll();
+        Path backup = isFile ? getBackupFile() : cluster.getDirectory(0);
+
+        assertIsRefused(backup, /* allowsGaps= */ false);
+        restoreCluster(backup, 1, /* allowsGaps= */ true);
+
+        acknowledgedCommits.remove(2);
+        cluster.waitForRecovery();
+        assertNoCommitIsLost();
+        commitRounds(1);
+        assertNoCommitIsLost();
+    }
+
+    @Test
+    void restoreNeitherReadsNorReplacesTheDirectoryOfARunningMaster() throws IOException {
+        startClusterWithBackup(1);
+
+        assertIsRefused(cluster.getDirectory(0), /* allowsGaps= */ true);
+        assertThatThrownBy(() -> ClusterRestore.restoreBackup(
+                        getBackupFile(), cluster.getDirectory(0), OptionalInt.empty(), /* allowsGaps= */ false))
+                .isInstanceOf(DirectoryNotEmptyException.class);
+        assertNoCommitIsLost();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0.1.0, 2", "0.2.0, 3", "0.3.0, 2", "0.7.0, 3"})
+    void directoryOfAReleaseRestoresTheRunsThatItOpensWith(String release, int runCount) throws IOException {
+        Path releasedData = Path.of("src/test/resources/release-" + release);
+        cluster = new ReplicaCluster(root, 3, SNAPSHOT_INTERVAL);
+        for (int index = 0; index < 3; index++) {
+            copyDirectory(releasedData.resolve("master-" + index), cluster.getDirectory(index));
+        }
+        cluster.startAll(StartMode.JOIN);
+        List<List<?>> expectedRuns = readRuns();
+
+        restoreCluster(releasedData.resolve("master-1"), 3, /* allowsGaps= */ false);
+
+        assertThat(readRuns()).hasSize(runCount).isEqualTo(expectedRuns);
+    }
+
+    /** The restored master has excluded master 0, so an equal id would make it a quorum with master 1. */
+    @Test
+    void restoredDirectoryTakesNoPartInTheOriginalCluster() throws IOException {
+        startClusterWithBackup(3);
+        commitRounds(1);
+        waitForOneId();
+        restoreCluster(getBackupFile(), 3, /* allowsGaps= */ false);
+        cluster.waitForRecovery();
+        cluster.stopMaster(0);
+        cluster.waitForExclusion(0);
+        cluster.stopAll();
+        for (int index = 0; index < 2; index++) {
+            deleteDirectory(cluster.getDirectory(index));
+            Files.move(root.resolve("replaced-" + index), cluster.getDirectory(index));
+        }
+
+        cluster.startMaster(1, StartMode.JOIN);
+        cluster.startMaster(2, StartMode.JOIN);
+
+        waitForProblem(1, "are from different clusters. Delete no data directory");
+        assertNeverLeader(1, 2);
+        cluster.startMaster(0, StartMode.JOIN);
+        waitForProblem(2, "belongs to another cluster");
+        assertNoCommitIsLost();
+    }
+
+    private void startClusterWithBackup(int masterCount) throws IOException {
+        int leader = startCluster(masterCount);
+        var unused = cluster.downloadBackup(leader, getBackupFile());
+    }
+
+    private void assertIsRefused(Path backup, boolean allowsGaps) {
+        Path directory = root.resolve("refused");
+        assertThatThrownBy(() -> ClusterRestore.restoreBackup(backup, directory, OptionalInt.empty(), allowsGaps))
+                .isInstanceOf(InvalidBackupException.class);
+        assertThat(directory).doesNotExist();
+    }
+
+    private List<List<?>> readRuns() throws IOException {
+        RunCatalog catalog = cluster.getCatalog(cluster.waitForRecovery());
+        List<List<?>> runs = new ArrayList<>();
+        for (RunInfo run : catalog.listRuns(0, Integer.MAX_VALUE).runs()) {
+            RunStore store = catalog.openStore(run.runId());
+            List<Blob> blobs = new ArrayList<>(store.readBlobs(run.attachmentIds()));
+            for (Commit commit : store.listCommits(0)) {
+                blobs.addAll(store.readBlobs(commit.blobIds()));
+            }
+            runs.add(List.of(run.runId(), run.metadata(), run.closeReason(), blobs));
+        }
+        return runs;
+    }
+}

@@ -1,0 +1,62 @@
+package io.roundpack.store.replicated.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.roundpack.store.replicated.ReplicaFixture;
+import io.roundpack.store.replicated.proto.ReplicationGrpc;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** The masters that have lost their leader exchange pre-votes, and complete no write of the next term. */
+class StalledPreVoteTest extends ReplicaFixture {
+    private static final Duration TIMEOUT = Duration.ofMinutes(5);
+    private static final int REQUEST_COUNT = 50;
+    /** The pre-votes that were under way when a write began may wait for it. */
+    private static final int MAX_BLOCKED_COUNT = 12;
+
+    private final CountDownLatch stallEnded = new CountDownLatch(1);
+
+    @AfterEach
+    void endStall() {
+        stallEnded.countDown();
+    }
+
+    @Test
+    void repeatedPreVotesBlockNoFurtherThreads() throws IOException {
+        startCluster(3);
+        IntStream.range(0, 3).forEach(this::waitForPacks);
+        IntStream.range(0, 3).forEach(this::waitForAppliedEntries);
+        int leader = cluster.waitForRecovery();
+        Set<Long> writerIds = ConcurrentHashMap.newKeySet();
+        cluster.setSyncListener(path -> {
+            if (path.endsWith("term")) {
+                writerIds.add(Thread.currentThread().getId());
+                Uninterruptibles.awaitUninterruptibly(stallEnded);
+            }
+        });
+
+        cluster.stopMaster(leader);
+        await().atMost(TIMEOUT).until(() -> !writerIds.isEmpty());
+        int initialCount = countVoteRequests();
+        await().atMost(TIMEOUT).until(() -> countVoteRequests() >= initialCount + REQUEST_COUNT);
+
+        assertThat(ManagementFactory.getThreadMXBean().dumpAllThreads(false, false))
+                .filteredOn(thread -> writerIds.contains(thread.getLockOwnerId()))
+                .extracting(ThreadInfo::getThreadName)
+                .hasSizeLessThanOrEqualTo(MAX_BLOCKED_COUNT);
+    }
+
+    private int countVoteRequests() {
+        return cluster.countCalls(ReplicationGrpc.getRequestVoteMethod());
+    }
+}
