@@ -124,7 +124,8 @@ record ColumnDoubts(SuggestedFields fields) {
                         .isEmpty()
                 && fields.listHeaders(otherTable).stream()
                         .anyMatch(header -> simplifyText(header).equals(key))) {
-            return Optional.of("both tables have it, so it may be a resource. Map it to one in both.");
+            return Optional.of(
+                    "both tables have it, so it may be a resource. If it is, name it with --column and --hosts-column.");
         }
         // A host may have a capacity for which no VM has a demand, but a demand without its capacity can overload a
         // host.
