@@ -75,6 +75,17 @@ class ApplyCommandTest extends CommandTestBase {
     }
 
     @Test
+    void exportWritesNothingIfTheProgramOmitsATable() throws IOException {
+        Files.writeString(driver, "#!/bin/sh\necho name,cpu >\"$2/vms.csv\"\n");
+
+        RoundpackProcess export =
+                harness.startCommand("export", "--driver=command", "--command", driver, "--output=tonight");
+
+        assertThat(export.expectExit(1).readStderr()).contains("did not write hosts.csv");
+        assertThat(harness.resolvePath("tonight")).doesNotExist();
+    }
+
+    @Test
     void afterAKillTheNextApplyAwaitsTheProgramThatStillRuns() throws IOException {
         RoundpackProcess first = startApply();
         waitUntil("the first migration", () -> readLines("calls").size() == 1);
