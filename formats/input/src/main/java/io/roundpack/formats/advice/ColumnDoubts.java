@@ -229,8 +229,8 @@ record ColumnDoubts(SuggestedFields fields) {
                 .distinct()
                 .count();
         return (!isDescription || platformCount > 1) && differsWithinCluster(column)
-                ? Optional.of(
-                        "hosts of one cluster differ in it, so it may keep VMs off some. Map it to cluster, label, state or schedulable.")
+                ? Optional.of("hosts of one cluster differ in it, so it may keep VMs off some. Map it to "
+                        + (isQuantity ? "cost, " : "") + "cluster, label, state or schedulable.")
                 : Optional.empty();
     }
 }
