@@ -24,6 +24,10 @@
   </fileSets>
   <files>
     <file>
+      <source>src/dist/roundpack</source>
+      <fileMode>0755</fileMode>
+    </file>
+    <file>
       <source>${project.build.directory}/${project.build.finalName}.jar</source>
       <outputDirectory>lib</outputDirectory>
       <destName>roundpack-cli.jar</destName>
