@@ -8,7 +8,7 @@ import java.util.Collections;
 import java.util.Set;
 
 /**
- * Every number that follows from the size of a cluster. docs/durability.md has the argument for each size.
+ * Every number that follows from the size of a cluster. docs/design/replication.md has the argument for each size.
  */
 public record Quorum(int masterCount) {
     private static final Set<Integer> MASTER_COUNTS = Set.of(1, 3, 5);

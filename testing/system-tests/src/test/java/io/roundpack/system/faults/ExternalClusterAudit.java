@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
 
 /**
  * Records one run on an existing cluster while an operator injects faults, and checks its history. It runs until its
- * deadline or until it is cancelled. See docs/durability.md.
+ * deadline or until it is cancelled. See docs/benchmarking.md.
  */
 @Command(name = "external-cluster-audit")
 public final class ExternalClusterAudit implements Callable<Integer> {

@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Brings the Raft configuration in line with the {@link MemberList}, one master at a time. Its only state is in the log, so a
  * new leader completes or reverts the change of an earlier one. One thread of the leader calls {@link #updateMembers}.
- * docs/durability.md has the argument.
+ * docs/design/replication.md has the argument.
  *
  * <table>
  *   <caption>The steps of one member</caption>

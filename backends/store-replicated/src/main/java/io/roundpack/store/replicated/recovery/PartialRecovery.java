@@ -15,7 +15,7 @@ import java.util.Set;
  * Finds the bounds of a starting master's {@link RecoveryGuard} while another master is absent. The absent one may be a
  * leader that still counts an acknowledgement which this master has forgotten, and needs only one more to commit. So the
  * logs of the others bound nothing until a leader of the highest term is among them, or they have fenced that term.
- * docs/durability.md has the argument. Thread-safe. See journal/five-masters.md.
+ * docs/design/replication.md has the argument. Thread-safe. See journal/five-masters.md.
  */
 final class PartialRecovery {
     /** Lets a majority that has caught up elect a leader, which a fence would depose. */

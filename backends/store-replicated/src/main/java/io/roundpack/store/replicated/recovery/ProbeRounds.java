@@ -6,7 +6,7 @@ import java.util.Optional;
 
 /**
  * Pairs two consecutive observations of all five masters. One alone bounds nothing: a leader may commit with a forgotten
- * acknowledgement after the probes of its followers, and lose its disk before its own. docs/durability.md has the argument.
+ * acknowledgement after the probes of its followers, and lose its disk before its own. docs/design/replication.md has the argument.
  * Thread-safe.
  */
 final class ProbeRounds {

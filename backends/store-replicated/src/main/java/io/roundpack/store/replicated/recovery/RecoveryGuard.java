@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * others form a quorum it leaves elections to them until it has caught up, unless they elect nobody. See journal/master-recovery.md.
  *
  * <p>If the newer of this master's and one peer's log ends in a configuration of only these two, both have been in
- * every quorum since that change, so their states alone give the bounds. docs/durability.md has the argument.
+ * every quorum since that change, so their states alone give the bounds. docs/design/replication.md has the argument.
  *
  * <p>In a cluster of four or five, {@link PartialRecovery} finds the bounds without one of the peers.
  *
