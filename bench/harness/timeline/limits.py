@@ -5,6 +5,7 @@ from __future__ import annotations
 import math
 from dataclasses import dataclass
 
+from harness.timeline.paths import estimate_work_seconds
 from harness.timeline.records import Night
 
 
@@ -21,7 +22,7 @@ def measure_demand(night: Night, cpu_share: float, slowness_by_worker: dict[str,
     results_by_round = [[attempt for attempt in each.attempts if attempt.succeeded] for each in night.rounds]
     run_seconds = sum(attempt.run_seconds for results in results_by_round for attempt in results)
     chain_seconds = sum(
-        max((attempt.run_seconds / slowness_by_worker.get(attempt.worker, 1) for attempt in results), default=0)
+        max((estimate_work_seconds(attempt, slowness_by_worker) for attempt in results), default=0)
         for results in results_by_round
     )
     return Demand(night.submitted, cpu_share * run_seconds, cpu_share * min(run_seconds, chain_seconds))

@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections import Counter, defaultdict
 from statistics import median
 
-from harness.timeline.records import HOST_SEARCH, MOVES, Night, Round
+from harness.timeline.records import HOST_SEARCH, MOVES, Attempt, Night, Round
 
 SUBMISSION, PROOF_CHECK, OUTPUT = "Submission", "Copy and proof check", "Output"
 PHASES = SUBMISSION, HOST_SEARCH, MOVES, PROOF_CHECK, OUTPUT
@@ -34,6 +34,11 @@ def estimate_slowness(nights: list[Night]) -> dict[str, float]:
     return {worker: median(ratios) for worker, ratios in ratios_by_worker.items()}
 
 
+def estimate_work_seconds(attempt: Attempt, slowness_by_worker: dict[str, float]) -> float:
+    """Returns the run time without what a worker that is slower than the median has added."""
+    return attempt.run_seconds / max(1, slowness_by_worker.get(attempt.worker, 1))
+
+
 def list_phase_intervals(night: Night) -> list[tuple[str, float, float]]:
     """Returns consecutive intervals from the submission to the result. A gap belongs to the round after it."""
     ends = [(SUBMISSION, night.rounds[0].start if night.rounds else night.copied)]
@@ -56,7 +61,7 @@ def divide_job(each: Round, slowness_by_worker: dict[str, float]) -> Counter:
         return Counter({QUEUE: each.job_end - each.job_start})
     last = max(results, key=lambda attempt: attempt.end)
     first_start = min(attempt.start for attempt in each.attempts if attempt.task_index == last.task_index)
-    work_seconds = last.run_seconds / max(1, slowness_by_worker.get(last.worker, 1))
+    work_seconds = estimate_work_seconds(last, slowness_by_worker)
     return Counter(
         {
             QUEUE: first_start - each.job_start,
