@@ -99,7 +99,7 @@ public final class RoundLoop implements Closeable {
         this.spec = specBlob;
         this.problem = function.createProblem(options.problem());
         this.checker = function.createChecker(options.problem());
-        this.refinementRounds = function.loadRefinement(specBlob.id().bytes(), id -> specBlob.content())
+        this.refinementRounds = function.createRefinement(options.problem())
                 .map(refinement -> new RefinementRounds(refinement, options));
         RunStore store = environment.store();
         this.log = CommitLog.openLog(

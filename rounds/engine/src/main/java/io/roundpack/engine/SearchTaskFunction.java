@@ -262,7 +262,12 @@ public final class SearchTaskFunction implements TaskFunction {
         });
     }
 
-    Optional<Refinement> loadRefinement(ByteString specSha256, BlobReader blobs) throws IOException {
+    /** Bypasses the cache, as {@link #createProblem} does. */
+    Optional<Refinement> createRefinement(ByteString definition) {
+        return refinementFactory.apply(definition);
+    }
+
+    private Optional<Refinement> loadRefinement(ByteString specSha256, BlobReader blobs) throws IOException {
         return loadCached(
                 refinements,
                 specSha256,

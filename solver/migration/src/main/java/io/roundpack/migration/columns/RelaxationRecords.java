@@ -1,6 +1,10 @@
 package io.roundpack.migration.columns;
 
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import io.roundpack.migration.proto.ColumnList;
 import io.roundpack.migration.proto.RelaxationRecord;
+import io.roundpack.model.PackingRecords;
 import java.util.List;
 
 /** Carries a relaxation from the tasks of one round to those of the next. */
@@ -22,18 +26,19 @@ public final class RelaxationRecords {
         for (double price : relaxation.prices) {
             record.addPrices((float) price);
         }
+        ColumnList.Builder columns = ColumnList.newBuilder();
         for (int host : relaxation.hosts) {
             double bestValue = relaxation.findBestValue(host);
             for (Column column : relaxation.getColumns(host)) {
                 if (column.weight > MIN_WEIGHT || column.value == bestValue || column.isPermanent) {
-                    record.addColumnHosts(host).addColumnSizes(column.items.length);
+                    columns.addHosts(host).addSizes(column.items.length);
                     for (int item : column.items) {
-                        record.addColumnItems(item);
+                        columns.addItems(item);
                     }
                 }
             }
         }
-        return record.build();
+        return record.setColumns(columns.build().toByteString()).build();
     }
 
     /** Returns the relaxation on {@code hostCount} hosts that starts from {@code record}, which may be empty. */
@@ -58,25 +63,22 @@ public final class RelaxationRecords {
         for (int item = 0; item < record.getPricesCount(); item++) {
             relaxation.prices[item] = record.getPrices(item);
         }
+        ColumnList columns = PackingRecords.parseMessage(ColumnList.parser(), record.getColumns());
         int offset = 0;
-        for (int column = 0; column < record.getColumnHostsCount(); column++) {
-            int[] items = new int[record.getColumnSizes(column)];
+        for (int column = 0; column < columns.getHostsCount(); column++) {
+            int[] items = new int[columns.getSizes(column)];
             for (int index = 0; index < items.length; index++) {
-                items[index] = record.getColumnItems(offset++);
+                items[index] = columns.getItems(offset++);
             }
-            relaxation.addColumn(record.getColumnHosts(column), items);
+            relaxation.addColumn(columns.getHosts(column), items);
         }
         return relaxation;
     }
 
     /** Returns the first of {@code records}, with the columns of all. */
     public static RelaxationRecord mergeRecords(List<RelaxationRecord> records) {
-        RelaxationRecord.Builder merged = records.get(0).toBuilder();
-        for (RelaxationRecord record : records.subList(1, records.size())) {
-            merged.addAllColumnHosts(record.getColumnHostsList())
-                    .addAllColumnSizes(record.getColumnSizesList())
-                    .addAllColumnItems(record.getColumnItemsList());
-        }
-        return merged.build();
+        return records.get(0).toBuilder()
+                .setColumns(ByteString.copyFrom(Lists.transform(records, RelaxationRecord::getColumns)))
+                .build();
     }
 }

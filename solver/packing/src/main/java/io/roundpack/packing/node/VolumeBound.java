@@ -14,11 +14,7 @@ public final class VolumeBound {
         int bestDimension = 0;
         for (int dimension = 0; dimension < node.getDimensionCount(); dimension++) {
             BigInteger capacity = BigInteger.valueOf(node.getCapacity(dimension));
-            BigInteger total = capacity.subtract(BigInteger.ONE);
-            for (int type = 0; type < node.getTypeCount(); type++) {
-                total = total.add(BigInteger.valueOf(node.getDemand(type, dimension))
-                        .multiply(BigInteger.valueOf(node.getCount(type))));
-            }
+            BigInteger total = sumDemands(node, dimension).add(capacity).subtract(BigInteger.ONE);
             int bound = total.divide(capacity).intValueExact();
             if (bound > bestBound) {
                 bestBound = bound;
@@ -29,5 +25,17 @@ public final class VolumeBound {
                 .setBound(bestBound)
                 .setVolume(VolumeArgument.newBuilder().setDimension(bestDimension))
                 .build();
+    }
+
+    /** Adds the two halves of the demands separately. Neither sum can overflow, since the item count is an int. */
+    private static BigInteger sumDemands(PackingNode node, int dimension) {
+        long highSum = 0;
+        long lowSum = 0;
+        for (int type = 0; type < node.getTypeCount(); type++) {
+            long demand = node.getDemand(type, dimension);
+            highSum += (demand >>> Integer.SIZE) * node.getCount(type);
+            lowSum += Integer.toUnsignedLong((int) demand) * node.getCount(type);
+        }
+        return BigInteger.valueOf(highSum).shiftLeft(Integer.SIZE).add(BigInteger.valueOf(lowSum));
     }
 }
