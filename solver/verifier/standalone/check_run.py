@@ -566,7 +566,7 @@ def check_storage(instance, actions, host_by_name, peak_loads, stopped_rows, res
 
 
 def check_unplanned_vms(directory, instance, result, actions, host_by_name, peak_loads):
-    """Checks the action and the target of each unplanned VM by the rules of docs/fleets.md."""
+    """Checks the action and the target of each unplanned VM by the rules of docs/hosts.md."""
     vms, rows, stopped_rows = instance["unplanned_vms"], read_rows(directory / "unplanned.csv"), []
     is_complete = [row[:3] for row in rows] == [[vm["name"], vm["kind"], vm["host"]] for vm in vms]
     check_condition(is_complete, "unplanned.csv must list each unplanned VM once")

@@ -42,7 +42,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** One {@link Run} for each cluster of an input, solved side by side under one deadline. See docs/fleets.md. */
+/** One {@link Run} for each cluster of an input, solved side by side under one deadline. See docs/hosts.md. */
 public final class FleetRun implements Closeable {
     // All runs write their results at the same time, and the totals follow. Under limits on the totals, a
     // run may write its result twice. See journal/clusters.md.

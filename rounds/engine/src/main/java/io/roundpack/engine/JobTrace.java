@@ -16,7 +16,12 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Logs the timeline of each round at the level DEBUG. docs/operations.md has the format, and bench/time-breakdown reads it. */
+/**
+ * Logs the timeline of each round at the level DEBUG, for bench/time-breakdown. Semicolons separate the rows of its two lists. A row
+ * of {@code tasks} has the kind, the budget and the used work units. A row of {@code attempts} has the task's index, the outcome, four
+ * times in microseconds and the worker. The times are the start and the end since the job's submission, the wait for inputs and the
+ * run time.
+ */
 final class JobTrace {
     private static final Logger LOGGER = LoggerFactory.getLogger(JobTrace.class);
 

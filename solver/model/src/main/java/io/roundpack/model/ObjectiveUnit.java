@@ -7,7 +7,8 @@ import java.math.BigDecimal;
  *
  * @param value what an objective of 1 stands for: one host, or the greatest common divisor of the hosts' costs. Its scale is
  *     the number of decimal places of the costs
- * @param zeroCostHostCount the hosts with a cost of 0. They stay on, and each adds 1 to every objective
+ * @param zeroCostHostCount the hosts with a cost of 0. They stay on, and each adds 1 to every objective. A bound also
+ *     holds for a placement that powers one off, because that placement has the same cost with the host on
  */
 public record ObjectiveUnit(Objective objective, BigDecimal value, int zeroCostHostCount) {
     public static final ObjectiveUnit HOSTS = new ObjectiveUnit(Objective.HOSTS, BigDecimal.ONE, 0);

@@ -5,7 +5,7 @@ import io.roundpack.formats.table.OptionValues;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** The columns of a hosts table other than its resources. docs/fleets.md describes them. */
+/** The columns of a hosts table other than its resources. docs/hosts.md describes them. */
 public final class HostFields {
     /** The state of a row that is no hypervisor, such as a scheduler in a list of services. */
     public static final String EXCLUDED = "excluded";

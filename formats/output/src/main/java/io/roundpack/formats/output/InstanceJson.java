@@ -27,7 +27,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The format of instance.json, which docs/input.md specifies. Fields are mapped explicitly because loading
+ * The format of instance.json, which docs/verification.md specifies. Fields are mapped explicitly because loading
  * jackson-databind would add 0.4 s to every command (journal/input.md).
  */
 public final class InstanceJson {

@@ -36,7 +36,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Checks unplanned.csv by the rules of docs/fleets.md. It shares no code with the choice of the actions. */
+/** Checks unplanned.csv by the rules of docs/hosts.md. It shares no code with the choice of the actions. */
 public final class UnplannedAudit {
     private static final List<String> HEADER = List.of("name", "kind", "host", "action", "to_host");
     private static final String STAY = "stay";
