@@ -32,14 +32,23 @@ final class Attempt {
     final Duration timeout;
 
     private final boolean startsHost;
+    private final Duration powerChangeTime;
     private Phase phase;
     private final Instant deadline;
     private @Nullable Throwable failure;
     private boolean wasSeenRunning;
+    private Instant lastRunningTime;
 
-    /** {@code startsHost} is whether the action makes a host usable that is off, which only an inventory can confirm. */
-    Attempt(ApplyEvent start, Duration timeout, boolean isInherited, boolean startsHost) {
+    /**
+     * Creates the attempt.
+     *
+     * @param powerChangeTime how long a host may take to show its new power state after the driver's call has ended
+     * @param startsHost whether the action makes a host usable that is off, which only an inventory can confirm
+     */
+    Attempt(ApplyEvent start, Duration timeout, Duration powerChangeTime, boolean isInherited, boolean startsHost) {
         this.startsHost = startsHost;
+        this.powerChangeTime = powerChangeTime;
+        lastRunningTime = start.time();
         index = start.index();
         action = Objects.requireNonNull(start.action());
         this.timeout = timeout;
@@ -74,6 +83,7 @@ final class Attempt {
         }
         if (inventory.isRunning(action)) {
             wasSeenRunning = true;
+            lastRunningTime = time;
             return time.isAfter(deadline.plus(STOP_TIME))
                     ? Optional.of(new Verdict(Kind.UNKNOWN, "It still runs after its timeout."))
                     : Optional.empty();
@@ -88,14 +98,24 @@ final class Attempt {
             return Optional.of(judgeFailure(failure));
         }
         if (phase == Phase.INHERITED) {
-            return Optional.of(
-                    wasSeenRunning && time.isAfter(deadline)
-                            ? new Verdict(Kind.UNKNOWN, "It was stopped at its timeout.")
-                            : new Verdict(Kind.RESET, "The platform shows it as neither done nor running."));
+            if (wasSeenRunning && time.isAfter(deadline)) {
+                return Optional.of(new Verdict(Kind.UNKNOWN, "It was stopped at its timeout."));
+            }
+            return mayBeChangingPower(time)
+                    ? Optional.empty()
+                    : Optional.of(new Verdict(Kind.RESET, "The platform shows it as neither done nor running."));
         }
         return time.isAfter(deadline)
                 ? Optional.of(new Verdict(Kind.UNKNOWN, "The driver reports success, but no inventory shows it."))
                 : Optional.empty();
+    }
+
+    /** A host that is shutting down or booting may look like one that never got the request. */
+    private boolean mayBeChangingPower(Instant time) {
+        return action instanceof HostChange change
+                && (change.kind() == HostChange.Kind.POWER_OFF || change.kind() == HostChange.Kind.POWER_ON)
+                && time.isBefore(deadline)
+                && time.isBefore(lastRunningTime.plus(powerChangeTime));
     }
 
     /** Returns the verdict on a move of unknown outcome that is not running. */
@@ -103,9 +123,7 @@ final class Attempt {
         if (isDone(move, state)) {
             return Optional.of(new Verdict(Kind.COMPLETED, "It has ended after all."));
         }
-        return state.isOnHost(move.vmId(), move.fromHost())
-                        && (listsAllMigrations
-                                || state.listRows(move.vmId()).stream().anyMatch(state::isStranded))
+        return listsAllMigrations && state.isOnHost(move.vmId(), move.fromHost())
                 ? Optional.of(new Verdict(Kind.FAILED, "The platform shows it as neither done nor running."))
                 : Optional.empty();
     }

@@ -3,6 +3,7 @@ package io.roundpack.apply;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
+import com.google.common.collect.Comparators;
 import io.roundpack.apply.ApplyEvent.Kind;
 import io.roundpack.drivers.Action;
 import io.roundpack.drivers.Action.HostChange;
@@ -21,6 +22,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,6 +34,10 @@ import org.jspecify.annotations.Nullable;
 /** Takes one cluster from its plan to its end. It decides and records, and leaves all calls and waits to the {@link EventLoop}. */
 final class ClusterExecution {
     private static final int MAX_IDLE_PLAN_COUNT = 2;
+    /** How long an idle cluster awaits the migrations that block the repair of an affinity group. */
+    private static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(15);
+    /** With the default poll interval, five minutes. */
+    private static final int POLLS_PER_POWER_CHANGE = 300;
 
     enum Phase {
         EXECUTING,
@@ -55,6 +61,9 @@ final class ClusterExecution {
     /** Those that {@link #undoDisabling} has enabled. */
     private final Set<String> restoredHosts = new HashSet<>();
 
+    /** By VM, the longest estimate of its planned moves, which a repair uses. */
+    private final Map<String, Duration> estimatesByVm = new HashMap<>();
+
     private final int plannedMoveCount;
     private final boolean startsAfterWindow;
 
@@ -64,6 +73,9 @@ final class ClusterExecution {
     private @Nullable ClusterState state;
     /** The last pass over {@link #state}, while it has started moves that are not confirmed. */
     private @Nullable MoveDispatcher dispatcher;
+
+    /** Present while the cluster is idle and a repair is blocked. */
+    private @Nullable Instant repairDeadline;
 
     private List<Problem> problems = List.of();
     /** Why no inventory can be used any more. */
@@ -134,7 +146,10 @@ final class ClusterExecution {
     }
 
     private MoveQueue createQueue(Plan newPlan) {
-        return new MoveQueue(newPlan, getLimits().schedule(), context.usesIds);
+        MoveQueue newQueue = new MoveQueue(newPlan, getLimits().schedule(), context.usesIds);
+        newQueue.listUndoneMoves()
+                .forEach(move -> estimatesByVm.merge(move.action().vmId(), move.estimate(), Comparators::max));
+        return newQueue;
     }
 
     MoveLimits getLimits() {
@@ -162,7 +177,8 @@ final class ClusterExecution {
 
     /** Returns whether only another inventory can bring progress. */
     boolean needsPolling() {
-        return attempts.values().stream().anyMatch(attempt -> !attempt.isCalling());
+        return (repairDeadline != null && phase == Phase.EXECUTING)
+ || attempts.values().stream().anyMatch(attempt -> !attempt.isCalling());
     }
 
     boolean needsInventory() {
@@ -236,7 +252,12 @@ final class ClusterExecution {
             isIdle = attempts.isEmpty();
         } while (isIdle && (newEvents.size() > eventCount || moves.skipBlockedMoves()));
         dispatcher = isIdle ? null : moves;
-        if (isIdle) {
+        if (!isIdle || !moves.hasBlockedRepair()) {
+            repairDeadline = null;
+        } else if (repairDeadline == null) {
+            repairDeadline = time.plus(REPAIR_TIMEOUT);
+        }
+        if (isIdle && (repairDeadline == null || time.isAfter(repairDeadline) || isCancelled)) {
             problems = new ArrayList<>(review.listProblems());
             problems.addAll(hosts.getProblems());
             concludePlan(isCancelled);
@@ -441,19 +462,25 @@ final class ClusterExecution {
     }
 
     private void addAttempt(ApplyEvent start, boolean isInherited) {
-        Duration estimate = start.index() == ApplyEvent.NO_INDEX
-                ? Duration.ZERO
-                : queue.getMove(start.index()).estimate();
+        Duration estimate = start.index() != ApplyEvent.NO_INDEX
+                ? queue.getMove(start.index()).estimate()
+                : start.action() instanceof Migration move
+                        ? estimatesByVm.getOrDefault(move.vmId(), Duration.ZERO)
+                        : Duration.ZERO;
         boolean startsHost = start.action() instanceof HostChange change
                 && (change.kind() == HostChange.Kind.POWER_ON
                         || (change.kind() == HostChange.Kind.ENABLE && !history.hostsToEnable.contains(change.host())));
-        Attempt attempt = new Attempt(start, context.options.selectTimeout(estimate), isInherited, startsHost);
+        Attempt attempt = new Attempt(start, context.options.selectTimeout(estimate), context.options.pollInterval.multipliedBy(POLLS_PER_POWER_CHANGE), isInherited, startsHost);
         attempts.put(attempt.action, attempt);
     }
 
     private void endAttempt(Attempt attempt, Attempt.Verdict verdict) {
         attempts.remove(attempt.action);
-        addActionEvent(verdict.kind(), attempt.index, attempt.action, verdict.detail());
+        // The platform may have rejected the repetition of a move because the first one still runs.
+        boolean staysUnknown = (verdict.kind() == Kind.FAILED || verdict.kind() == Kind.RESET)
+                && attempt.action instanceof Migration move
+                && history.unknownMoves.containsKey(move.vmId());
+        addActionEvent(staysUnknown ? Kind.UNKNOWN : verdict.kind(), attempt.index, attempt.action, verdict.detail());
     }
 
     private void addActionEvent(Kind kind, int index, Action action, String detail) {

@@ -4,6 +4,7 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
 import io.roundpack.drivers.Action;
@@ -12,6 +13,7 @@ import io.roundpack.drivers.Action.Migration;
 import io.roundpack.model.Host;
 import io.roundpack.model.Workload;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -30,6 +32,7 @@ final class ClusterState {
     private final ListMultimap<String, VmRow> affinityGroups = ArrayListMultimap.create();
 
     private final Map<String, Migration> movesByVm = new HashMap<>();
+    private final Set<String> migratingVms = new HashSet<>();
     private final Multiset<String> runningMoveCounts = HashMultiset.create();
     private final Set<Action> runningActions = new HashSet<>();
     private final Set<String> changingHosts = new HashSet<>();
@@ -65,6 +68,7 @@ final class ClusterState {
                 && (findHost(move.fromHost()).isPresent()
                         || findHost(move.toHost()).isPresent())) {
             reserveHosts(move);
+            migratingVms.add(move.vmId());
             runningMoveCount++;
             runningMoveCounts.addAll(List.of(move.fromHost(), move.toHost()));
             hasMoveWithoutTarget |= move.toHost().isEmpty();
@@ -133,6 +137,10 @@ final class ClusterState {
         return spreadGroups.get(group);
     }
 
+    Collection<List<VmRow>> listAffinityGroups() {
+        return Multimaps.asMap(affinityGroups).values();
+    }
+
     /** Returns the placed members. */
     List<VmRow> getAffinityGroup(String group) {
         return affinityGroups.get(group);
@@ -153,6 +161,11 @@ final class ClusterState {
     /** Returns the move of a VM that is running, or whose outcome is unknown. */
     Optional<Migration> findMove(String vmId) {
         return Optional.ofNullable(movesByVm.get(vmId));
+    }
+
+    /** Returns whether a move of the VM was running at the inventory, or has started since. */
+    boolean isMigrating(String vmId) {
+        return migratingVms.contains(vmId);
     }
 
     int countRunningMoves() {

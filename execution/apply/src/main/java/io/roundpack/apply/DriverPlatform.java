@@ -32,6 +32,7 @@ record DriverPlatform(
         try {
             Set<Action> runningActions = driver.writeInventory(directory, inventoryTimeout);
             InputOptions options = inputOptions.withReading(inputOptions.reading().toBuilder()
+                    .setIsObservation(true)
                     .setSheet(null)
                     .setHostsSheet(null)
                     .setHostsFile(

@@ -22,12 +22,17 @@ final class History {
     /** A host on which VMs keep arriving before it is disabled stays on. */
     private static final int MAX_DISABLE_COUNT = 3;
 
+    private static final int MAX_REPAIR_COUNT = 3;
+
     /** The event that started each action which has not ended. */
     final Map<Action, ApplyEvent> startedActions = new LinkedHashMap<>();
     /** The event of each action whose outcome is unknown. */
     final Map<Action, ApplyEvent> unknownActions = new LinkedHashMap<>();
-    /** By VM, the move whose outcome is unknown. That VM occupies both hosts, and is not moved again. */
+    /** By VM, the move whose outcome is unknown. That VM occupies both hosts, and no plan moves it. */
     final Map<String, Migration> unknownMoves = new LinkedHashMap<>();
+
+    /** By VM, the target of its last move that a plan has started. */
+    final Map<String, String> plannedTargets = new HashMap<>();
 
     final Set<String> movedVms = new HashSet<>();
     /** The hosts that may be disabled because of this journal. Each is enabled before the end, unless it is powered off. */
@@ -59,6 +64,7 @@ final class History {
     int idlePlanCount;
 
     private final Multiset<String> failedVms = HashMultiset.create();
+    private final Multiset<String> repairCounts = HashMultiset.create();
     private final Multiset<HostChange> failedChanges = HashMultiset.create();
     private final Multiset<String> disableCounts = HashMultiset.create();
     private final Map<Object, String> lastErrors = new HashMap<>();
@@ -84,7 +90,7 @@ final class History {
             lastErrors.put(action instanceof Migration move ? move.vmId() : action, event.detail());
         }
         if (action instanceof Migration move) {
-            addMoveEvent(event.kind(), move);
+            addMoveEvent(event.kind(), move, event.index() == ApplyEvent.NO_INDEX);
         } else {
             addHostEvent(event.kind(), (HostChange) action);
         }
@@ -108,6 +114,7 @@ final class History {
                 recentReplanCount = 0;
                 idlePlanCount = 0;
                 failedVms.clear();
+                repairCounts.clear();
                 failedChanges.clear();
                 disableCounts.clear();
             }
@@ -115,8 +122,16 @@ final class History {
         }
     }
 
-    private void addMoveEvent(ApplyEvent.Kind kind, Migration move) {
+    private void addMoveEvent(ApplyEvent.Kind kind, Migration move, boolean isRepair) {
         switch (kind) {
+            case STARTED -> {
+                if (isRepair) {
+                    repairCounts.add(move.vmId());
+                } else {
+                    plannedTargets.put(move.vmId(), move.toHost());
+                }
+            }
+            case RESET -> repairCounts.remove(move.vmId(), isRepair ? 1 : 0);
             case COMPLETED -> {
                 completedMoveCount++;
                 movedVms.add(move.vmId());
@@ -215,6 +230,10 @@ final class History {
 
     boolean isAbandoned(String vmId) {
         return failedVms.count(vmId) >= MAX_FAILURE_COUNT || unknownMoves.containsKey(vmId);
+    }
+
+    boolean allowsRepair(Migration move) {
+        return repairCounts.count(move.vmId()) < MAX_REPAIR_COUNT;
     }
 
     boolean isAbandoned(HostChange change) {

@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -22,6 +23,11 @@ import java.util.stream.IntStream;
 record MoveCheck(ClusterState state, History history, MoveQueue queue) {
     /** Returns why {@code moves}, which start together, must not start. */
     Optional<String> findObstacle(List<PlannedMove> moves) {
+        return findObstacle(moves, move -> queue.findFinalHost(move.vmId()).equals(Optional.of(move.toHost())));
+    }
+
+    /** Checks headroom and spread groups for the moves that match {@code isFinalMove}. */
+    Optional<String> findObstacle(List<PlannedMove> moves, Predicate<Migration> isFinalMove) {
         List<VmRow> rows = new ArrayList<>();
         for (PlannedMove move : moves) {
             Optional<String> obstacle = checkVm(move).or(() -> checkHosts(move.action()));
@@ -34,11 +40,10 @@ record MoveCheck(ClusterState state, History history, MoveQueue queue) {
             PlannedMove move = moves.get(index);
             VmRow row = rows.get(index);
             String target = move.action().toHost();
-            // A rollback restores a state that existed, in which its host need not have met the usable capacity.
-            boolean isFinal = !move.isRollback() && queue.findFinalHost(row.id).equals(Optional.of(target));
+            boolean isFinal = isFinalMove.test(move.action());
             Optional<String> obstacle = checkAntiAffinity(row, target)
                     .or(() -> checkCapacity(rows, target, /* isFinal= */ false))
-                    .or(() -> move.isRollback() ? Optional.empty() : checkAffinity(row, rows, target))
+                    .or(() -> move.isRepair() ? Optional.empty() : checkAffinity(row, rows, target))
                     .or(() -> isFinal ? checkCapacity(rows, target, /* isFinal= */ true) : Optional.empty())
                     .or(() -> isFinal ? checkSpread(row, target) : Optional.empty());
             if (obstacle.isPresent()) {
@@ -58,7 +63,10 @@ record MoveCheck(ClusterState state, History history, MoveQueue queue) {
         VmRow row = rows.get(0);
         if (!action.fromHost().equals(row.host)) {
             return Optional.of(name + " is on " + quoteText(String.valueOf(row.host)) + ".");
-        } else if (state.findMove(row.id).isPresent()) {
+        } else if (state.findMove(row.id)
+                .filter(other -> !(move.isRepair() && other.equals(action)))
+                .isPresent()) {
+            // A repair may repeat a move of unknown outcome, because both have the same effect.
             return Optional.of(name + " may be migrating already.");
         } else if (row.isPinned) {
             return Optional.of(name + " is pinned.");
@@ -85,8 +93,9 @@ record MoveCheck(ClusterState state, History history, MoveQueue queue) {
         return row.antiAffinityGroups.isEmpty()
                 ? Optional.empty()
                 : state.getOccupants(target).stream()
-                        .filter(other -> other.isRunning()
-                                && !Collections.disjoint(row.antiAffinityGroups, other.antiAffinityGroups))
+                        .filter(other -> !other.equals(row)
+ && other.isRunning()
+ && !Collections.disjoint(row.antiAffinityGroups, other.antiAffinityGroups))
                         .findFirst()
                         .map(other -> "Host " + quoteText(target) + " has VM " + quoteText(other.id)
                                 + " of the same anti_affinity_group.");
@@ -106,7 +115,7 @@ record MoveCheck(ClusterState state, History history, MoveQueue queue) {
 
     private Optional<String> checkCapacity(List<VmRow> arrivals, String target, boolean isFinal) {
         List<VmRow> occupants = state.getOccupants(target).stream()
-                .filter(other -> !isFinal || listFinalHosts(other).contains(target))
+                .filter(other -> !arrivals.contains(other) && (!isFinal || listFinalHosts(other).contains(target)))
                 .toList();
         List<Resource> resources = state.workload.getHostResources(target);
         for (int dimension = 0; dimension < resources.size(); dimension++) {

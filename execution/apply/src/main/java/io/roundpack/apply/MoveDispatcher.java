@@ -32,6 +32,7 @@ final class MoveDispatcher {
     private final Set<Batch> brokenBatches = new HashSet<>();
     private final Map<List<PlannedMove>, String> obstacles = new LinkedHashMap<>();
     private final Set<List<PlannedMove>> waitingMoves = new LinkedHashSet<>();
+    private boolean hasBlockedRepair;
 
     MoveDispatcher(ClusterState state, History history, MoveQueue queue, MoveLimits limits, EventSink events) {
         this.state = state;
@@ -51,17 +52,18 @@ final class MoveDispatcher {
     void dispatchMoves(boolean isStopping, Optional<Duration> remainingTime) {
         // First, so that no check counts on the departure of a VM whose move is skipped.
         queue.getBatches().forEach(this::classifyBatch);
+        repairGroups();
         for (Batch batch : queue.getStartOrder()) {
             if (!openBatches.contains(batch)) {
                 continue;
             }
             List<PlannedMove> moves = listNextMoves(batch);
-            boolean isRepair = hasMove(batch, State.COMPLETED);
+            boolean hasBegun = hasMove(batch, State.COMPLETED);
             if (moves.isEmpty()
-                    || (!isRepair && (isStopping || batch.dependencies.stream().anyMatch(openBatches::contains)))) {
+                    || (!hasBegun && (isStopping || batch.dependencies.stream().anyMatch(openBatches::contains)))) {
                 continue;
             }
-            if (!isRepair && exceedsWindow(moves, remainingTime)) {
+            if (!hasBegun && exceedsWindow(moves, remainingTime)) {
                 obstacles.put(moves, WINDOW_OBSTACLE);
             } else if (hasFreeSlots(moves)) {
                 startMoves(moves);
@@ -70,6 +72,31 @@ final class MoveDispatcher {
                 waitingMoves.add(moves);
             }
         }
+    }
+
+    private void repairGroups() {
+        AffinityRepair repair = new AffinityRepair(state, history, check);
+        for (List<VmRow> members : repair.listAffectedGroups()) {
+            if (members.stream().anyMatch(row -> state.isMigrating(row.id))) {
+                hasBlockedRepair = true;
+            } else if (state.isSplit(members.get(0)) && members.stream().noneMatch(this::hasOpenBatch)) {
+                List<PlannedMove> moves = repair.selectMoves(members);
+                if (!moves.isEmpty() && hasFreeSlots(moves)) {
+                    moves.forEach(move -> startMove(move, "It joins its affinity_group."));
+                } else {
+                    hasBlockedRepair |= !moves.isEmpty();
+                }
+            }
+        }
+    }
+
+    private boolean hasOpenBatch(VmRow row) {
+        return queue.listMovesOfVm(row.id).stream().map(queue::getBatch).anyMatch(openBatches::contains);
+    }
+
+    /** Returns whether a running migration may still split an affinity group, or holds the slot that its repair needs. */
+    boolean hasBlockedRepair() {
+        return hasBlockedRepair;
     }
 
     /** Continues the pass with the moves that only lacked a slot, and returns how many have started. */
@@ -92,10 +119,12 @@ final class MoveDispatcher {
             obstacles.put(moves, obstacle.get());
             return;
         }
-        for (PlannedMove move : moves) {
-            addEvent(Kind.STARTED, move, move.isRollback() ? "Its affinity_group cannot follow it." : "");
-            state.addRunningAction(move.action());
-        }
+        moves.forEach(move -> startMove(move, ""));
+    }
+
+    private void startMove(PlannedMove move, String detail) {
+        addEvent(Kind.STARTED, move, detail);
+        state.addRunningAction(move.action());
     }
 
     private int getTotalLimit() {
@@ -114,7 +143,7 @@ final class MoveDispatcher {
                 settlePendingMove(batch, move);
             }
         }
-        if (hasRunningMove(batch) || !listNextMoves(batch).isEmpty()) {
+        if (hasMove(batch, State.RUNNING) || !listNextMoves(batch).isEmpty()) {
             openBatches.add(batch);
         } else if (!batch.moves.stream().allMatch(move -> queue.getState(move).isSuccess())) {
             brokenBatches.add(batch);
@@ -164,7 +193,7 @@ final class MoveDispatcher {
         List<PlannedMove> undoneMoves = batch.moves.stream()
                 .filter(move -> !queue.getState(move).isSuccess())
                 .toList();
-        if (undoneMoves.isEmpty() || hasRunningMove(batch)) {
+        if (undoneMoves.isEmpty() || hasMove(batch, State.RUNNING)) {
             return List.of();
         }
         if (!hasMove(batch, State.COMPLETED)) {
@@ -172,15 +201,7 @@ final class MoveDispatcher {
                     ? undoneMoves
                     : List.of();
         }
-        List<PlannedMove> rollbacks = batch.moves.stream()
-                .filter(move -> queue.getState(move) == State.COMPLETED)
-                .map(queue::getRollback)
-                .toList();
-        boolean canAdvance = undoneMoves.stream().allMatch(this::mayStart)
-                && rollbacks.stream().allMatch(move -> queue.getState(move) == State.PENDING);
-        return canAdvance
-                ? undoneMoves
-                : rollbacks.stream().filter(this::mayStart).toList();
+        return undoneMoves.stream().allMatch(this::mayStart) ? undoneMoves : List.of();
     }
 
     private boolean mayStart(PlannedMove move) {
@@ -194,13 +215,6 @@ final class MoveDispatcher {
         return batch.moves.stream().anyMatch(move -> queue.getState(move) == moveState);
     }
 
-    private boolean hasRunningMove(Batch batch) {
-        return hasMove(batch, State.RUNNING)
-                || (batch.moves.size() > 1
-                        && batch.moves.stream()
-                                .anyMatch(move -> queue.getState(queue.getRollback(move)) == State.RUNNING));
-    }
-
     private static boolean exceedsWindow(List<PlannedMove> moves, Optional<Duration> remainingTime) {
         return remainingTime.isPresent()
                 && moves.stream().anyMatch(move -> move.estimate().compareTo(remainingTime.get()) > 0);
@@ -208,7 +222,6 @@ final class MoveDispatcher {
 
     /** An affinity group may exceed a limit if it is alone under it. */
     private boolean hasFreeSlots(List<PlannedMove> moves) {
-
         if (state.countRunningMoves() > 0 && state.countRunningMoves() > getTotalLimit() - moves.size()) {
             return false;
         }

@@ -55,7 +55,6 @@ final class MoveQueue {
     private final ListMultimap<String, PlannedMove> movesByHost = ArrayListMultimap.create();
     private final List<Batch> startOrder;
     private final int moveCount;
-    /** Those of the moves, and then those of their rollbacks. */
     private final State[] states;
 
     private final Map<Integer, String> details = new HashMap<>();
@@ -84,7 +83,7 @@ final class MoveQueue {
         plan.listUnplannedActions().forEach(action -> addRelocation(action, usesIds));
         startOrder = limits.window().isPresent() ? StartOrder.sortBatches(batches, plan, usesIds) : batches;
         moveCount = batchByMove.size();
-        states = new State[2 * moveCount];
+        states = new State[moveCount];
         Arrays.fill(states, State.PENDING);
     }
 
@@ -116,7 +115,7 @@ final class MoveQueue {
 
     private void addMove(Batch batch, Migration action, long seconds, boolean isStopped) {
         PlannedMove move = new PlannedMove(
-                batchByMove.size(), action, Duration.ofSeconds(seconds), isStopped, /* isRollback= */ false);
+                batchByMove.size(), action, Duration.ofSeconds(seconds), isStopped);
         moves.add(move);
         batch.moves.add(move);
         batchByMove.add(batch);
@@ -134,9 +133,7 @@ final class MoveQueue {
             case RESET -> State.PENDING;
             default -> State.valueOf(event.kind().name());
         };
-        if (event.index() < moveCount) {
-            endedCount += (states[event.index()].isOpen() ? 1 : 0) - (state.isOpen() ? 1 : 0);
-        }
+        endedCount += (states[event.index()].isOpen() ? 1 : 0) - (state.isOpen() ? 1 : 0);
         states[event.index()] = state;
         details.put(event.index(), event.detail());
     }
@@ -167,13 +164,12 @@ final class MoveQueue {
         return details.getOrDefault(move.index(), "");
     }
 
-    PlannedMove getRollback(PlannedMove move) {
-        return move.createRollback(moveCount + move.index());
+    PlannedMove getMove(int index) {
+        return moves.get(index);
     }
 
-    /** Returns the move or the rollback that a journal's {@code index} stands for. */
-    PlannedMove getMove(int index) {
-        return index < moveCount ? moves.get(index) : getRollback(moves.get(index - moveCount));
+    Batch getBatch(PlannedMove move) {
+        return batchByMove.get(move.index());
     }
 
     /** Returns whether {@code index} stands for {@code action}, and its outcome is unknown. */

@@ -4,19 +4,17 @@ import io.roundpack.drivers.Action.Migration;
 import java.time.Duration;
 
 /**
- * One move of a plan.
+ * One move of a plan, or of an {@link AffinityRepair}.
  *
- * @param index identifies it in the journal
+ * @param index identifies it in the journal. That of a repair is {@link ApplyEvent#NO_INDEX}.
  * @param isStopped whether it relocates a stopped VM
- * @param isRollback whether it returns a VM to the members of its affinity group that could not follow it
  */
-record PlannedMove(int index, Migration action, Duration estimate, boolean isStopped, boolean isRollback) {
-    PlannedMove createRollback(int rollbackIndex) {
-        return new PlannedMove(
-                rollbackIndex,
-                new Migration(action.vmId(), action.toHost(), action.fromHost()),
-                estimate,
-                isStopped,
-                /* isRollback= */ true);
+record PlannedMove(int index, Migration action, Duration estimate, boolean isStopped) {
+    static PlannedMove createRepair(Migration action) {
+        return new PlannedMove(ApplyEvent.NO_INDEX, action, Duration.ZERO, /* isStopped= */ false);
+    }
+
+    boolean isRepair() {
+        return index == ApplyEvent.NO_INDEX;
     }
 }

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toSet;
 import io.roundpack.drivers.Action.HostChange;
 import io.roundpack.drivers.Action.Migration;
 import io.roundpack.model.BadInputException;
+import io.roundpack.model.FailureDomain;
 import io.roundpack.model.Host;
 import io.roundpack.model.InputSource;
 import io.roundpack.model.UnplannedVm;
@@ -59,7 +60,7 @@ final class ReplanInput {
         return new Workload(
                 new InputSource(
                         source.sha256(),
-                        source.options(),
+                        source.options().withReading(source.options().reading().toBuilder().setIsObservation(false).build()),
                         source.unusedColumns(),
                         source.unusedHostColumns(),
                         source.excludedRowCount(),
@@ -81,26 +82,72 @@ final class ReplanInput {
 
     private void addRow(VmRow row) {
         Optional<Migration> move = state.findMove(row.id);
-        boolean isFixed = row.host != null
-                && (move.isPresent()
-                        || (history.isAbandoned(row.id) && !state.isStranded(row))
-                        || state.listRows(row.id).size() > 1);
+        boolean isFixed = isFixed(row) || isGroupFixed(row);
         if (row.isStopped() && (isFixed || row.isPinned)) {
             keptHosts.addAll(state.listHosts(row));
         }
-        if (isFixed && row.isPlaced() && selectState(requireNonNull(row.host)) != Host.State.ON) {
+        if (row.isPlaced() && isImmovable(row)) {
             // A pin on a host that must be evacuated would refuse the whole cluster.
             unplannedVms.add(new UnplannedVm(
                     row.name,
                     row.getVm().row(),
                     UnplannedVm.Kind.IMMOVABLE,
-                    row.host,
+                    requireNonNull(row.host),
                     Collections.nCopies(row.getVm().demands().size(), BigDecimal.ZERO)));
         } else {
-            new VmBuilder(row).addPin(isFixed).appendTo(vms, unplannedVms);
+            VmBuilder builder = new VmBuilder(row).addPin(isFixed);
+            if (isGroupFixed(row)) {
+                builder.removeAffinityGroup();
+            }
+            if (isImmovable(row)) {
+                builder.removeSpreadGroups();
+            } else if (!isFixed && !row.isPinned) {
+                excludeDomains(row, builder);
+            }
+            builder.appendTo(vms, unplannedVms);
         }
         if (row.isPlaced() && move.isPresent()) {
             addReservation(row, move.get().toHost());
+        }
+    }
+
+    private boolean isFixed(VmRow row) {
+        return row.host != null
+                && (state.findMove(row.id).isPresent()
+                        || (history.isAbandoned(row.id) && !state.isStranded(row))
+                        || state.listRows(row.id).size() > 1);
+    }
+
+    /** Returns whether no plan can join or move the VM's affinity group. Its members then stay, and {@link AffinityRepair} joins them. */
+    private boolean isGroupFixed(VmRow row) {
+        if (row.affinityGroup == null || !row.isPlaced()) {
+            return false;
+        }
+        Set<String> fixedHosts = state.getAffinityGroup(row.affinityGroup).stream()
+                .filter(member -> member.isPinned || isFixed(member))
+                .map(member -> requireNonNull(member.host))
+                .collect(toSet());
+        return fixedHosts.size() > 1 || fixedHosts.stream().anyMatch(host -> selectState(host) != Host.State.ON);
+    }
+
+    /** Returns whether the VM runs outside the plan's placement, so that the search does not see its groups. */
+    private boolean isImmovable(VmRow row) {
+        return row.isPlaced()
+                ? row.host != null && (isFixed(row) || isGroupFixed(row)) && selectState(row.host) != Host.State.ON
+                : row.isRunning();
+    }
+
+    /** Keeps the VM out of the failure domains in which its spread groups have an immovable member. */
+    private void excludeDomains(VmRow row, VmBuilder builder) {
+        Set<FailureDomain> domains = row.spreadGroups.stream()
+                .flatMap(group -> state.getSpreadGroup(group).stream())
+                .filter(this::isImmovable)
+                .map(member -> state.workload.getFailureDomain(requireNonNull(member.host)))
+                .collect(toSet());
+        if (!domains.isEmpty()) {
+            builder.restrictHosts(state.workload.getCurrentHostNames().stream()
+                    .filter(host -> !domains.contains(state.workload.getFailureDomain(host)))
+                    .collect(toSet()));
         }
     }
 

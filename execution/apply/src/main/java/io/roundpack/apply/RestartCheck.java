@@ -2,9 +2,11 @@ package io.roundpack.apply;
 
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Host;
+import io.roundpack.model.HostFailures;
 import io.roundpack.model.InputSource;
 import io.roundpack.model.Objective;
 import io.roundpack.model.Plan;
+import io.roundpack.model.UnplannedVm;
 import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
 import java.util.HashMap;
@@ -22,14 +24,24 @@ record RestartCheck(ClusterState state, Plan plan, Predicate<String> isOn) {
         Set<String> allHosts = Set.copyOf(candidates);
         Predicate<String> staysOn = isOn.and(host -> !allHosts.contains(host));
         RestartCheck check = new RestartCheck(state, plan, staysOn);
-        if (candidates.isEmpty() || check.hasPlannedRestarts() || check.findsRestarts()) {
+        if (candidates.isEmpty() || check.absorbsFailures()) {
             return Set.of();
         }
         // One empty host takes the VMs of any other of its kind.
         String keptHost = candidates.get(0);
-        return new RestartCheck(state, plan, staysOn.or(keptHost::equals)).findsRestarts()
+        return new RestartCheck(state, plan, staysOn.or(keptHost::equals)).absorbsFailures()
                 ? Set.of(keptHost)
                 : allHosts;
+    }
+
+    /** A host in maintenance that still has VMs may fail too, but takes no restart. So it is on only for its own failure. */
+    private boolean absorbsFailures() {
+        return (hasPlannedRestarts() || findsRestarts(host -> true))
+                && state.workload.getVms().stream()
+                        .map(Vm::currentHost)
+                        .filter(host -> host != null && !isOn.test(host))
+                        .distinct()
+                        .allMatch(host -> new RestartCheck(state, plan, isOn.or(host::equals)).findsRestarts(host::equals));
     }
 
     private boolean hasPlannedRestarts() {
@@ -52,13 +64,12 @@ record RestartCheck(ClusterState state, Plan plan, Predicate<String> isOn) {
         }
     }
 
-    private boolean findsRestarts() {
+    private boolean findsRestarts(Predicate<String> mayFail) {
         List<Vm> vms = listRunningVms();
         try {
-            return new Plan(createWorkload(vms, 0), listHosts(vms))
-                            .getHostFailures()
-                            .countMissingSpares()
-                    == 0;
+            HostFailures failures = new Plan(createWorkload(vms, 0), listHosts(vms)).getHostFailures();
+            return failures.unabsorbedHosts().stream().noneMatch(mayFail)
+                    && failures.undecidedHosts().stream().noneMatch(mayFail);
         } catch (BadInputException e) {
             return false;
         }
@@ -66,7 +77,7 @@ record RestartCheck(ClusterState state, Plan plan, Predicate<String> isOn) {
 
     private List<Vm> listRunningVms() {
         return state.workload.getVms().stream()
-                .filter(vm -> vm.currentHost() != null)
+                .filter(vm -> vm.currentHost() != null && isOn.test(vm.currentHost()))
                 .toList();
     }
 
@@ -94,6 +105,6 @@ record RestartCheck(ClusterState state, Plan plan, Predicate<String> isOn) {
                                 ? host.withState(Host.State.ON).withKeepOn(true)
                                 : host.withState(Host.State.UNAVAILABLE))
                         .toList(),
-                workload.getUnplannedVms());
+                workload.getUnplannedVms().stream().filter(vm -> vm.kind() != UnplannedVm.Kind.IMMOVABLE).toList());
     }
 }

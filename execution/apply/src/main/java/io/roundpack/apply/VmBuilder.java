@@ -45,6 +45,18 @@ final class VmBuilder {
         return this;
     }
 
+    @CanIgnoreReturnValue
+    VmBuilder removeAffinityGroup() {
+        affinityGroup = null;
+        return this;
+    }
+
+    @CanIgnoreReturnValue
+    VmBuilder removeSpreadGroups() {
+        spreadGroups = Set.of();
+        return this;
+    }
+
     /** Adds the rules of another row of the same VM. A VM that the two put into different affinity groups is pinned. */
     @CanIgnoreReturnValue
     VmBuilder addRules(VmRow other) {
@@ -60,12 +72,17 @@ final class VmBuilder {
         }
         spreadGroups = uniteSets(spreadGroups, other.spreadGroups);
         requiredLabels = uniteSets(requiredLabels, other.requiredLabels);
-        if (allowedHosts.isEmpty()) {
-            allowedHosts = other.allowedHosts;
-        } else if (!other.allowedHosts.isEmpty()) {
-            retainAllowedHosts(other.allowedHosts);
-        }
+        restrictHosts(other.allowedHosts);
         return this;
+    }
+
+    /** Allows only {@code hosts}, unless that set is empty. */
+    void restrictHosts(Set<String> hosts) {
+        if (allowedHosts.isEmpty()) {
+            allowedHosts = hosts;
+        } else if (!hosts.isEmpty()) {
+            retainAllowedHosts(hosts);
+        }
     }
 
     private static Set<String> uniteSets(Set<String> first, Set<String> second) {

@@ -72,14 +72,7 @@ final class SeededNight {
         List<String> problems = result.clusters().stream()
                 .flatMap(cluster -> cluster.problems().stream())
                 .toList();
-        // KnownApplyIssueTest has the splits that a move of unknown outcome can cause.
-        List<String> uncertainGroups = platform.vms.values().stream()
-                .filter(vm -> !vm.affinityGroup.isEmpty()
-                        && problems.stream()
-                                .anyMatch(problem -> problem.contains("unknown of: migrate \"" + vm.id + '"')))
-                .map(vm -> vm.affinityGroup)
-                .toList();
-        assertThat(listViolatedRules()).as("rules after %s", problems).isSubsetOf(uncertainGroups);
+        assertThat(listViolatedRules()).as("rules after %s", problems).isEmpty();
         platform.hosts.values().stream()
                 .filter(host -> host.isOn && !host.isEnabled && !maintenanceHosts.contains(host.name))
                 .forEach(host -> assertThat(problems).anyMatch(problem -> problem.contains('"' + host.name + '"')));

@@ -34,8 +34,8 @@ final class FailureRuleConflicts {
         this.vmsByItem = vmsByItem;
     }
 
-    /** Returns the problems of the groups with several members. */
-    List<String> checkSpreadGroups(List<UnplannedVm> unplannedVms) {
+    /** Returns the problems of the groups with several members. An observation only needs the domains of its hosts. */
+    List<String> checkSpreadGroups(List<UnplannedVm> unplannedVms, boolean isObservation) {
         Multiset<String> memberships = LinkedHashMultiset.create();
         SetMultimap<String, Integer> itemsByGroup = LinkedHashMultimap.create();
         for (int item = 0; item < vmsByItem.size(); item++) {
@@ -54,7 +54,7 @@ final class FailureRuleConflicts {
             return List.of();
         }
         List<String> problems = checkDomains(groups.get(0));
-        if (problems.isEmpty()) {
+        if (problems.isEmpty() && !isObservation) {
             checkUnplannedMembers(unplannedVms, itemsByGroup, problems);
             Map<String, Integer> indexByDomain = new LinkedHashMap<>();
             int[] domainByHost = hosts.stream()

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param hostsFile the path of the host inventory
  * @param hostsIgnoredColumns the headers that are ignored in that file alone
  * @param schema the content of --schema, with the entries of the options that have no component here
+ * @param isObservation whether the workload only describes a platform's state, and is not solved. Spread groups and restarts that
+ *     no plan can provide then do not refuse it. It has no command-line option, and is not stored.
  */
 public record ReadOptions(
         @Nullable String sheet,
@@ -39,7 +41,8 @@ public record ReadOptions(
         Map<String, String> hostsColumns,
         Map<String, String> hostsUnits,
         List<String> hostsIgnoredColumns,
-        InputSchema schema) {
+        InputSchema schema,
+        boolean isObservation) {
 
     public static final ReadOptions DEFAULT = new Builder().build();
 
@@ -80,7 +83,8 @@ public record ReadOptions(
                 .setHostsColumns(hostsColumns)
                 .setHostsUnits(hostsUnits)
                 .setHostsIgnoredColumns(hostsIgnoredColumns)
-                .setSchema(schema);
+                .setSchema(schema)
+.setIsObservation(isObservation);
     }
 
     public static final class Builder {
@@ -103,6 +107,7 @@ public record ReadOptions(
         private Map<String, String> hostsUnits = Map.of();
         private List<String> hostsIgnoredColumns = List.of();
         private InputSchema schema = InputSchema.EMPTY;
+        private boolean isObservation;
 
         public Builder setSheet(@Nullable String sheet) {
             this.sheet = sheet;
@@ -199,6 +204,11 @@ public record ReadOptions(
             return this;
         }
 
+        public Builder setIsObservation(boolean isObservation) {
+ this.isObservation = isObservation;
+ return this;
+ }
+
         public ReadOptions build() {
             return new ReadOptions(
                     sheet,
@@ -219,7 +229,8 @@ public record ReadOptions(
                     hostsColumns,
                     hostsUnits,
                     hostsIgnoredColumns,
-                    schema);
+                    schema,
+ isObservation);
         }
     }
 }

@@ -59,7 +59,7 @@ final class RuleConflicts {
      *
      * @throws BadInputException if they contradict each other or the hosts
      */
-    void checkRules(List<UnplannedVm> unplannedVms, int minHostCount, boolean toleratesFailure) {
+    void checkRules(List<UnplannedVm> unplannedVms, int minHostCount, boolean toleratesFailure, boolean isObservation) {
         if (!hosts.isEmpty() && minHostCount > openHosts.cardinality()) {
             problems.add("--min-hosts (" + minHostCount + ") exceeds the number of hosts that accept VMs ("
                     + openHosts.cardinality() + (openHosts.isEmpty() ? "" : ": " + formatHosts(openHosts))
@@ -74,8 +74,8 @@ final class RuleConflicts {
         checkAntiAffinityGroups();
         throwProblems();
         FailureRuleConflicts failureRules = new FailureRuleConflicts(this, hosts, vmsByItem);
-        problems.addAll(failureRules.checkSpreadGroups(unplannedVms));
-        if (toleratesFailure) {
+        problems.addAll(failureRules.checkSpreadGroups(unplannedVms, isObservation));
+        if (toleratesFailure && !isObservation) {
             problems.addAll(failureRules.checkRestarts(pinnedHosts));
         }
         throwProblems();

@@ -135,6 +135,7 @@ final class ReadOptionsMixin {
                 Map.of(),
                 InputOptionsMixin.parsePairs("--hosts-unit", hostsUnits),
                 hostsIgnoredColumns,
-                schema.toSchema());
+                schema.toSchema(),
+ /* isObservation= */ false);
     }
 }

@@ -212,6 +212,7 @@ final class SourceJson {
                         fields.hasField("schema")
                                 ? SchemaTree.parseSchema(
                                         fields.getObject("schema").values())
-                                : InputSchema.EMPTY));
+                                : InputSchema.EMPTY,
+ /* isObservation= */ false));
     }
 }
