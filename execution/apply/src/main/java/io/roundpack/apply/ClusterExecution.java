@@ -282,6 +282,10 @@ final class ClusterExecution {
         return dispatcher == null ? 0 : dispatcher.dispatchWaitingMoves(getRemainingTime());
     }
 
+    boolean hasWaitingMoves() {
+        return dispatcher != null && dispatcher.hasWaitingMoves();
+    }
+
     private boolean isChanging(String host) {
         return attempts.keySet().stream()
                 .anyMatch(action ->

@@ -1,20 +1,15 @@
 package io.roundpack.apply;
 
-import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.roundpack.drivers.Action;
 import io.roundpack.drivers.PlatformDriver;
-import io.roundpack.formats.vms.RowRoles;
 import io.roundpack.model.InputOptions;
-import io.roundpack.model.Workload;
 import io.roundpack.model.input.WorkloadReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Set;
 
 /**
@@ -39,31 +34,12 @@ record DriverPlatform(
                             directory.resolve(PlatformDriver.HOSTS_FILE_NAME).toString())
                     .build());
             return new Inventory(
-                    readClusters(directory.resolve(PlatformDriver.VMS_FILE_NAME), options),
+                    WorkloadReader.readFleet(directory.resolve(PlatformDriver.VMS_FILE_NAME), options),
                     runningActions,
                     driver.listsAllMigrations());
         } finally {
             MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
         }
-    }
-
-    /** An agent is powered off with its host, and a tenant can choose its name. So only a declaration or --rvtools makes one here. */
-    private static List<Workload> readClusters(Path file, InputOptions options) {
-        List<Workload> clusters = WorkloadReader.readFleet(file, options);
-        List<String> agentNames = clusters.stream()
-                .flatMap(cluster -> cluster.getUnplannedVms().stream())
-                .flatMap(vm -> RowRoles.findAgentName(vm.name()).stream())
-                .toList();
-        if (agentNames.isEmpty() || options.reading().rvtools()) {
-            return clusters;
-        }
-        List<String> literalValues =
-                ImmutableList.copyOf(Iterables.concat(options.reading().literalValues(), agentNames));
-        return WorkloadReader.readFleet(
-                file,
-                options.withReading(options.reading().toBuilder()
-                        .setLiteralValues(literalValues)
-                        .build()));
     }
 
     @Override

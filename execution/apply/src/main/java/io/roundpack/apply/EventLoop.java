@@ -20,6 +20,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs all clusters in one thread, in cycles: take the returns of the driver, read one inventory, let each cluster decide, sync the
@@ -107,14 +108,18 @@ final class EventLoop {
      * Returns whether moves have started on the last inventory. That happens only while moves end faster than a large inventory is
      * read, and at most doubles the age that an inventory has anyway.
      */
-    private boolean reuseInventory() {
-        if (reuseCount <= 0 || System.nanoTime() - reuseEndNanos > 0 || isCancelled()) {
-            return false;
+    private boolean reuseInventory() throws InterruptedException {
+        while (reuseCount > 0 && reuseEndNanos - System.nanoTime() > 0 && !isCancelled()) {
+            int startedCount =
+                    clusters.stream().mapToInt(ClusterExecution::startWaitingMoves).sum();
+            reuseCount -= startedCount;
+            if (startedCount > 0 || clusters.stream().noneMatch(ClusterExecution::hasWaitingMoves)) {
+                return startedCount > 0;
+            }
+            // The return of a host's change frees no slot, and must not end the reuse.
+            runMessages(messages.poll(reuseEndNanos - System.nanoTime(), NANOSECONDS));
         }
-        int startedCount =
-                clusters.stream().mapToInt(ClusterExecution::startWaitingMoves).sum();
-        reuseCount -= startedCount;
-        return startedCount > 0;
+        return false;
     }
 
     private void advanceClusters(ApplyListener listener) throws InterruptedException {
@@ -239,11 +244,15 @@ final class EventLoop {
             // The returns of many moves must not use up the attempts within a short outage.
             var unused = cancellation.await(pollInterval.toNanos() << failureCount, NANOSECONDS);
         }
-        Runnable first = failureCount > 0
+        runMessages(failureCount > 0
                 ? messages.poll()
                 : clusters.stream().anyMatch(ClusterExecution::needsPolling)
                         ? messages.poll(pollInterval.toNanos(), NANOSECONDS)
-                        : messages.take();
+                        : messages.take());
+    }
+
+    /** Runs {@code first} and all further messages that have arrived. */
+    private void runMessages(@Nullable Runnable first) {
         List<Runnable> received = new ArrayList<>();
         Optional.ofNullable(first).ifPresent(received::add);
         messages.drainTo(received);

@@ -113,6 +113,10 @@ final class MoveDispatcher {
         return state.countRunningMoves() - runningCount;
     }
 
+    boolean hasWaitingMoves() {
+        return !waitingMoves.isEmpty();
+    }
+
     private void startMoves(List<PlannedMove> moves) {
         Optional<String> obstacle = check.findObstacle(moves);
         if (obstacle.isPresent()) {

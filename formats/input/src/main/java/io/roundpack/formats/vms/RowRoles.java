@@ -146,21 +146,14 @@ public final class RowRoles {
         });
     }
 
-    /** Returns the cell that makes a row an agent without a declaration. {@code vmName} may have a namespace or an id before it. */
-    public static Optional<String> findAgentName(String vmName) {
-        return IntStream.range(0, vmName.length())
-                .filter(index -> index == 0 || vmName.charAt(index - 1) == '/')
-                .mapToObj(vmName::substring)
-                .filter(AGENT_NAME.asMatchPredicate())
-                .findFirst();
-    }
-
     private void markNames(Table table, Binding binding, ReadOptions options) {
         if (binding.findColumn(VmFields.CURRENT_HOST).isPresent()) {
+            // apply powers an agent off with its host, and a tenant can choose such a name.
+            boolean findsAgents = options.rvtools() || !options.isObservation();
             Matcher agent = AGENT_NAME.matcher("");
             Matcher controller = CONTROLLER_NAME.matcher("");
             for (Cell name : binding.readNames(table)) {
-                boolean isAgent = agent.reset(name.text()).matches();
+                boolean isAgent = findsAgents && agent.reset(name.text()).matches();
                 if ((isAgent || controller.reset(name.text()).matches())
                         && !options.literalValues().contains(name.text())) {
                     markRow(name.row(), isAgent ? Role.AGENT : Role.PINNED);
