@@ -1,7 +1,14 @@
 #!/usr/bin/env python3
 """Roundpack's command driver for libvirt hosts with shared storage. See docs/apply.md.
 
-It reads the file that ROUNDPACK_LIBVIRT_CONFIG names, or else config.json beside this program. No name reaches a shell.
+It needs Python 3.10 and virsh, and passes no name to a shell. It reads the file that ROUNDPACK_LIBVIRT_CONFIG names, or
+else config.json beside this program. Start from config.example.json. The keys are:
+
+hosts            For each name its uri, and the commands power_off and power_on as lists of arguments. The optional
+                 commands disable and enable tell your provisioning to avoid the host, since libvirt has no such state.
+state_directory  Where this program records each host's size, and whether it is disabled or off.
+migrate_options  Further options of virsh migrate --live.
+virsh            The path of virsh, if it is not on PATH.
 """
 import csv
 import json

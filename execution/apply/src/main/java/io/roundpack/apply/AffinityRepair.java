@@ -27,7 +27,8 @@ record AffinityRepair(ClusterState state, History history, MoveCheck check) {
                 .map(row -> Objects.requireNonNull(row.host))
                 .distinct()
                 .map(host -> listMoves(members, host))
-                .filter(moves -> !moves.isEmpty() && moves.stream().allMatch(move -> history.allowsRepair(move.action())))
+                .filter(moves ->
+                        !moves.isEmpty() && moves.stream().allMatch(move -> history.allowsRepair(move.action())))
                 .sorted(Comparator.<List<PlannedMove>>comparingLong(this::countAbandonedVms)
                         .thenComparing(moves -> !hasPlannedTarget(moves))
                         .thenComparingInt(List::size))

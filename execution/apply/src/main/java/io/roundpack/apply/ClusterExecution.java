@@ -178,7 +178,7 @@ final class ClusterExecution {
     /** Returns whether only another inventory can bring progress. */
     boolean needsPolling() {
         return (repairDeadline != null && phase == Phase.EXECUTING)
- || attempts.values().stream().anyMatch(attempt -> !attempt.isCalling());
+                || attempts.values().stream().anyMatch(attempt -> !attempt.isCalling());
     }
 
     boolean needsInventory() {
@@ -474,7 +474,12 @@ final class ClusterExecution {
         boolean startsHost = start.action() instanceof HostChange change
                 && (change.kind() == HostChange.Kind.POWER_ON
                         || (change.kind() == HostChange.Kind.ENABLE && !history.hostsToEnable.contains(change.host())));
-        Attempt attempt = new Attempt(start, context.options.selectTimeout(estimate), context.options.pollInterval.multipliedBy(POLLS_PER_POWER_CHANGE), isInherited, startsHost);
+        Attempt attempt = new Attempt(
+                start,
+                context.options.selectTimeout(estimate),
+                context.options.pollInterval.multipliedBy(POLLS_PER_POWER_CHANGE),
+                isInherited,
+                startsHost);
         attempts.put(attempt.action, attempt);
     }
 

@@ -110,8 +110,9 @@ final class EventLoop {
      */
     private boolean reuseInventory() throws InterruptedException {
         while (reuseCount > 0 && reuseEndNanos - System.nanoTime() > 0 && !isCancelled()) {
-            int startedCount =
-                    clusters.stream().mapToInt(ClusterExecution::startWaitingMoves).sum();
+            int startedCount = clusters.stream()
+                    .mapToInt(ClusterExecution::startWaitingMoves)
+                    .sum();
             reuseCount -= startedCount;
             if (startedCount > 0 || clusters.stream().noneMatch(ClusterExecution::hasWaitingMoves)) {
                 return startedCount > 0;
@@ -244,11 +245,12 @@ final class EventLoop {
             // The returns of many moves must not use up the attempts within a short outage.
             var unused = cancellation.await(pollInterval.toNanos() << failureCount, NANOSECONDS);
         }
-        runMessages(failureCount > 0
-                ? messages.poll()
-                : clusters.stream().anyMatch(ClusterExecution::needsPolling)
-                        ? messages.poll(pollInterval.toNanos(), NANOSECONDS)
-                        : messages.take());
+        runMessages(
+                failureCount > 0
+                        ? messages.poll()
+                        : clusters.stream().anyMatch(ClusterExecution::needsPolling)
+                                ? messages.poll(pollInterval.toNanos(), NANOSECONDS)
+                                : messages.take());
     }
 
     /** Runs {@code first} and all further messages that have arrived. */

@@ -94,8 +94,8 @@ record MoveCheck(ClusterState state, History history, MoveQueue queue) {
                 ? Optional.empty()
                 : state.getOccupants(target).stream()
                         .filter(other -> !other.equals(row)
- && other.isRunning()
- && !Collections.disjoint(row.antiAffinityGroups, other.antiAffinityGroups))
+                                && other.isRunning()
+                                && !Collections.disjoint(row.antiAffinityGroups, other.antiAffinityGroups))
                         .findFirst()
                         .map(other -> "Host " + quoteText(target) + " has VM " + quoteText(other.id)
                                 + " of the same anti_affinity_group.");
@@ -115,7 +115,8 @@ record MoveCheck(ClusterState state, History history, MoveQueue queue) {
 
     private Optional<String> checkCapacity(List<VmRow> arrivals, String target, boolean isFinal) {
         List<VmRow> occupants = state.getOccupants(target).stream()
-                .filter(other -> !arrivals.contains(other) && (!isFinal || listFinalHosts(other).contains(target)))
+                .filter(other -> !arrivals.contains(other)
+                        && (!isFinal || listFinalHosts(other).contains(target)))
                 .toList();
         List<Resource> resources = state.workload.getHostResources(target);
         for (int dimension = 0; dimension < resources.size(); dimension++) {

@@ -114,8 +114,7 @@ final class MoveQueue {
     }
 
     private void addMove(Batch batch, Migration action, long seconds, boolean isStopped) {
-        PlannedMove move = new PlannedMove(
-                batchByMove.size(), action, Duration.ofSeconds(seconds), isStopped);
+        PlannedMove move = new PlannedMove(batchByMove.size(), action, Duration.ofSeconds(seconds), isStopped);
         moves.add(move);
         batch.moves.add(move);
         batchByMove.add(batch);

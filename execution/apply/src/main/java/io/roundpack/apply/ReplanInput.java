@@ -60,7 +60,10 @@ final class ReplanInput {
         return new Workload(
                 new InputSource(
                         source.sha256(),
-                        source.options().withReading(source.options().reading().toBuilder().setIsObservation(false).build()),
+                        source.options()
+                                .withReading(source.options().reading().toBuilder()
+                                        .setIsObservation(false)
+                                        .build()),
                         source.unusedColumns(),
                         source.unusedHostColumns(),
                         source.excludedRowCount(),

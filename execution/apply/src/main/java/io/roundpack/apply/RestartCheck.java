@@ -41,7 +41,8 @@ record RestartCheck(ClusterState state, Plan plan, Predicate<String> isOn) {
                         .map(Vm::currentHost)
                         .filter(host -> host != null && !isOn.test(host))
                         .distinct()
-                        .allMatch(host -> new RestartCheck(state, plan, isOn.or(host::equals)).findsRestarts(host::equals));
+                        .allMatch(host ->
+                                new RestartCheck(state, plan, isOn.or(host::equals)).findsRestarts(host::equals));
     }
 
     private boolean hasPlannedRestarts() {
@@ -105,6 +106,8 @@ record RestartCheck(ClusterState state, Plan plan, Predicate<String> isOn) {
                                 ? host.withState(Host.State.ON).withKeepOn(true)
                                 : host.withState(Host.State.UNAVAILABLE))
                         .toList(),
-                workload.getUnplannedVms().stream().filter(vm -> vm.kind() != UnplannedVm.Kind.IMMOVABLE).toList());
+                workload.getUnplannedVms().stream()
+                        .filter(vm -> vm.kind() != UnplannedVm.Kind.IMMOVABLE)
+                        .toList());
     }
 }

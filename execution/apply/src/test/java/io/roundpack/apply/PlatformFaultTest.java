@@ -39,8 +39,8 @@ class PlatformFaultTest {
 
     @BeforeEach
     void createPlatform(@TempDir Path temporaryDirectory) {
- directory = temporaryDirectory;
- options = Nights.createOptions(directory);
+        directory = temporaryDirectory;
+        options = Nights.createOptions(directory);
         List.of("a", "b", "c").forEach(platform::addHost);
         platform.addVm("base", "a", 20).isPinned = true;
         platform.addVm("web", "b", 8);
@@ -48,8 +48,8 @@ class PlatformFaultTest {
 
     @AfterEach
     void checkRules() {
- assertThat(platform.violations).isEmpty();
- }
+        assertThat(platform.violations).isEmpty();
+    }
 
     private void solveNight(InputOptions input) throws IOException, InterruptedException {
         assertThat(Nights.solveNight(platform, directory, input, new SolveOptions()))
@@ -58,8 +58,8 @@ class PlatformFaultTest {
 
     @CanIgnoreReturnValue
     private ApplyResult applyPlan(ApplyListener listener) throws IOException, InterruptedException {
-        try (Application application = Application.open(
-                Nights.getRunDirectory(directory), platform.connect(), options)) {
+        try (Application application =
+                Application.open(Nights.getRunDirectory(directory), platform.connect(), options)) {
             return application.execute(listener);
         }
     }
@@ -166,7 +166,8 @@ class PlatformFaultTest {
     }
 
     @Test
-    void theNextApplyJoinsAGroupThatAnUnlistedMoveHasSplitAlsoAfterTheWindow() throws IOException, InterruptedException {
+    void theNextApplyJoinsAGroupThatAnUnlistedMoveHasSplitAlsoAfterTheWindow()
+            throws IOException, InterruptedException {
         solveWithAffinityGroup();
         platform.fates = action -> action.equals(WEB_MOVE) ? Fate.HANG_AND_SUCCEED : Fate.SUCCEED;
         platform.durations = action -> action.equals(WEB_MOVE) ? 1_000_000 : 0;

@@ -9,12 +9,14 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.roundpack.migration.bound.MoveBounds;
 import io.roundpack.migration.fleet.Fleet;
 import io.roundpack.migration.fleet.MoveBound;
+import io.roundpack.migration.order.MoveTimes;
 import io.roundpack.migration.proto.HostState;
 import io.roundpack.migration.proto.MigrationRecord;
 import io.roundpack.migration.proto.MigrationState;
 import io.roundpack.migration.proto.MigrationTask;
 import io.roundpack.migration.proto.MigrationTask.Method;
 import io.roundpack.migration.proto.PlanRecord;
+import io.roundpack.migration.proto.ScheduleRecord;
 import io.roundpack.migration.proto.ShardTask;
 import io.roundpack.migration.shards.ShardFunction;
 import io.roundpack.model.Placement;
@@ -134,6 +136,42 @@ class MigrationProblemTest {
         assertThat(phase.parseState().getPlans(0).getMovesCount()).isPositive().isEqualTo(phase.computeBound());
         assertThat(phase.parseState().getCertificatesList()).isEmpty();
         assertThat(phase.parseState().getWorkUnits()).isLessThan(WorkBudget.UNITS_PER_SECOND / 20);
+    }
+
+    /** The shards would empty the hosts with two VMs, which exceed the window. Their tasks are left out to save time. */
+    @Test
+    void firstPassOfTheShardsEmptiesTheHostsThatFitTheWindow() throws Exception {
+        int pairCount = 450;
+        ProblemRecord.Builder problem = ProblemRecord.newBuilder().addCapacities(6);
+        MigrationRecord.Builder migration = MigrationRecord.newBuilder()
+                .addAllHosts(Collections.nCopies(2 * pairCount, HostState.ON))
+                .addLoadLimits(6)
+                .setMaxParallelMoves(2)
+                .setSchedule(ScheduleRecord.newBuilder().setWindowSeconds(120).setLinkSpeed(1_250_000_000));
+        for (int vm = 0; vm < 6 * pairCount; vm++) {
+            boolean isLarge = vm % 6 < 2;
+            int host = vm / 6 + (isLarge ? 0 : pairCount);
+            problem.addCurrentHosts(host).addItemsBuilder().addDemands(1);
+            migration
+                    .addVmsBuilder()
+                    .setItem(vm)
+                    .setUnit(vm)
+                    .setHost(host)
+                    .addDemands(1)
+                    .setMemoryMebibytes(isLarge ? 100 * 1024 : 2 * 1024);
+        }
+        Phase phase =
+                new Phase(problem.setMigration(migration.build().toByteString()).build());
+        List<HeuristicTask> tasks = phase.planRound(2);
+
+        phase.runRound(tasks.stream().filter(task -> !task.isStandalone()).toList());
+
+        MoveTimes times = new MoveTimes(phase.fleet.getRecord());
+        assertThat(tasks).anyMatch(HeuristicTask::isStandalone);
+        assertThat(phase.parseState().getPlansList())
+                .filteredOn(plan -> times.computeExcessSeconds(plan) == 0)
+                .extracting(PlanRecord::getHostCount)
+                .contains(pairCount);
     }
 
     /** The opening has next to no work here, so the later rounds must close the gap. */

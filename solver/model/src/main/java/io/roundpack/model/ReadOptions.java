@@ -85,7 +85,7 @@ public record ReadOptions(
                 .setHostsUnits(hostsUnits)
                 .setHostsIgnoredColumns(hostsIgnoredColumns)
                 .setSchema(schema)
-.setIsObservation(isObservation);
+                .setIsObservation(isObservation);
     }
 
     public static final class Builder {
@@ -206,9 +206,9 @@ public record ReadOptions(
         }
 
         public Builder setIsObservation(boolean isObservation) {
- this.isObservation = isObservation;
- return this;
- }
+            this.isObservation = isObservation;
+            return this;
+        }
 
         public ReadOptions build() {
             return new ReadOptions(
@@ -231,7 +231,7 @@ public record ReadOptions(
                     hostsUnits,
                     hostsIgnoredColumns,
                     schema,
- isObservation);
+                    isObservation);
         }
     }
 }

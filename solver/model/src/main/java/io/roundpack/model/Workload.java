@@ -138,7 +138,11 @@ public final class Workload {
             hostsByItem = vmsByItem.stream().map(restrictions::findCommonHosts).toList();
             int[] pinnedHosts = computePinnedItemHosts();
             new RuleConflicts(hosts, sizes, restrictions, vmsByItem, hostsByItem, pinnedHosts)
-                    .checkRules(unplannedVms, getMinHostCount(), toleratesFailure(), source.options().reading().isObservation());
+                    .checkRules(
+                            unplannedVms,
+                            getMinHostCount(),
+                            toleratesFailure(),
+                            source.options().reading().isObservation());
             types = new HostTypes(
                     hosts, sizes, vms, hostsByVm, hostsByItem, pinnedHosts, getMinHostCount(), costs.costByHost());
             smallestSizeLimit = null;

@@ -136,6 +136,6 @@ final class ReadOptionsMixin {
                 InputOptionsMixin.parsePairs("--hosts-unit", hostsUnits),
                 hostsIgnoredColumns,
                 schema.toSchema(),
- /* isObservation= */ false);
+                /* isObservation= */ false);
     }
 }

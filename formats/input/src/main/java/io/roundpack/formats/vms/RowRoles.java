@@ -25,7 +25,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 
 /** What options, names and state columns say about the rows of a VM table. A row without a role is a VM to place. */
 public final class RowRoles {

@@ -213,6 +213,6 @@ final class SourceJson {
                                 ? SchemaTree.parseSchema(
                                         fields.getObject("schema").values())
                                 : InputSchema.EMPTY,
- /* isObservation= */ false));
+                        /* isObservation= */ false));
     }
 }

@@ -8,7 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NightExampleTest extends CommandTestBase {
     /** Records the command and its first argument, and ends an apply as one whose window is over. */
@@ -19,8 +20,9 @@ class NightExampleTest extends CommandTestBase {
             exit 3
             """;
 
-    @Test
-    void aNightFirstEndsTheApplyThatAnEarlierOneLeftUnfinished() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNightFirstEndsTheApplyThatAnEarlierOneLeftUnfinished(boolean hasUnknownMove) throws IOException {
         Path launcher = Files.writeString(harness.resolvePath("launcher"), LAUNCHER);
         Files.setPosixFilePermissions(launcher, PosixFilePermissions.fromString("rwx------"));
         for (String name : List.of(
@@ -30,6 +32,11 @@ class NightExampleTest extends CommandTestBase {
             Path file = harness.resolvePath("nights").resolve(name);
             Files.createDirectories(file.getParent());
             Files.createFile(file);
+        }
+        if (hasUnknownMove) {
+            Files.writeString(
+                    harness.resolvePath("nights/2020-01-02/run/apply/result.json"),
+                    "The outcome is unknown of: migrate");
         }
         Path script = Distribution.findInstallation().resolve("examples/night/run-night");
 
