@@ -36,20 +36,27 @@ public final class RunOutcomes {
     }
 
     /** Returns whether the run's options ask for no further search for fewer hosts. */
-    public static boolean isSearchWaived(RunFile runFile, RoundReport lastRound) throws IOException {
-        int hostCount = lastRound.incumbentObjective();
-        return runFile.getMaxRound() == 0
+    public static boolean isSearchWaived(RunFile runFile, List<RoundReport> rounds) throws IOException {
+        int hostCount = rounds.get(rounds.size() - 1).incumbentObjective();
+        return !allowsSearchRound(runFile, rounds)
                 || PlanningOptions.parseFrom(runFile.getDefinition().getSpec().getPlanningOptions())
                         .objectiveTarget()
                         .stream()
                         .anyMatch(target -> hostCount <= target);
     }
 
+    /** Returns whether the limit on rounds has left one for the search. Those of the migration phase also count toward it. */
+    private static boolean allowsSearchRound(RunFile runFile, List<RoundReport> rounds) {
+        return rounds.size() <= runFile.getMaxRound()
+                || rounds.subList(1, runFile.getMaxRound() + 1).stream()
+                        .anyMatch(round -> !round.refinement().getOwnRound());
+    }
+
     /** Returns whether no search ran although it had to decide whether the usable hosts suffice, and the best plan exceeds them with {@code hostCount}. */
     public static boolean isUsableHostSearchMissing(RunFile runFile, List<RoundReport> rounds, int hostCount)
             throws IOException {
         int lowerBound = rounds.get(rounds.size() - 1).lowerBound();
-        return runFile.getMaxRound() != 0
+        return allowsSearchRound(runFile, rounds)
                 && isSearchMissing(rounds)
                 && PlanningOptions.parseFrom(runFile.getDefinition().getSpec().getPlanningOptions())
                         .secondObjectiveTarget()

@@ -31,14 +31,14 @@ public enum MigrationPhase {
 
     /**
      * Returns whether a run that has stopped for {@code reason} delivers its plan as executable even if that {@link
-     * #needsSearch}. On a working backend, a repaired placement always is. At the deadline, so is the best of one whole
-     * round: the run has used its time, and the load of a cluster must not decide the outcome.
+     * #needsSearch}. On a working backend, a repaired placement always is. At a limit, so is the best plan of the phase's
+     * tasks, even of shortened ones: the run has used its time, and the load of a cluster must not decide the outcome.
      */
     public static boolean acceptsPlan(StopReason reason, RoundReport lastRound, int moveGap, int vmCount) {
         boolean isRepaired = !INCOMPLETE.needsSearch(moveGap, vmCount);
         return switch (reason) {
-            case DEADLINE, DEADLINE_WITHOUT_SEARCH ->
-                isRepaired || lastRound.refinement().getCompletedRoundCount() > 0;
+            case DEADLINE, DEADLINE_WITHOUT_SEARCH, MAX_WORKER_SECONDS ->
+                isRepaired || lastRound.findRefinementObjective().isPresent();
             case DETACHED -> isRepaired;
             default -> false;
         };

@@ -224,7 +224,7 @@ public final class ResultBuilder {
      */
     public Delivery buildResult(CheckedPlan plan, Stop stop, CheckedBound bound, Duration wallTime) throws IOException {
         RoundReport round = rounds.get(rounds.size() - 1);
-        boolean isSearchWaived = RunOutcomes.isSearchWaived(directory.getRunFile(), round);
+        boolean isSearchWaived = RunOutcomes.isSearchWaived(directory.getRunFile(), rounds);
         DeliveredResult built = buildRecord(
                 ResultRecord.newBuilder()
                         .setRound(round.round())

@@ -71,18 +71,24 @@ class MigrationPhaseStateTest {
 
     @ParameterizedTest
     @CsvSource({
-        "DEADLINE, 0, 50, true",
-        "DEADLINE, 0, 51, false",
-        "DEADLINE, 1, 100, true",
-        "DETACHED, 0, 50, true",
-        "DETACHED, 1, 51, false",
-        "CLUSTER_UNREACHABLE, 0, 10, false",
-        "TASKS_FAILED, 0, 10, false"
+        "DEADLINE, false, 0, 50, true",
+        "DEADLINE, false, 0, 51, false",
+        "DEADLINE, true, 0, 100, true",
+        "DEADLINE, true, 1, 100, true",
+        "MAX_WORKER_SECONDS, false, 0, 51, false",
+        "MAX_WORKER_SECONDS, true, 0, 100, true",
+        "DETACHED, false, 0, 50, true",
+        "DETACHED, true, 1, 51, false",
+        "CLUSTER_UNREACHABLE, false, 0, 10, false",
+        "TASKS_FAILED, false, 0, 10, false"
     })
-    void aWorkingBackendDeliversARepairedPlanOrAtTheDeadlineThatOfAWholeRound(
-            StopReason reason, int completedRoundCount, int moveGap, boolean expected) {
+    void aWorkingBackendDeliversARepairedPlanOrAtALimitThatOfAnyRound(
+            StopReason reason, boolean hasTaskResult, int completedRoundCount, int moveGap, boolean expected) {
         Manifest.Builder manifest = Manifest.newBuilder().setStateDigest(ByteString.copyFrom(new byte[32]));
-        manifest.getRefinementBuilder().setCompletedRoundCount(completedRoundCount);
+        manifest.getRefinementBuilder()
+                .setCompletedRoundCount(completedRoundCount)
+                .getContentBuilder()
+                .setSize(hasTaskResult ? 1 : 0);
 
         assertThat(MigrationPhase.acceptsPlan(reason, RoundReport.fromManifest(manifest.build()), moveGap, 100))
                 .isEqualTo(expected);

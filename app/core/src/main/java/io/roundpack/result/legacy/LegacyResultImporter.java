@@ -131,8 +131,7 @@ public final class LegacyResultImporter {
                     .setSearchMissing(RunOutcomes.isSearchMissing(ownRounds)
                             && (fields.containsKey("outcome")
                                     ? Outcome.NOT_SEARCHED.formatName().equals(fields.get("outcome"))
-                                    : !RunOutcomes.isSearchWaived(
-                                            directory.getRunFile(), ownRounds.get(ownRounds.size() - 1))));
+                                    : !RunOutcomes.isSearchWaived(directory.getRunFile(), ownRounds)));
             if (record.getStop().getReason() == StopReason.CANCELLED
                     && directory.getRunFile().hasCluster()
                     && !fields.containsKey("outcome")) {

@@ -108,6 +108,19 @@ class CollectedResultTest extends ApiTestBase {
     }
 
     @Test
+    void aLimitOnRoundsThatTheMigrationPhaseHasUsedKeepsThePlanExecutable() throws IOException, InterruptedException {
+        try (Run run = createRunWithCurrentHosts(90, new SolveOptions().setMaxRounds(0))) {
+            assertThat(run.solve(round -> {}).getOutcome()).isEqualTo(Outcome.EXECUTABLE);
+        }
+
+        RunResult result = resumeRun(new SolveOptions().setMaxRounds(1));
+
+        assertThat(result.lastRound().isOptimal()).isFalse();
+        assertThat(result.getOutcome()).isEqualTo(Outcome.EXECUTABLE);
+        auditDirectory(output.directory());
+    }
+
+    @Test
     void aLimitOnHostsThatRoundZeroMeetsNeedsNoSearch() throws IOException, InterruptedException {
         try (Run run =
                 createRunWithCurrentHosts(90, new SolveOptions().setMaxHosts(27).setMaxMoves(2))) {
