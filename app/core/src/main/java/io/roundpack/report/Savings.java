@@ -5,6 +5,7 @@ import io.roundpack.model.Host;
 import io.roundpack.model.HostAction;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Workload;
+import io.roundpack.output.RunResult;
 import io.roundpack.planning.MoveText;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param cost null unless all those hosts have a cost
  * @param duration empty without an estimate
  */
-record Savings(
+public record Savings(
         int hostsBefore,
         int hostsAfter,
         @Nullable CostChange cost,
@@ -32,7 +33,7 @@ record Savings(
             Set.of(HostAction.Kind.KEEP, HostAction.Kind.SPARE, HostAction.Kind.POWER_ON, HostAction.Kind.ADD);
 
     /** {@code amount} and {@code percent} are magnitudes. */
-    record CostChange(String before, String after, boolean isSaving, String amount, String percent) {
+    public record CostChange(String before, String after, boolean isSaving, String amount, String percent) {
         CostChange(BigDecimal before, BigDecimal after) {
             this(
                     before.toPlainString(),
@@ -71,6 +72,20 @@ record Savings(
                         .map(MoveText::formatDuration)
                         .orElse(""),
                 MoveText.assumesLinkSpeed(plans, limits) ? "at an assumed 10 Gbit/s" : "");
+    }
+
+    /** Returns the line of a command's summary, unless the plans of {@code results} have no current hosts. */
+    public static Optional<String> describeSaving(List<RunResult> results) {
+        List<Plan> plans = results.stream().map(RunResult::plan).toList();
+        return Optional.ofNullable(sumPlans(plans, results.get(0).moves())).map(Savings::formatLine);
+    }
+
+    private String formatLine() {
+        String line = "Hosts on:     " + hostsBefore + " before the plan, and " + hostsAfter + " after it.";
+        return cost == null || cost.before().equals(cost.after())
+                ? line
+                : line + " Their cost " + (cost.isSaving() ? "falls" : "rises") + " by " + cost.percent() + "%, from "
+                        + cost.before() + " to " + cost.after() + ".";
     }
 
     private static Optional<BigDecimal> findCost(Workload workload, String hostName) {

@@ -19,6 +19,7 @@ import io.roundpack.planning.InputSummary;
 import io.roundpack.planning.MoveText;
 import io.roundpack.planning.PlanRisks;
 import io.roundpack.planning.PlanSummary;
+import io.roundpack.report.Savings;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
@@ -92,6 +93,7 @@ record FleetPresenter(RunPresenter presenter, Path directory) {
                         + RunPresenter.explainAnswer(
                                 answer, fleet.limits().maxHosts().orElseThrow())));
         if (hasCurrentHosts) {
+            Savings.describeSaving(results).ifPresent(presenter::printLine);
             fleet.describeLimitBound().ifPresent(text -> presenter.printLine("Move limit:   " + text));
             MoveText.describeMemory(fleet.listPlans()).ifPresent(text -> presenter.printLine("Memory moved: " + text));
             fleet.describeDuration().ifPresent(text -> presenter.printLine("Duration:     " + text));

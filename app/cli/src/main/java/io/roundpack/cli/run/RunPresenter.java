@@ -18,6 +18,7 @@ import io.roundpack.planning.MoveText;
 import io.roundpack.planning.PlanSummary;
 import io.roundpack.report.GapDiagnosis;
 import io.roundpack.report.ReportHtml;
+import io.roundpack.report.Savings;
 import io.roundpack.report.TreeForecast;
 import io.roundpack.result.ResultFiles;
 import io.roundpack.runtime.Logging;
@@ -95,6 +96,7 @@ final class RunPresenter {
         printLine("Lower bound:  " + unit.formatQuantity(result.bound().hostCount()));
         printLine("Gap:          " + result.getGap()
                 + (result.isOptimal() ? " (optimal)" : " (feasible" + describeCostGap(result) + ")"));
+        Savings.describeSaving(List.of(result)).ifPresent(this::printLine);
         MoveText.describeLimitBound(result).ifPresent(text -> printLine("Move limit:   " + text));
         GapDiagnosis.explainGap(
                         Math.min(
