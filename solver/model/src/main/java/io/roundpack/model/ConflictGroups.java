@@ -1,4 +1,5 @@
 package io.roundpack.model;
+import java.util.stream.IntStream;
 
 import java.util.Arrays;
 import java.util.BitSet;
@@ -19,35 +20,51 @@ public final class ConflictGroups {
     private final int[] items;
     private final int[][] groupsByItem;
 
-    /** Indexes {@code idsByItem}, whose ids must be non-negative and distinct within an item. */
+    /** Indexes {@code idsByItem}, whose ids must be non-negative and strictly ascend within an item. It must not change. */
     ConflictGroups(int[][] idsByItem) {
-        long[] memberships = new long
-                [Arrays.stream(idsByItem).mapToInt(itemIds -> itemIds.length).sum()];
+        ids = listDistinctIds(idsByItem);
+        boolean areIdsIndexes = ids.length == 0 || ids[ids.length - 1] == ids.length - 1;
         groupsByItem = new int[idsByItem.length][];
-        for (int item = 0, index = 0; item < idsByItem.length; item++) {
-            groupsByItem[item] = new int[idsByItem[item].length];
-            for (int id : idsByItem[item]) {
-                memberships[index++] = ((long) id << Integer.SIZE) | item;
+        offsets = new int[ids.length + 1];
+        for (int item = 0; item < idsByItem.length; item++) {
+            groupsByItem[item] = areIdsIndexes
+                    ? idsByItem[item]
+                    : Arrays.stream(idsByItem[item])
+                            .map(id -> Arrays.binarySearch(ids, id))
+                            .toArray();
+            for (int group : groupsByItem[item]) {
+                offsets[group + 1]++;
             }
         }
-        Arrays.sort(memberships);
-        items = new int[memberships.length];
-        int[] allIds = new int[items.length];
-        int[] allOffsets = new int[items.length + 1];
-        int[] groupCountByItem = new int[idsByItem.length];
-        int groupCount = 0;
-        for (int index = 0; index < items.length; index++) {
-            int id = (int) (memberships[index] >> Integer.SIZE);
-            if (groupCount == 0 || allIds[groupCount - 1] != id) {
-                allIds[groupCount++] = id;
-            }
-            int item = (int) memberships[index];
-            items[index] = item;
-            groupsByItem[item][groupCountByItem[item]++] = groupCount - 1;
-            allOffsets[groupCount] = index + 1;
+        for (int group = 0; group < ids.length; group++) {
+            offsets[group + 1] += offsets[group];
         }
-        ids = Arrays.copyOf(allIds, groupCount);
-        offsets = Arrays.copyOf(allOffsets, groupCount + 1);
+        items = new int[offsets[ids.length]];
+        int[] nextIndexes = offsets.clone();
+        for (int item = 0; item < idsByItem.length; item++) {
+            for (int group : groupsByItem[item]) {
+                items[nextIndexes[group]++] = item;
+            }
+        }
+    }
+
+    /** Returns the ids in ascending order. Only those that exceed the number of memberships need a sort. */
+    private static int[] listDistinctIds(int[][] idsByItem) {
+        int membershipCount =
+                Arrays.stream(idsByItem).mapToInt(itemIds -> itemIds.length).sum();
+        BitSet lowIds = new BitSet();
+        IntStream.Builder highIds = IntStream.builder();
+        for (int[] itemIds : idsByItem) {
+            for (int id : itemIds) {
+                if (id < membershipCount) {
+                    lowIds.set(id);
+                } else {
+                    highIds.add(id);
+                }
+            }
+        }
+        return IntStream.concat(lowIds.stream(), highIds.build().sorted().distinct())
+                .toArray();
     }
 
     public int getGroupCount() {

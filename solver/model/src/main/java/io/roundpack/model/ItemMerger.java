@@ -1,4 +1,6 @@
 package io.roundpack.model;
+import java.util.function.Function;
+import java.util.Arrays;
 
 import static io.roundpack.model.BadInputException.joinEntries;
 import static io.roundpack.model.BadInputException.quoteText;
@@ -91,10 +93,9 @@ final class ItemMerger {
                 }
                 demands[item][dimension] = demand.longValueExact();
             }
-            List<Object> groups = mergeConflictGroups(members, problems);
-            conflictGroups[item] = new int[groups.size()];
-            for (int index = 0; index < groups.size(); index++) {
-                conflictGroups[item][index] = groupIds.computeIfAbsent(groups.get(index), key -> groupIds.size());
+            conflictGroups[item] = listGroupIds(members, groupIds);
+            if (hasDuplicate(conflictGroups[item])) {
+                describeSeparations(members, problems);
             }
         }
         BadInputException.checkNoProblems(problems);
@@ -109,13 +110,34 @@ final class ItemMerger {
         return new Items(instance, spreadGroups);
     }
 
-    private static List<Object> mergeConflictGroups(List<Vm> members, List<String> problems) {
-        if (members.size() == 1
-                && !members.get(0).pinned()
-                && members.get(0).antiAffinityGroups().isEmpty()
-                && members.get(0).spreadGroups().isEmpty()) {
-            return List.of();
+    /** Returns the id of each membership, in ascending order. A new group gets the next id in {@code groupIds}. */
+    private static int[] listGroupIds(List<Vm> members, Map<Object, Integer> groupIds) {
+        List<Object> groups = new ArrayList<>();
+        for (Vm vm : members) {
+            groups.addAll(vm.antiAffinityGroups());
+            vm.spreadGroups().forEach(group -> groups.add(new SpreadGroup(group)));
         }
+        if (findPinnedHost(members) != null) {
+            groups.add(PINNED_ITEMS);
+        }
+        int[] ids = new int[groups.size()];
+        Function<Object, Integer> nextId = group -> groupIds.size();
+        Arrays.setAll(ids, index -> groupIds.computeIfAbsent(groups.get(index), nextId));
+        Arrays.sort(ids);
+        return ids;
+    }
+
+    private static boolean hasDuplicate(int[] sortedIds) {
+        for (int index = 1; index < sortedIds.length; index++) {
+            if (sortedIds[index] == sortedIds[index - 1]) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Adds a problem for each group that separates some of {@code members}. */
+    private static void describeSeparations(List<Vm> members, List<String> problems) {
         Map<Object, List<Vm>> membersByGroup = new LinkedHashMap<>();
         for (Vm vm : members) {
             for (String group : vm.antiAffinityGroups()) {
@@ -136,11 +158,6 @@ final class ItemMerger {
                         + " for them.");
             }
         });
-        List<Object> groups = new ArrayList<>(membersByGroup.keySet());
-        if (findPinnedHost(members) != null) {
-            groups.add(PINNED_ITEMS);
-        }
-        return groups;
     }
 
     /** Says why {@code subset} of an item's {@code members} must share a host. */

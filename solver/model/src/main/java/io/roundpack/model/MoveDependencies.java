@@ -1,4 +1,5 @@
 package io.roundpack.model;
+import java.util.Set;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
@@ -110,11 +111,12 @@ final class MoveDependencies {
                 candidates.add(departures.get(earlierCount++));
             }
             changeResidual(residual, vm, -1);
+            Set<String> groups = Set.copyOf(vm.antiAffinityGroups());
             for (Iterator<Integer> iterator = candidates.iterator(); iterator.hasNext(); ) {
                 int departure = iterator.next();
                 Vm other = movingVms.get(departure);
                 if (reducesOverload(other, residual)
-                        || !Collections.disjoint(vm.antiAffinityGroups(), other.antiAffinityGroups())) {
+                        || !Collections.disjoint(groups, other.antiAffinityGroups())) {
                     changeResidual(residual, other, 1);
                     awaited.add(departure);
                     iterator.remove();

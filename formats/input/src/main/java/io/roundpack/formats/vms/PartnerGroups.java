@@ -28,8 +28,9 @@ record PartnerGroups(List<Cell> names, ReadOptions options, InputErrors errors) 
         names.forEach(name -> vmKeys.add(getKey(name.text())));
         for (int index = 0; index < cells.size(); index++) {
             for (String group : groups.get(index)) {
-                if (vmKeys.contains(getKey(group))) {
-                    membersByGroup.put(getKey(group), getKey(names.get(index).text()));
+                String key = getKey(group);
+                if (vmKeys.contains(key)) {
+                    membersByGroup.put(key, getKey(names.get(index).text()));
                 }
             }
         }

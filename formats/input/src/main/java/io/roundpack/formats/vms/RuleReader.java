@@ -1,4 +1,5 @@
 package io.roundpack.formats.vms;
+import java.util.function.Function;
 
 import static io.roundpack.model.BadInputException.quoteText;
 
@@ -63,10 +64,10 @@ public final class RuleReader {
     private final List<Optional<String>> hosts;
 
     // All by index among the rows.
-    private final SetMultimap<Integer, String> affinityGroups = LinkedHashMultimap.create();
-    private final SetMultimap<Integer, String> antiAffinityGroups = LinkedHashMultimap.create();
-    private final SetMultimap<Integer, String> spreadGroups = LinkedHashMultimap.create();
-    private final SetMultimap<Integer, String> requiredLabels = LinkedHashMultimap.create();
+    private final RowLabels affinityGroups = new RowLabels();
+    private final RowLabels antiAffinityGroups = new RowLabels();
+    private final RowLabels spreadGroups = new RowLabels();
+    private final RowLabels requiredLabels = new RowLabels();
     private final Map<Integer, List<String>> allowedHosts = new HashMap<>();
     private final BitSet pinnedIndexes = new BitSet();
 
@@ -117,26 +118,26 @@ public final class RuleReader {
         for (int index = 0; index < names.size(); index++) {
             Cell name = names.get(index);
             addSourceRules(index, sourceRules.apply(name.row()));
-            if (affinityGroups.get(index).size() > 1) {
+            if (affinityGroups.getLabels(index).size() > 1) {
                 errors.addError(name.createError(
                         "has several affinity groups, in its affinity_group, rules or tags. Keep one."));
             }
             rules.put(
                     name.row(),
                     new RowRules(
-                            Iterables.getFirst(affinityGroups.get(index), null),
-                            List.copyOf(antiAffinityGroups.get(index)),
+                            Iterables.getFirst(affinityGroups.getLabels(index), null),
+                            antiAffinityGroups.getLabels(index),
                             pinnedIndexes.get(index) && hosts.get(index).isPresent(),
-                            ImmutableSet.copyOf(requiredLabels.get(index)),
+                            ImmutableSet.copyOf(requiredLabels.getLabels(index)),
                             ImmutableSet.copyOf(allowedHosts.getOrDefault(index, List.of())),
-                            ImmutableSet.copyOf(spreadGroups.get(index))));
+                            ImmutableSet.copyOf(spreadGroups.getLabels(index))));
         }
         return rules;
     }
 
     private void addSourceRules(int index, SourceRules.Rules rules) {
-        affinityGroups.putAll(index, rules.affinityGroups());
-        antiAffinityGroups.putAll(index, rules.antiAffinityGroups());
+        affinityGroups.addLabels(index, rules.affinityGroups());
+        antiAffinityGroups.addLabels(index, rules.antiAffinityGroups());
         pinnedIndexes.set(index, pinnedIndexes.get(index) || rules.pinned());
     }
 
@@ -164,14 +165,14 @@ public final class RuleReader {
         return cell;
     }
 
-    private void readGroups(Field field, SetMultimap<Integer, String> groupsByIndex) {
+    private void readGroups(Field field, RowLabels groupsByIndex) {
         for (BoundColumn column : binding.listColumns(field)) {
             List<Cell> cells = column.readCells(table);
             List<List<String>> groups =
                     new LabelReader(options, errors).parseGroups(cells, !field.equals(VmFields.AFFINITY_GROUP));
             new PartnerGroups(names, options, errors).checkColumn(column.header(), cells, groups);
             for (int index = 0; index < groups.size(); index++) {
-                groupsByIndex.putAll(index, groups.get(index));
+                groupsByIndex.addLabels(index, groups.get(index));
             }
         }
     }
@@ -187,9 +188,9 @@ public final class RuleReader {
                     switch (effect.field()) {
                         case "pinned" -> pinnedIndexes.set(index);
                         case "pinned_host" -> pinRow(cell, index, effect.argument());
-                        case "affinity_group" -> affinityGroups.put(index, effect.argument());
-                        case "anti_affinity_group" -> antiAffinityGroups.put(index, effect.argument());
-                        case "spread_group" -> spreadGroups.put(index, effect.argument());
+                        case "affinity_group" -> affinityGroups.addLabel(index, effect.argument());
+                        case "anti_affinity_group" -> antiAffinityGroups.addLabel(index, effect.argument());
+                        case "spread_group" -> spreadGroups.addLabel(index, effect.argument());
                         default -> {}
                     }
                 }
@@ -217,14 +218,19 @@ public final class RuleReader {
     }
 
     /** Refuses two spellings of a group in one cluster, which would be two groups. */
-    private void checkSpellings(Field field, SetMultimap<Integer, String> groups) {
+    private void checkSpellings(Field field, RowLabels groups) {
         int clusterIndex = binding.findIndex(VmFields.CLUSTER);
         Map<String, Map<String, Cell>> cellsByCluster = new LinkedHashMap<>();
-        groups.forEach((index, group) -> cellsByCluster
-                .computeIfAbsent(
-                        clusterIndex < 0 ? "" : table.getRows().get(index).getField(clusterIndex),
-                        cluster -> new LinkedHashMap<>())
-                .computeIfAbsent(group, key -> new Cell(names.get(index).row(), field.name(), group, false)));
+        for (int index = 0; index < names.size(); index++) {
+            if (groups.getLabels(index).isEmpty()) {
+                continue;
+            }
+            Map<String, Cell> cells = cellsByCluster.computeIfAbsent(
+                    table.getRows().get(index).getField(clusterIndex), cluster -> new LinkedHashMap<>());
+            int row = names.get(index).row();
+            Function<String, Cell> createCell = group -> new Cell(row, field.name(), group, false);
+            groups.getLabels(index).forEach(group -> cells.computeIfAbsent(group, createCell));
+        }
         cellsByCluster.forEach((cluster, cells) -> {
             // A row without a cluster may be in any.
             Map<String, Cell> allCells = new LinkedHashMap<>(cellsByCluster.getOrDefault("", Map.of()));
@@ -248,7 +254,7 @@ public final class RuleReader {
         if (options.hostsFile() == null) {
             throw cell.createError("requires a label, but only --hosts can give a host one.");
         }
-        requiredLabels.putAll(index, labels);
+        requiredLabels.addLabels(index, labels);
     }
 
     private void restrictHosts(Cell cell, int index, List<String> hostNames) {
@@ -281,7 +287,7 @@ public final class RuleReader {
         }
         Multimaps.asMap(indexesByName).forEach((name, indexes) -> {
             if (indexes.size() > 1) {
-                indexes.forEach(index -> antiAffinityGroups.put(index, PAIR_PREFIX + name));
+                indexes.forEach(index -> antiAffinityGroups.addLabel(index, PAIR_PREFIX + name));
             } else if (flaggedIndexes.get(indexes.get(0))) {
                 pinnedIndexes.set(indexes.get(0));
             }

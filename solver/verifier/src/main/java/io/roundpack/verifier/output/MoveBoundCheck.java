@@ -1,4 +1,6 @@
 package io.roundpack.verifier.output;
+import com.google.common.collect.Maps;
+import java.util.Map;
 
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
@@ -128,10 +130,7 @@ public final class MoveBoundCheck {
 
     private static long countStayingVms(Workload workload, int hostType, List<Vm> vms) {
         long[] capacities = workload.getInstance().copyCapacities(hostType);
-        long count = vms.size()
-                + 1
-                - findGreatestFrequency(vms.stream()
-                        .flatMap(vm -> vm.antiAffinityGroups().stream().distinct()));
+        long count = vms.size() + 1 - countLargestGroup(vms);
         long[] demands = new long[vms.size()];
         for (int dimension = 0; dimension < capacities.length; dimension++) {
             int index = dimension;
@@ -146,6 +145,19 @@ public final class MoveBoundCheck {
             count = Math.min(count, fittingCount);
         }
         return count;
+    }
+
+    /** Returns the most of {@code vms} that have one anti-affinity group, or 1. A workload's VM has no group twice. */
+    private static int countLargestGroup(List<Vm> vms) {
+        Map<String, Integer> countByGroup = Maps.newHashMapWithExpectedSize(
+                vms.stream().mapToInt(vm -> vm.antiAffinityGroups().size()).sum());
+        int maxCount = 1;
+        for (Vm vm : vms) {
+            for (String group : vm.antiAffinityGroups()) {
+                maxCount = Math.max(maxCount, countByGroup.merge(group, 1, Integer::sum));
+            }
+        }
+        return maxCount;
     }
 
     /** Returns 1 for no values. */
