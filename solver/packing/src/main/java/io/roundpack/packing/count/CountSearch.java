@@ -197,20 +197,39 @@ final class CountSearch {
      * that ends the path.
      */
     Outcome moveToNode(List<Step> path) {
+        return moveToNode(path, Long.MAX_VALUE);
+    }
+
+    /**
+     * As {@link #moveToNode(List)}, but once its work exceeds {@code maxWork}, further ancestors only apply their
+     * branchings. The node then lacks their tightenings, which makes its subtree larger and no less exhaustive.
+     */
+    Outcome moveToNode(List<Step> path, long maxWork) {
         List<Step> steps = path.subList(1, path.size());
         moveToSharedAncestor(steps);
         for (int ancestor = 0; proofSink != null && ancestor < depth; ancestor++) {
             proofSink.accept(getFrame(ancestor).step);
         }
+        long initialWork = sumWork();
         while (depth < steps.size()) {
             Step step = steps.get(depth);
-            Outcome outcome = evaluateNode(Branching.decode(step.branching()));
+            Branching branching = Branching.decode(step.branching());
+            Outcome outcome = sumWork() - initialWork > maxWork ? skipNode(branching) : evaluateNode(branching);
             if (outcome != Outcome.BRANCHED) {
                 return outcome;
             }
             enterChild(step.childIndex());
         }
         return Outcome.BRANCHED;
+    }
+
+    private Outcome skipNode(Branching branching) {
+        Frame frame = getFrame(depth);
+        isUnevaluated = false;
+        frame.branching = branching;
+        frame.choice = null;
+        frame.trailLength = gains.getTrailLength();
+        return frame.isEmpty ? Outcome.CLOSED : Outcome.BRANCHED;
     }
 
     /** Enters the deepest node on {@code steps} that needs no evaluation of an ancestor. */
@@ -387,8 +406,12 @@ final class CountSearch {
         return bestValue + currentMargin;
     }
 
+    private long sumWork() {
+        return ratioTest.work + exactBound.work + propagator.work + selector.work;
+    }
+
     void chargeWork(WorkBudget budget) {
-        budget.charge(ratioTest.work + exactBound.work + propagator.work + selector.work);
+        budget.charge(sumWork());
         ratioTest.work = 0;
         exactBound.work = 0;
         propagator.work = 0;

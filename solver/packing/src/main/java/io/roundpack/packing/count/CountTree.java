@@ -27,6 +27,9 @@ public final class CountTree {
     public static final Step ROOT_STEP = new Step(0, 1, 0);
     public static final Subtree ROOT_CHILDREN = Subtree.ofNode(List.of(ROOT_STEP));
 
+    /** The ancestors of a subtree may take this much work, however low the budget is. Only dense groups need more. */
+    private static final long MIN_PATH_WORK = WorkBudget.UNITS_PER_SECOND / 10;
+
     private final CountSearch search;
 
     /** Builds the search tables. Keep the tree between searches: the next subtree in depth-first order reuses its ancestors. */
@@ -54,16 +57,22 @@ public final class CountTree {
      * Even with an exhausted budget, it closes or splits the subtree's first node.
      */
     public BoundTreeResult search(Subtree subtree, WorkBudget budget, Consumer<Pattern> counterexamples) {
-        return search(subtree, CountSearch.MAX_DESCENT, budget, counterexamples);
+        return search(
+                subtree,
+                Math.max(MIN_PATH_WORK, budget.getRemaining()),
+                CountSearch.MAX_DESCENT,
+                budget,
+                counterexamples);
     }
 
-    private BoundTreeResult search(
-            Subtree subtree, int maxDescent, WorkBudget budget, Consumer<Pattern> counterexamples) {
+    /** See {@link CountSearch#moveToNode(List, long)} for {@code maxPathWork}. */
+    BoundTreeResult search(
+            Subtree subtree, long maxPathWork, int maxDescent, WorkBudget budget, Consumer<Pattern> counterexamples) {
         List<Step> path = subtree.path().isEmpty() ? ROOT_CHILDREN.path() : subtree.path();
         // The root node has depth 0, and two siblings are searched as their parent.
         int baseDepth = path.size() - subtree.siblingCount();
         long initialNodeCount = search.nodeCount;
-        CountSearch.Outcome outcome = search.moveToNode(path);
+        CountSearch.Outcome outcome = search.moveToNode(path, maxPathWork);
         search.chargeWork(budget);
         for (boolean isOpen = outcome == CountSearch.Outcome.BRANCHED; isOpen; ) {
             outcome = search.evaluateNode();
@@ -103,6 +112,6 @@ public final class CountTree {
      */
     public void writeProof(List<Step> path, Consumer<CountProofStep> sink) {
         search.proofSink = sink;
-        search(Subtree.ofNode(path), Integer.MAX_VALUE, new WorkBudget(Long.MAX_VALUE), pattern -> {});
+        search(Subtree.ofNode(path), Long.MAX_VALUE, Integer.MAX_VALUE, new WorkBudget(Long.MAX_VALUE), pattern -> {});
     }
 }

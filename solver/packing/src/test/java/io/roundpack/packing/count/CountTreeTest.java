@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Test;
 class CountTreeTest {
     private final WorkBudget budget = new WorkBudget(Long.MAX_VALUE);
 
-    @Property(tries = 3000, seed = "1")
+    @Property(tries = 6000, seed = "1")
     void isRefutedExactlyIfBruteForceFindsACounterexampleUnderAnyBudget(@ForAll long seed) {
         SeededRandom random = new SeededRandom(seed);
         RandomKnapsack knapsack = new RandomKnapsack(random);
@@ -40,7 +40,11 @@ class CountTreeTest {
         Assume.that(bound >= 2);
         BoundCertificate certificate = CountRepair.createCertificate(prices, bound, budget);
 
-        boolean isClosed = searchInSlices(knapsack.node, certificate, 1L << random.nextInt(20), pattern -> {
+        long sliceWork = 1L << random.nextInt(20);
+        // With -1, no ancestor is evaluated.
+        long maxPathWork = random.nextInt(2) == 0 ? Long.MAX_VALUE : (1L << random.nextInt(16)) - 2;
+
+        boolean isClosed = searchInSlices(knapsack.node, certificate, sliceWork, maxPathWork, pattern -> {
             assertThat(knapsack.patterns).contains(pattern);
             assertThat(prices.computeDualValue(pattern)).isGreaterThan(prices.computeThreshold(bound));
         });
@@ -129,11 +133,20 @@ class CountTreeTest {
 
     /** Returns whether the tree closes when each search has {@code sliceWork} and a new searcher. */
     private static boolean searchInSlices(
-            PackingNode node, BoundCertificate certificate, long sliceWork, Consumer<Pattern> counterexamples) {
+            PackingNode node,
+            BoundCertificate certificate,
+            long sliceWork,
+            long maxPathWork,
+            Consumer<Pattern> counterexamples) {
         Deque<Subtree> open = new ArrayDeque<>(List.of(CountTree.ROOT_CHILDREN));
         while (!open.isEmpty()) {
-            BoundTreeResult result =
-                    new CountTree(node, certificate).search(open.pop(), new WorkBudget(sliceWork), counterexamples);
+            BoundTreeResult result = new CountTree(node, certificate)
+                    .search(
+                            open.pop(),
+                            maxPathWork,
+                            CountSearch.MAX_DESCENT,
+                            new WorkBudget(sliceWork),
+                            counterexamples);
             if (!(result instanceof BoundTreeResult.Searched searched)) {
                 return false;
             }

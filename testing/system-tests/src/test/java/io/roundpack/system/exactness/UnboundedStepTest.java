@@ -26,12 +26,11 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** The steps without which a task has no result. They obey the interrupt, but with dense groups they exceed a short budget. */
+/** The steps without which a task has no result. They obey the interrupt, and dense groups make them longest. */
 class UnboundedStepTest {
     private static final long TASK_BUDGET = WorkBudget.UNITS_PER_SECOND / 50;
 
     @Test
-    @ExpectedFailure("the path to the first node overran the budget")
     void countTreeReachesADeepSubtreeNearItsBudget() {
         SeededRandom random = new SeededRandom(1);
         long[][] demands = new long[1000][];
