@@ -63,6 +63,9 @@ final class ClassBoundPlan {
     /** No affordable refinement lifts an LP that is below this share of the bound. */
     private static final double MIN_OBJECTIVE_SHARE = 0.96;
 
+    /** With more items on a host, the rounding loses more than prices gain, and one pass of the LP exceeds any budget. */
+    private static final double MAX_PATTERN_SIZE = 64;
+
     private final PlanningContext context;
     private final ClassBoundRecord state;
     private final int claimedBound;
@@ -78,7 +81,9 @@ final class ClassBoundPlan {
     }
 
     boolean hasWork() {
-        return claimedBound < context.getHostCount() && (!state.hasLp() || needsRepair() || mayRefine());
+        return claimedBound < context.getHostCount()
+                && context.getPatternSize() <= MAX_PATTERN_SIZE
+                && (!state.hasLp() || needsRepair() || mayRefine());
     }
 
     long getMinBudget() {
