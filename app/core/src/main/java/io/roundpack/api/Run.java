@@ -246,8 +246,10 @@ public final class Run implements Closeable {
         Supplier<Future<?>> shutdown = Suppliers.memoize(execution::shutDown);
         try {
             listenerDeadline = ClusterExecution.selectCutoff(setup.selectExecutionMode(), deadlines);
-            Stop stop = monitor.runExecution(
-                    execution, listenerDeadline, deadlines.outputTime(), hasRound, () -> reportRounds(queue));
+            Stop stop = monitor.runExecution(execution, listenerDeadline, deadlines.outputTime(), hasRound, () -> {
+                reportRounds(queue);
+                producer.prepareResult();
+            });
             boolean hasReturned = monitor.hasExecutionReturned();
             if (!hasReturned) {
                 executionShutdown = shutdown.get();
@@ -265,6 +267,7 @@ public final class Run implements Closeable {
             }
             return delivery;
         } finally {
+            producer.cancelPreparation();
             executionShutdown = shutdown.get();
         }
     }

@@ -13,6 +13,7 @@ import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.ledger.AuditedRun;
 import io.roundpack.verifier.output.ArithmeticBound;
 import io.roundpack.verifier.output.MoveBoundCheck;
+import io.roundpack.verifier.proto.ProofTask;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -36,6 +37,7 @@ public final class BoundCheck implements AutoCloseable {
 
     private final Workload workload;
     private final int ledgerBound;
+    private final EarlyProofCheck earlyCheck;
     private final ProofBudget budget;
     private final Optional<JobRunner> jobRunner;
     private final Deadline deadline;
@@ -54,6 +56,7 @@ public final class BoundCheck implements AutoCloseable {
      * Starts to check the bounds of the last round of {@code run}, whose bound on hosts is {@code ledgerBound}.
      *
      * @param isLedgerBoundProved whether an earlier check has proved {@code ledgerBound}
+     * @param earlyCheck may have proved some of the tasks. This closes it
      * @param jobRunner runs the jobs that race this process in a long check
      */
     public BoundCheck(
@@ -61,14 +64,17 @@ public final class BoundCheck implements AutoCloseable {
             AuditedRun run,
             int ledgerBound,
             boolean isLedgerBoundProved,
+            EarlyProofCheck earlyCheck,
             ProofBudget budget,
             Optional<JobRunner> jobRunner)
             throws IOException {
         this.workload = workload;
         this.ledgerBound = ledgerBound;
+        this.earlyCheck = earlyCheck;
         this.budget = budget;
         this.jobRunner = jobRunner.filter(runner -> budget.allowsJob());
         this.deadline = Deadline.after(budget.wallTime().toNanos(), NANOSECONDS);
+        earlyCheck.close();
         hostProof = planProof(
                 isLedgerBoundProved ? run.selectMoveClaims(List.of()) : selectClaims(workload, run, ledgerBound));
         moveProof = planMoveProof(run);
@@ -111,10 +117,11 @@ public final class BoundCheck implements AutoCloseable {
     }
 
     private FutureTask<Optional<Duration>> planProof(AuditedRun claims) throws IOException {
-        if (!claims.needsSearch()) {
+        Optional<List<ProofTask>> openTasks = earlyCheck.listOpenTasks(claims);
+        if (!claims.needsSearch() || openTasks.filter(List::isEmpty).isPresent()) {
             return runNow(() -> Optional.of(stopwatch.elapsed()));
         }
-        ProofTasks tasks = new ProofTasks(claims);
+        ProofTasks tasks = openTasks.isPresent() ? new ProofTasks(claims, openTasks.get()) : new ProofTasks(claims);
         if (tasks.getSkippedSubtreeCount() > 0 || deadline.isExpired()) {
             return runNow(Optional::empty);
         }

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Applies the verifier's placement check and replay to the plans of a result. */
 public final class PlanCheck {
@@ -43,6 +44,11 @@ public final class PlanCheck {
     public static void checkFiles(DeliveredPlan delivered) {
         Plan plan = delivered.plan();
         try {
+            Supplier<List<Plan.Migration>> migrations = ParallelSteps.startStep(
+                    plan.getWorkload(),
+                    () -> delivered.moves().isEmpty()
+                            ? List.of()
+                            : PlanCsv.parseMigrations(PlanCsv.formatMigrations(plan)));
             Plan parsed = PlanCsv.parsePlacement(
                     PlanCsv.formatPlacement(plan),
                     plan.getWorkload().toleratesFailure()
@@ -52,7 +58,9 @@ public final class PlanCheck {
             ParallelSteps.runSteps(
                     plan.getWorkload(),
                     () -> PlacementAudit.checkPlan(parsed),
-                    () -> delivered.moves().ifPresent(moves -> checkMoves(plan, parsed, moves)));
+                    () -> delivered
+                            .moves()
+                            .ifPresent(moves -> checkMoves(plan, parsed.withMigrations(migrations.get()), moves)));
             if (!plan.getWorkload().getUnplannedVms().isEmpty()) {
                 checkValue(
                         "vms_to_relocate",
@@ -67,14 +75,12 @@ public final class PlanCheck {
         }
     }
 
-    /** @param parsed the placement that a reader gets from the files of {@code plan} */
+    /** @param parsed what a reader gets from the files of {@code plan} */
     private static void checkMoves(Plan plan, Plan parsed, MoveSummary moves) {
         checkValue(
                 "headroom_moves",
                 moves.headroomMoveCount(),
-                MigrationReplay.replayMigrations(
-                        parsed.withMigrations(PlanCsv.parseMigrations(PlanCsv.formatMigrations(plan))),
-                        moves.limits().maxParallelMoves()));
+                MigrationReplay.replayMigrations(parsed, moves.limits().maxParallelMoves()));
         ScheduleAudit.checkStepSizes(plan, moves.limits().schedule());
     }
 

@@ -23,12 +23,19 @@ import java.util.stream.Collectors;
 /** The proof tasks that this build can run. A task that closed packing subtrees replays only on its own code version. */
 public final class ProofTasks {
     private final AuditedRun run;
+    private final Iterable<ProofTask> openTasks;
     private final Set<Integer> skippedParentRounds = new HashSet<>();
     private final Set<String> requiredVersions = new LinkedHashSet<>();
     private long skippedSubtreeCount;
 
     public ProofTasks(AuditedRun run) throws IOException {
+        this(run, run::iterateProofTasks);
+    }
+
+    /** {@code openTasks} are those of {@code run} that are not proved yet. */
+    ProofTasks(AuditedRun run, Iterable<ProofTask> openTasks) throws IOException {
         this.run = run;
+        this.openTasks = openTasks;
         String initialVersion =
                 CommitLog.readCodeVersion(run.records().blobs(), run.manifests().get(0));
         for (Manifest manifest : run.manifests().subList(1, run.manifests().size())) {
@@ -60,13 +67,16 @@ public final class ProofTasks {
 
     /** Checks some of {@link #iterateTasks}. Concurrent calls may share {@code tasks}. */
     ProofCounts checkInProcess(Iterator<ProofTask> tasks, int threadCount) throws InterruptedException {
+        return createChecker(run).checkTasks(tasks, threadCount);
+    }
+
+    static ProofChecker createChecker(AuditedRun run) {
         return new ProofChecker(
-                        run.rules(),
-                        run.records().blobs(),
-                        TaskCode.createTaskFunction()::replayTask,
-                        SolverCountTree::new,
-                        SolverHostTrees::new)
-                .checkTasks(tasks, threadCount);
+                run.rules(),
+                run.records().blobs(),
+                TaskCode.createTaskFunction()::replayTask,
+                SolverCountTree::new,
+                SolverHostTrees::new);
     }
 
     /** As {@link #checkInProcess}, in batch jobs that each have {@code timeLimit}. An incomplete job is no verdict. */
@@ -86,7 +96,7 @@ public final class ProofTasks {
 
     Iterator<ProofTask> iterateTasks() {
         return Iterators.filter(
-                run.iterateProofTasks(),
+                openTasks.iterator(),
                 task -> !task.hasClosingTask()
                         || !skippedParentRounds.contains(
                                 task.getClosingTask().getParent().getRound()));

@@ -113,6 +113,11 @@ public record RunDeadlines(Deadline search, Deadline cutoff, Deadline result, Du
                 cutoff, result.offset(-outputTime.plusMillis(MIN_RESERVE_MILLIS).toNanos(), NANOSECONDS));
     }
 
+    /** Returns when the proof check is abandoned. The check of the plan runs beside it, and is about half of the output. */
+    public Deadline getProofCutoff() {
+        return getLatestCutoff().minimum(cutoff.offset(outputTime.toNanos() / 2, NANOSECONDS));
+    }
+
     /** Returns the time that the output of {@code workload} takes on one core. */
     public static long estimateOutputMillis(Workload workload) {
         int vmCount = workload.getVms().size();

@@ -129,6 +129,14 @@ public final class RoundLog {
         return audit.getAcceptedRun();
     }
 
+    /** Returns the certificate of the root that proves the bound of the last round, if there is one. */
+    public synchronized Optional<AuditedRun> findRootClaim() {
+        return reports.isEmpty()
+                ? Optional.empty()
+                : audit.getAcceptedRun()
+                        .findRootClaim(reports.get(reports.size() - 1).lowerBound());
+    }
+
     /** Returns why the audit rejects the committed round that follows {@link #getReports}, if it does. */
     public synchronized Optional<String> getRejection() {
         return audit.getRejection();

@@ -13,6 +13,7 @@ import io.roundpack.migration.MoveSummary;
 import io.roundpack.migration.SitePlans;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Outcome;
+import io.roundpack.model.Plan;
 import io.roundpack.model.Workload;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.RunOutcomes;
@@ -434,8 +435,12 @@ public final class ResultBuilder {
             DeliveredPlan delivered;
             try {
                 delivered = createDecoder(round).decodePlan(plans, hostCount);
-                // The plan keeps this analysis for its files.
+                // The plan keeps this analysis and its schedule for its files.
                 var unused = ParallelSteps.startStep(workload, delivered.plan()::getHostFailures);
+                Plan plan = delivered.plan();
+                var unusedSchedule = delivered
+                        .moves()
+                        .map(moves -> ParallelSteps.startStep(workload, () -> moves.getSchedule(plan)));
                 PlanCheck.checkPlans(delivered, plans);
             } finally {
                 // Another instance would be the cause of any other failure.

@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import io.roundpack.batch.BatchBackend;
 import io.roundpack.check.BoundCheck;
 import io.roundpack.check.CheckedBound;
+import io.roundpack.check.EarlyProofCheck;
 import io.roundpack.check.JobRunner;
 import io.roundpack.check.ProofBudget;
 import io.roundpack.deadline.CpuPermit;
@@ -18,11 +19,13 @@ import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.Stop;
 import io.roundpack.records.ledger.RunSpec;
 import io.roundpack.result.ResultBuilder.CheckedPlan;
+import io.roundpack.runtime.ParallelSteps;
 import io.roundpack.service.client.ClusterClient;
 import io.roundpack.service.proto.RunDefinition;
 import io.roundpack.setup.RunSetup;
 import io.roundpack.verifier.ledger.AuditedRun;
 import io.roundpack.verifier.ledger.LedgerAudit;
+import io.roundpack.verifier.output.MoveBoundCheck;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -46,6 +49,8 @@ public final class ResultProducer {
     /** When the run would have started if it had never been interrupted. */
     private final long originNanos;
 
+    private final EarlyProofCheck earlyCheck = new EarlyProofCheck();
+
     /** Call it before the command adds a round. */
     public ResultProducer(RunSetup setup, RunDeadlines deadlines) {
         this.workload = setup.workload();
@@ -59,6 +64,20 @@ public final class ResultProducer {
                 - (rounds.isEmpty()
                         ? 0
                         : rounds.get(rounds.size() - 1).totalWallTime().toNanos());
+        // The verifier caches the counts of this bound for the workload.
+        var unused = ParallelSteps.startStep(workload, () -> new MoveBoundCheck(workload));
+    }
+
+    /** Starts the parts of a large run's result that can precede its last round. Call it after each commit. */
+    public void prepareResult() {
+        if (ParallelSteps.isLarge(workload)) {
+            directory.getRoundLog().findRootClaim().ifPresent(earlyCheck::startCheck);
+        }
+    }
+
+    /** Ends the work of {@link #prepareResult}. */
+    public void cancelPreparation() {
+        earlyCheck.close();
     }
 
     /** As {@link #buildResult(RunDefinition, Stop, Optional, Runnable, BooleanSupplier)}, with the run's cluster, if any, for a large check. */
@@ -153,6 +172,7 @@ public final class ResultProducer {
                     auditedRun,
                     round.lowerBound(),
                     earlierVerdict.isPresent(),
+                    earlyCheck,
                     selectBudget(definition.getSpec(), round, stop),
                     jobRunner)) {
                 if (!check.usesJob()) {
@@ -190,7 +210,9 @@ public final class ResultProducer {
 
     private ProofBudget selectBudget(RunSpec spec, RoundReport round, Stop stop) throws IOException {
         ProofBudget budget = ProofBudget.forDeadline(
-                isCollectedLate ? RunDeadlines.LATE_SPARE_TIME : RunDeadlines.getRemainingTime(deadlines.cutoff()),
+                isCollectedLate
+                        ? RunDeadlines.LATE_SPARE_TIME
+                        : RunDeadlines.getRemainingTime(deadlines.getProofCutoff()),
                 spec.getSlotCount(),
                 PlanningOptions.parseFrom(spec.getPlanningOptions()).launchCost());
         int maxWorkerSeconds = directory.getRunFile().getMaxWorkerSeconds();

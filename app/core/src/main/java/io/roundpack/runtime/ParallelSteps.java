@@ -16,9 +16,13 @@ public final class ParallelSteps {
 
     private ParallelSteps() {}
 
+    public static boolean isLarge(Workload workload) {
+        return workload.getVms().size() >= MIN_VM_COUNT;
+    }
+
     /** Returns a supplier that waits for the result of {@code step}, or computes it, and rethrows its exception. */
     public static <T> Supplier<T> startStep(Workload workload, Supplier<T> step) {
-        return workload.getVms().size() >= MIN_VM_COUNT ? ComputePool.startTask(step) : Suppliers.memoize(step::get);
+        return isLarge(workload) ? ComputePool.startTask(step) : Suppliers.memoize(step::get);
     }
 
     /** Runs {@code steps}, and throws the exception of the first one in that order that fails. */

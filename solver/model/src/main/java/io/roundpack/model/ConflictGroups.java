@@ -1,9 +1,9 @@
 package io.roundpack.model;
-import java.util.stream.IntStream;
 
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.OptionalInt;
+import java.util.stream.IntStream;
 
 /**
  * The items of each conflict group, in memory proportional to the memberships. Groups are indexed from 0 in the order

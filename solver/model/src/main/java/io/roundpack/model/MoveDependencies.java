@@ -1,5 +1,4 @@
 package io.roundpack.model;
-import java.util.Set;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
@@ -12,6 +11,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -115,8 +115,7 @@ final class MoveDependencies {
             for (Iterator<Integer> iterator = candidates.iterator(); iterator.hasNext(); ) {
                 int departure = iterator.next();
                 Vm other = movingVms.get(departure);
-                if (reducesOverload(other, residual)
-                        || !Collections.disjoint(groups, other.antiAffinityGroups())) {
+                if (reducesOverload(other, residual) || !Collections.disjoint(groups, other.antiAffinityGroups())) {
                     changeResidual(residual, other, 1);
                     awaited.add(departure);
                     iterator.remove();

@@ -40,7 +40,9 @@ public record Vm(
         spreadGroups = ImmutableSortedSet.copyOf(spreadGroups);
         requiredLabels = ImmutableSortedSet.copyOf(requiredLabels);
         allowedHosts = ImmutableSortedSet.copyOf(allowedHosts);
-        exactDemands = exactDemands.isEmpty() ? List.of() : exactDemands.stream().map(Resource::normalizeQuantity).toList();
+        exactDemands = exactDemands.isEmpty()
+                ? List.of()
+                : exactDemands.stream().map(Resource::normalizeQuantity).toList();
         demands = ImmutableLongArray.copyOf(demands).asList();
         antiAffinityGroups = List.copyOf(antiAffinityGroups);
         for (long demand : demands) {

@@ -20,14 +20,16 @@ import java.util.regex.Pattern;
 /** Parses the columns that hold host, cluster or group names. */
 public record LabelReader(ReadOptions options, InputErrors errors) {
     /** Includes the full-width and ideographic separators. */
-    public static final CharMatcher LIST_SEPARATORS =
-            CharMatcher.anyOf(",;|\n\r\uFF0C\uFF1B\uFF5C\u3001\uFF64\u060C\u061B").precomputed();
+    public static final CharMatcher LIST_SEPARATORS = CharMatcher.anyOf(
+                    ",;|\n\r\uFF0C\uFF1B\uFF5C\u3001\uFF64\u060C\u061B")
+            .precomputed();
 
     public static final Splitter LIST_SPLITTER =
             Splitter.on(LIST_SEPARATORS).trimResults().omitEmptyStrings();
 
     /** These may separate names, or be part of one. */
-    private static final CharMatcher WORD_SEPARATORS = CharMatcher.whitespace().or(CharMatcher.anyOf("/+&:")).precomputed();
+    private static final CharMatcher WORD_SEPARATORS =
+            CharMatcher.whitespace().or(CharMatcher.anyOf("/+&:")).precomputed();
 
     private static final Splitter WORD_SPLITTER = Splitter.on(WORD_SEPARATORS).omitEmptyStrings();
 

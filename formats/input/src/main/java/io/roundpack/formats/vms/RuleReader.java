@@ -1,16 +1,13 @@
 package io.roundpack.formats.vms;
-import java.util.function.Function;
 
 import static io.roundpack.model.BadInputException.quoteText;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
-import com.google.common.collect.SetMultimap;
 import io.roundpack.formats.binding.Binding;
 import io.roundpack.formats.binding.BoundColumn;
 import io.roundpack.formats.binding.Field;
@@ -35,6 +32,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.ObjIntConsumer;
 import java.util.regex.Pattern;

@@ -20,6 +20,7 @@ import java.io.UncheckedIOException;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -61,6 +62,11 @@ public record AuditedRun(
 
     /** Returns only the claims that {@code lowerBound} rests on: one certificate of the root if that suffices, else all. */
     public AuditedRun selectClaims(int lowerBound) {
+        return findRootClaim(lowerBound).orElse(this);
+    }
+
+    /** Returns a run whose only claim is a certificate of the root for {@code lowerBound}. Later rounds do not change it. */
+    public Optional<AuditedRun> findRootClaim(int lowerBound) {
         return storedBounds.stream()
                 .filter(bound -> bound.certificate().getNodeCount() == 0
                         && bound.certificate().getBound() >= lowerBound)
@@ -68,12 +74,11 @@ public record AuditedRun(
                 .map(bound -> new AuditedRun(
                         records,
                         rules,
-                        manifests.subList(0, 1),
-                        manifestIds.subList(0, 1),
+                        List.of(manifests.get(0)),
+                        List.of(manifestIds.get(0)),
                         List.of(bound),
                         0,
-                        List.of()))
-                .orElse(this);
+                        List.of()));
     }
 
     /**

@@ -174,22 +174,25 @@ public final class MigrationReplay {
     }
 
     private Vm checkSource(Migration migration) {
-        String name = quoteText(migration.vmName());
         Vm vm = vmsByName.get(migration.vmName());
         if (vm == null) {
-            throw new VerificationException("VM %s has no current host", name);
+            throw new VerificationException("VM %s has no current host", quoteText(migration.vmName()));
         }
-        checkCondition(
-                migration.fromHost().equals(hostByVm.get(vm.name()))
-                        && !migration.fromHost().equals(migration.toHost()),
-                "VM %s cannot move from %s to %s, because it is on %s",
-                name,
-                quoteText(migration.fromHost()),
-                quoteText(migration.toHost()),
-                quoteText(String.valueOf(hostByVm.get(vm.name()))));
-        checkCondition(!vm.pinned(), "VM %s is pinned", name);
-        checkCondition(
-                moveCountByVm.merge(vm.name(), 1, Integer::sum) <= MAX_MOVES_PER_VM, "VM %s moves a third time", name);
+        String host = hostByVm.get(vm.name());
+        if (!migration.fromHost().equals(host) || migration.fromHost().equals(migration.toHost())) {
+            throw new VerificationException(
+                    "VM %s cannot move from %s to %s, because it is on %s",
+                    quoteText(vm.name()),
+                    quoteText(migration.fromHost()),
+                    quoteText(migration.toHost()),
+                    quoteText(String.valueOf(host)));
+        }
+        if (vm.pinned()) {
+            throw new VerificationException("VM %s is pinned", quoteText(vm.name()));
+        }
+        if (moveCountByVm.merge(vm.name(), 1, Integer::sum) > MAX_MOVES_PER_VM) {
+            throw new VerificationException("VM %s moves a third time", quoteText(vm.name()));
+        }
         return vm;
     }
 

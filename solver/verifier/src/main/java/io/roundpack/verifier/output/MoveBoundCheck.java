@@ -1,6 +1,4 @@
 package io.roundpack.verifier.output;
-import com.google.common.collect.Maps;
-import java.util.Map;
 
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
@@ -10,6 +8,7 @@ import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.roundpack.model.ExactDemands;
@@ -21,6 +20,7 @@ import io.roundpack.verifier.certificate.MoveCertificateCheck;
 import io.roundpack.verifier.proto.HostClaims;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.stream.Stream;
 

@@ -9,6 +9,7 @@ import com.google.protobuf.ByteString;
 import io.roundpack.check.BoundCheck;
 import io.roundpack.check.CheckedBound;
 import io.roundpack.check.CheckedBound.Status;
+import io.roundpack.check.EarlyProofCheck;
 import io.roundpack.check.JobRunner;
 import io.roundpack.check.ProofBudget;
 import io.roundpack.check.ProofTasks;
@@ -51,6 +52,7 @@ class BoundCheckTest {
     };
 
     private final CountDownLatch ownCheckRelease = new CountDownLatch(1);
+    private final EarlyProofCheck earlyCheck = new EarlyProofCheck();
     private LocalRun run;
 
     @AfterEach
@@ -87,6 +89,60 @@ class BoundCheckTest {
     void checkWithoutTimeIsOwed() throws Exception {
         assertThat(checkBound(commitRounds(TaskCode.getVersion()), request -> List.of(), Duration.ZERO, false))
                 .isEqualTo(Status.OWED);
+    }
+
+    @Test
+    void checkWithoutTimePassesAfterAnEarlyCheck() throws Exception {
+        AuditedRun audited = commitRounds(TaskCode.getVersion());
+        AuditedRun claim = requireSearch(audited, 0);
+        runEarlyCheck(claim);
+
+        assertThat(checkBound(claim, FAILING_RUNNER, Duration.ZERO, false)).isEqualTo(Status.PASSED);
+    }
+
+    @Test
+    void earlyCheckProvesNoOtherClaim() throws Exception {
+        AuditedRun audited = commitRounds(TaskCode.getVersion());
+        AuditedRun claim = requireSearch(audited, 0);
+        runEarlyCheck(claim);
+
+        assertThat(earlyCheck.listOpenTasks(requireSearch(audited, 1))).isEmpty();
+        assertThat(earlyCheck.listOpenTasks(claim.restateClaims(run.workload().getInstance())))
+                .isEmpty();
+    }
+
+    @Test
+    void falseClaimRemainsAfterAnEarlyCheck() throws Exception {
+        AuditedRun claim = requireSearch(commitRounds(TaskCode.getVersion()), 1);
+        earlyCheck.startCheck(claim);
+        // The checks of a process run in the order of their start.
+        try (EarlyProofCheck later = new EarlyProofCheck()) {
+            AuditedRun trueClaim = requireSearch(run.auditLedger(), 0);
+            later.startCheck(trueClaim);
+            awaitProof(later, trueClaim);
+        }
+
+        assertThat(earlyCheck.listOpenTasks(claim).orElseThrow()).hasSize(1);
+        assertThat(checkBound(claim, FAILING_RUNNER, AMPLE_TIME, false)).isEqualTo(Status.FAILED);
+    }
+
+    /** Returns the claim of the last stored bound, raised by {@code excess} and marked as needing a search. */
+    private static AuditedRun requireSearch(AuditedRun audited, int excess) {
+        NodeCertificate certificate = Iterables.getLast(audited.storedBounds()).certificate();
+        StoredBound bound =
+                new StoredBound(certificate.toBuilder().setBound(BOUND + excess).build(), true, 0, List.of());
+        return replaceBounds(audited, List.of(bound)).findRootClaim(BOUND).orElseThrow();
+    }
+
+    private void runEarlyCheck(AuditedRun claim) throws Exception {
+        earlyCheck.startCheck(claim);
+        awaitProof(earlyCheck, claim);
+    }
+
+    private static void awaitProof(EarlyProofCheck check, AuditedRun claim) throws Exception {
+        Conditions.waitUntil(
+                "the early proof",
+                () -> check.listOpenTasks(claim).orElseThrow().isEmpty());
     }
 
     @Test
@@ -164,8 +220,8 @@ class BoundCheckTest {
         };
         ProofBudget budget = ProofBudget.forDeadline(Duration.ofSeconds(1), 2, Duration.ZERO);
 
-        try (BoundCheck check =
-                new BoundCheck(run.workload(), createBlockedCheck(), BOUND, false, budget, Optional.of(runner))) {
+        try (BoundCheck check = new BoundCheck(
+                run.workload(), createBlockedCheck(), BOUND, false, earlyCheck, budget, Optional.of(runner))) {
             assertThat(check.awaitBound(() -> false).status()).isEqualTo(Status.OWED);
             Conditions.waitUntil("the cancellation of the job", () -> runningJobCount.get() == 0);
         }
@@ -278,6 +334,7 @@ class BoundCheckTest {
                 audited,
                 BOUND,
                 false,
+                earlyCheck,
                 new ProofBudget(time, time, 2, Duration.ZERO),
                 Optional.of(runner))) {
             CheckedBound bound = check.awaitBound(() -> isStopRequested);

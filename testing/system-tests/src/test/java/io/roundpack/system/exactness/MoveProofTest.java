@@ -9,6 +9,7 @@ import com.google.protobuf.TextFormat;
 import io.roundpack.check.BoundCheck;
 import io.roundpack.check.CheckedBound;
 import io.roundpack.check.CheckedBound.Status;
+import io.roundpack.check.EarlyProofCheck;
 import io.roundpack.check.ProofBudget;
 import io.roundpack.engine.SearchTaskFunction;
 import io.roundpack.engine.StopReason;
@@ -151,7 +152,8 @@ class MoveProofTest {
 
     private static CheckedBound checkBounds(LocalRun run, Duration time) throws IOException {
         ProofBudget budget = ProofBudget.forDeadline(time, 2, Duration.ZERO);
-        try (BoundCheck check = new BoundCheck(run.workload(), run.auditLedger(), 2, false, budget, Optional.empty())) {
+        try (BoundCheck check = new BoundCheck(
+                run.workload(), run.auditLedger(), 2, false, new EarlyProofCheck(), budget, Optional.empty())) {
             return check.awaitBound(() -> false);
         }
     }

@@ -16,6 +16,7 @@ import io.roundpack.batch.cluster.scheduler.SchedulerOptions;
 import io.roundpack.check.BoundCheck;
 import io.roundpack.check.CheckedBound;
 import io.roundpack.check.CheckedBound.Status;
+import io.roundpack.check.EarlyProofCheck;
 import io.roundpack.check.JobRunner;
 import io.roundpack.check.ProofBudget;
 import io.roundpack.check.ProofTasks;
@@ -190,6 +191,7 @@ class ResultCheckTest {
                 createLargeFalseClaim(run),
                 3,
                 false,
+                new EarlyProofCheck(),
                 new ProofBudget(time, time, 2, Duration.ZERO),
                 Optional.of(runner))) {
             assertThat(check.usesJob()).isTrue();
