@@ -155,6 +155,7 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [Cold workers](cold-workers.md)
 - [The fixed cost of a night](fixed-cost.md)
 - [Executing a plan](apply.md)
+- [A tutorial that a test runs](tutorial.md)
 
 ## Measurements of releases
 

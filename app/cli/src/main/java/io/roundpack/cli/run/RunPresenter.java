@@ -114,7 +114,7 @@ final class RunPresenter {
         printLine("Stopped:      " + explanation);
         printLine(String.format(
                 Locale.ROOT,
-                "Cost:         %d rounds, %.1f s, %.1f worker-seconds",
+                "Effort:       %d rounds, %.1f s, %.1f worker-seconds",
                 result.lastRound().round(),
                 Json.toSeconds(result.wallTime()),
                 Json.toSeconds(result.lastRound().totalWorkerTime())));

@@ -22,6 +22,14 @@ import org.junit.jupiter.api.Test;
  */
 class TutorialTest extends CommandTestBase {
     private static final Pattern CODE_BLOCK = Pattern.compile("(?ms)^```(sh|text)\n(.*?)^```$");
+    /** The default number of workers is that of the processors, so this makes the plans equal on every machine. */
+    private static final List<String> SHELL = List.of(
+            "env",
+            "JAVA_HOME=" + System.getProperty("java.home"),
+            "ROUNDPACK_JAVA_OPTIONS=-XX:ActiveProcessorCount=2",
+            "sh",
+            "-ec");
+
     private static final int OPTIMAL_HOST_COUNT = 20;
 
     @BeforeEach
@@ -75,7 +83,7 @@ class TutorialTest extends CommandTestBase {
                 .toList()) {
             if (block.group(1).equals("sh")) {
                 RoundpackProcess process = harness.startProcess(
-                        List.of("env", "JAVA_HOME=" + System.getProperty("java.home"), "sh", "-ec"),
+                        SHELL,
                         block.group(2)
                                 .replace("cluster start", "cluster start --port " + port)
                                 .replace("127.0.0.1:7400", "127.0.0.1:" + port));
