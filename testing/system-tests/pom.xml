@@ -10,6 +10,12 @@
   <artifactId>roundpack-system-tests</artifactId>
   <description>Simulation, multi-process and fault tests.</description>
 
+  <properties>
+    <!-- run-tests sets both from the number of cores. -->
+    <system-tests.fork-count>1</system-tests.fork-count>
+    <system-tests.thread-count>2</system-tests.thread-count>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.roundpack</groupId>
@@ -51,4 +57,25 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- Each JVM runs one class at a time, and its tests concurrently if it opts in with @Execution. -->
+          <forkCount>${system-tests.fork-count}</forkCount>
+          <!-- Without max-pool-size, each test that waits for a process would let one more test start. -->
+          <properties>
+            <configurationParameters>
+              junit.jupiter.execution.parallel.enabled = true
+              junit.jupiter.execution.parallel.config.strategy = fixed
+              junit.jupiter.execution.parallel.config.fixed.parallelism = ${system-tests.thread-count}
+              junit.jupiter.execution.parallel.config.fixed.max-pool-size = ${system-tests.thread-count}
+            </configurationParameters>
+          </properties>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>
