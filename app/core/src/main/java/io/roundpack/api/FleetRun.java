@@ -99,7 +99,7 @@ public final class FleetRun implements Closeable {
         checkMaxGap(options, workloads.stream().map(Workload::getObjectiveUnit));
         SiteLimits limits = new SiteLimits(options.maxHosts, options.moveLimits.maxMoves());
         FleetRun fleet =
-                new FleetRun(SiteDirectory.createFleet(outputDirectory, FleetIndex.fromWorkloads(workloads, limits)));
+                new FleetRun(SiteDirectory.createSite(outputDirectory, FleetIndex.fromWorkloads(workloads, limits)));
         SolveOptions fleetOptions =
                 options.copyOptions().setDeadline(options.deadline.orElse(SolveOptions.DEFAULT_DEADLINE));
         fleetOptions.submissionId = RunFiles.generateRunId();
@@ -126,7 +126,7 @@ public final class FleetRun implements Closeable {
      */
     public static FleetRun open(Path outputDirectory, SolveOptions options) throws IOException {
         long startNanos = System.nanoTime() - options.elapsedTime.toNanos();
-        FleetRun fleet = new FleetRun(SiteDirectory.openFleet(outputDirectory));
+        FleetRun fleet = new FleetRun(SiteDirectory.openSite(outputDirectory));
         Map<Integer, RunFile> previousRunFiles = new ConcurrentHashMap<>();
         try {
             checkMaxGap(options, fleet.directory.readObjectiveUnits());
@@ -207,7 +207,7 @@ public final class FleetRun implements Closeable {
      * options}, only the backend and the limit on the gap are used.
      */
     public static FleetResult fetch(Path outputDirectory, SolveOptions options) throws IOException {
-        try (SiteDirectory directory = SiteDirectory.openFleet(outputDirectory);
+        try (SiteDirectory directory = SiteDirectory.openSite(outputDirectory);
                 Closer closer = Closer.create()) {
             checkMaxGap(options, directory.readObjectiveUnits());
             List<Path> runPaths = directory.listRunDirectories();
@@ -250,8 +250,8 @@ public final class FleetRun implements Closeable {
         options.deadline.ifPresent(deadline -> {
             Duration reserve = RESERVE.plus(RESERVE_PER_CLUSTER.multipliedBy(clusterCount))
                     .multipliedBy(runOptions.sharesLimits ? 2 : 1);
-            runOptions.fleetReserve = Comparators.min(reserve, deadline.dividedBy(MAX_RESERVE_DIVISOR));
-            runOptions.setDeadline(deadline.minus(runOptions.fleetReserve));
+            runOptions.siteReserve = Comparators.min(reserve, deadline.dividedBy(MAX_RESERVE_DIVISOR));
+            runOptions.setDeadline(deadline.minus(runOptions.siteReserve));
         });
         options.maxWorkerSeconds.ifPresent(
                 seconds -> runOptions.setMaxWorkerSeconds(Math.max(1, seconds / clusterCount)));
@@ -314,7 +314,7 @@ public final class FleetRun implements Closeable {
     /** Returns the part of {@link #estimateOutputTime} that the runs' deadlines do not already leave. */
     Duration estimateOutputDelay() {
         long reserveMillis = runs.values().stream()
-                .mapToLong(run -> run.getSetup().runFile().getFleetReserveMillis())
+                .mapToLong(run -> run.getSetup().runFile().getSiteReserveMillis())
                 .min()
                 .orElseThrow();
         return Comparators.max(Duration.ZERO, estimateOutputTime().minusMillis(reserveMillis));

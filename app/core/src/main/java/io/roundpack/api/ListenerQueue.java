@@ -6,7 +6,7 @@ import com.google.common.util.concurrent.MoreExecutors;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.Deadline;
 import io.roundpack.engine.RoundReport;
-import io.roundpack.runtime.DaemonThreads;
+import io.roundpack.runtime.RunThreads;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 final class ListenerQueue implements ProgressListener {
     private final ProgressListener listener;
     private final Consumer<Throwable> failureHandler;
-    private final Executor executor = MoreExecutors.newSequentialExecutor(DaemonThreads.EXECUTOR);
+    private final Executor executor = MoreExecutors.newSequentialExecutor(RunThreads.EXECUTOR);
 
     private volatile boolean failed;
     /** The calls that have not returned. Guarded by this. */

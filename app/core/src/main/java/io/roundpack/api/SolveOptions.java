@@ -34,13 +34,13 @@ public final class SolveOptions implements Cloneable {
     MoveLimits moveLimits = MoveLimits.DEFAULT;
     /** Whether {@link #maxHosts} and the limit on moves apply to the totals of several runs. */
     boolean sharesLimits;
-    /** Whether a limit at which the run has stopped still applies, because its fleet has not stopped. */
+    /** Whether a limit at which the run has stopped still applies, because its site has not stopped. */
     boolean keepsReachedLimits;
-    /** By how much {@link #deadline} precedes that of the run's fleet. */
-    Duration fleetReserve = Duration.ZERO;
+    /** By how much {@link #deadline} precedes that of the run's site. */
+    Duration siteReserve = Duration.ZERO;
 
     Map<String, String> labels = Map.of();
-    /** Shared by the runs of one fleet, and empty for any other. */
+    /** Shared by the runs of one site, and empty for any other. */
     String submissionId = "";
 
     long seed;
@@ -72,7 +72,7 @@ public final class SolveOptions implements Cloneable {
                 moveLimits,
                 sharesLimits,
                 keepsReachedLimits,
-                fleetReserve,
+                siteReserve,
                 labels,
                 submissionId,
                 seed,

@@ -45,7 +45,7 @@ public final class InputCheck {
         }
     }
 
-    /** Checks the next-hosts.csv of one run. That of a cluster of a fleet is in the fleet's directory instead. */
+    /** Checks the next-hosts.csv of one run. That of a cluster of a site is in the site's directory instead. */
     public static void checkNextHosts(Path directory, Plan plan) throws IOException {
         if (!plan.getWorkload().hasCurrentHosts()) {
             checkCondition(

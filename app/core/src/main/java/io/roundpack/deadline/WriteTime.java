@@ -24,7 +24,7 @@ public record WriteTime(long startNanos, List<Long> stepEndNanos) {
 
     /** The fsyncs after a cluster's last commit: those of the batch of rounds that is being copied, and of the next one. */
     public static final int COPY_SYNC_COUNT = 8;
-    /** The fsyncs of a fleet's totals. */
+    /** The fsyncs of a site's totals. */
     public static final int TOTALS_SYNC_COUNT = 12;
 
     private static final int PROBE_SYNC_COUNT = 2;

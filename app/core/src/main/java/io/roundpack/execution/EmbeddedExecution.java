@@ -16,7 +16,7 @@ import io.roundpack.model.Workload;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.Stop;
 import io.roundpack.output.proto.RunFile;
-import io.roundpack.runtime.DaemonThreads;
+import io.roundpack.runtime.RunThreads;
 import io.roundpack.runtime.StandbyWorker;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.runtime.WorkerTaskFunction;
@@ -68,7 +68,7 @@ final class EmbeddedExecution implements Execution {
         if (startsInProcess) {
             // Its compilation of the solver would take the cores from the first job.
             var unused = StandbyWorker.takeWorker()
-                    .thenAcceptAsync(worker -> worker.ifPresent(WorkerJvm::killProcess), DaemonThreads.EXECUTOR);
+                    .thenAcceptAsync(worker -> worker.ifPresent(WorkerJvm::killProcess), RunThreads.EXECUTOR);
         }
         LocalCluster cluster =
                 workers.getCluster(local, runFile.getDefinition().getSpec().getSlotCount());
@@ -117,6 +117,6 @@ final class EmbeddedExecution implements Execution {
     @Override
     public Future<?> shutDown() {
         driver.cancelRun();
-        return CompletableFuture.runAsync(backendCloser, DaemonThreads.EXECUTOR);
+        return CompletableFuture.runAsync(backendCloser, RunThreads.EXECUTOR);
     }
 }

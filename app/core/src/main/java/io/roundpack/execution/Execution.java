@@ -1,6 +1,5 @@
 package io.roundpack.execution;
 
-import io.roundpack.api.Run;
 import io.roundpack.batch.BatchBackend;
 import io.roundpack.engine.StopReason;
 import io.roundpack.output.Stop;
@@ -8,7 +7,7 @@ import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.Future;
 
-/** Adds rounds to the store of an output directory. {@link Run} relies on none of it to meet the deadline. */
+/** Adds rounds to the store of an output directory. {@code Run} relies on none of it to meet the deadline. */
 public interface Execution {
     /** Runs until the search stops, and calls {@code commitListener} after each commit. */
     Stop runSearch(Runnable commitListener) throws IOException, InterruptedException;

@@ -8,7 +8,7 @@ import io.grpc.Deadline;
 import io.roundpack.api.RunDeletedException;
 import io.roundpack.engine.StopReason;
 import io.roundpack.output.Stop;
-import io.roundpack.runtime.DaemonThreads;
+import io.roundpack.runtime.RunThreads;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
@@ -70,7 +70,7 @@ public final class ExecutionMonitor {
             throws RunDeletedException, InterruptedException {
         committed = hasRound;
         runningExecution = execution;
-        DaemonThreads.EXECUTOR.execute(() -> runSearch(execution, commitListener));
+        RunThreads.EXECUTOR.execute(() -> runSearch(execution, commitListener));
 
         waitUntil(this::isStopRequested, cutoff);
         while (stop == null && !isStopRequested() && execution.isCollectingRounds()) {

@@ -12,7 +12,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
-/** The worker processes of one run, or of all runs of a fleet, which the scheduler then shares fairly between them. */
+/** The worker processes of one run, or of all runs of a site, which the scheduler then shares fairly between them. */
 public final class LocalWorkers implements AutoCloseable {
     private final Path outputDirectory;
     private int maxVmCount;

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.roundpack.api.Backend;
 import io.roundpack.api.ProgressListener;
-import io.roundpack.api.Run;
 import io.roundpack.deadline.RunDeadlines;
 import io.roundpack.execution.cluster.AttachWindow;
 import io.roundpack.execution.cluster.ClusterExecution;
@@ -40,7 +39,7 @@ public final class RunLauncher {
         sharedWorkers = workers;
     }
 
-    /** Implements {@link Run#submit}. */
+    /** Implements {@code Run.submit}. */
     public void submitRun(RunDeadlines deadlines) throws IOException {
         if (submission == null) {
             throw new IllegalStateException("Only a run with a cluster backend can be submitted.");

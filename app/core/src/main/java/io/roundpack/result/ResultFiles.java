@@ -117,7 +117,7 @@ public final class ResultFiles {
         for (Map.Entry<String, byte[]> table : tables.entrySet()) {
             transaction.stageFile(path.resolve(table.getKey()), table.getValue());
         }
-        // A fleet has one such file for all its clusters.
+        // A site has one such file for all its clusters.
         if (plan.getWorkload().hasCurrentHosts()
                 && plan.getWorkload().getSource().clusterCount() == 1) {
             NextHostsFile.stageFile(

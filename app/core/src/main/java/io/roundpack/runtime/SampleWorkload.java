@@ -15,7 +15,7 @@ import java.util.List;
 
 /**
  * The throwaway input of the warm-ups. Compiled code is discarded when it takes a branch that it has never seen, so the
- * input has what fleets have: sizes from a catalogue, measured demands, equal VMs and conflicts.
+ * input has what real ones have: sizes from a catalogue, measured demands, equal VMs and conflicts.
  */
 final class SampleWorkload {
     private static final int RESOURCE_COUNT = 5;

@@ -87,7 +87,7 @@ public record NewRun(RunDefinition draft, Workload workload, SolveSettings optio
                         options.maxRounds().orElse(Integer.MAX_VALUE),
                         options.maxWorkerSeconds().orElse(0))
                 .toBuilder()
-                .setFleetReserveMillis(options.fleetReserve().toMillis())
+                .setSiteReserveMillis(options.siteReserve().toMillis())
                 .build();
     }
 }

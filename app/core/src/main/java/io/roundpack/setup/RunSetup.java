@@ -8,7 +8,6 @@ import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Deadline;
 import io.roundpack.api.Backend;
-import io.roundpack.api.Run;
 import io.roundpack.api.SolveOptions;
 import io.roundpack.deadline.CpuPermit;
 import io.roundpack.deadline.RunDeadlines;
@@ -67,7 +66,7 @@ public record RunSetup(
     private static final long MAX_START_UP_NANOS = Duration.ofSeconds(30).toNanos();
     private static final int REMOVAL_TIME_DIVISOR = 10;
 
-    /** Implements {@link Run#create}. */
+    /** Implements {@code Run.create}. */
     public static RunSetup createRun(Workload workload, Path outputDirectory, SolveSettings options)
             throws IOException {
         long startNanos = System.nanoTime() - options.elapsedTime().toNanos();
@@ -130,7 +129,7 @@ public record RunSetup(
         });
     }
 
-    /** Implements {@link Run#open}. */
+    /** Implements {@code Run.open}. */
     public static RunSetup openRun(Path outputDirectory, SolveSettings options) throws IOException {
         long startNanos = System.nanoTime() - options.elapsedTime().toNanos();
         Optional<Long> deadlineMillis = options.deadline().map(deadline -> toUnixMillis(deadline, options));
@@ -150,7 +149,7 @@ public record RunSetup(
         }
         options.maxGap().ifPresent(builder::setMaxGap);
         if (deadlineMillis.isPresent()) {
-            builder.setFleetReserveMillis(options.fleetReserve().toMillis());
+            builder.setSiteReserveMillis(options.siteReserve().toMillis());
         }
         SettingsChanges.removeExpiredDeadlines(builder, System.currentTimeMillis());
         SettingsChange change = SettingsChanges.createChange(status, options, deadlineMillis);
@@ -231,7 +230,7 @@ public record RunSetup(
             long searchEndMillis = nowMillis + status.getRemainingMillis();
             if (searchEndMillis > runFile.getDeadlineUnixMillis()) {
                 runFile.setDeadlineUnixMillis(RunDeadlines.addReserve(searchEndMillis, workload, startUpTime))
-                        .clearFleetReserveMillis();
+                        .clearSiteReserveMillis();
             }
         } catch (IOException e) {
             // The execution repeats the call, and reports its failure.

@@ -1,7 +1,6 @@
 package io.roundpack.setup;
 
 import io.roundpack.api.Backend;
-import io.roundpack.api.SolveOptions;
 import io.roundpack.engine.plan.PlanningOptions;
 import io.roundpack.migration.MoveLimits;
 import io.roundpack.records.packing.SolverParameters;
@@ -11,7 +10,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.UnaryOperator;
 
-/** The values of a {@link SolveOptions} when a run is created or opened. That class validates and documents them. */
+/** The values of a {@code SolveOptions} when a run is created or opened. That class validates and documents them. */
 public record SolveSettings(
         Optional<Duration> deadline,
         Duration elapsedTime,
@@ -24,7 +23,7 @@ public record SolveSettings(
         MoveLimits moveLimits,
         boolean sharesLimits,
         boolean keepsReachedLimits,
-        Duration fleetReserve,
+        Duration siteReserve,
         Map<String, String> labels,
         String submissionId,
         long seed,

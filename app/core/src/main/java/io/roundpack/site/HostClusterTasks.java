@@ -19,7 +19,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 
-/** Runs a task for all clusters of a fleet at once. The first failure is thrown, but only after all tasks have ended. */
+/** Runs a task for all clusters of a site at once. The first failure is thrown, but only after all tasks have ended. */
 public final class HostClusterTasks {
     public interface ClusterTask<T> {
         T runTask(int cluster) throws IOException, InterruptedException;

@@ -33,7 +33,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 
 /**
- * The results of one command on a fleet. Totals follow from the clusters' results, so all of them are published together or
+ * The results of one command on a site. Totals follow from the clusters' results, so all of them are published together or
  * not at all. Where no totals depend on it, a cluster also gets its result as soon as it has one.
  */
 public final class SiteDelivery {
@@ -87,14 +87,14 @@ public final class SiteDelivery {
         }
         List<DeliveredResult> results =
                 applyLimits(deliveries.stream().map(Delivery::delivered).toList(), builders);
-        FleetResult fleet = createResult(results);
+        FleetResult site = createResult(results);
         directory.publishResults(
                 runPaths.stream()
                         .map(path -> requireNonNull(resultFiles.get(path)))
                         .toList(),
                 results,
-                fleet);
-        return restoreFailures(fleet, deliveries, cause -> cause);
+                site);
+        return restoreFailures(site, deliveries, cause -> cause);
     }
 
     private List<Delivery> runTasks(ClusterTask<Delivery> task) throws IOException {
@@ -156,15 +156,15 @@ public final class SiteDelivery {
     /** Each run has selected the plan that suits it alone. This replaces those that do not suit the limits on the totals. */
     private List<DeliveredResult> applyLimits(List<DeliveredResult> results, List<ResultBuilder> builders)
             throws IOException {
-        FleetResult fleet = createResult(results);
-        if (fleet.limits().equals(SiteLimits.NONE)
+        FleetResult site = createResult(results);
+        if (site.limits().equals(SiteLimits.NONE)
                 || results.get(0).result().moves().isEmpty()) {
             return runForEachCluster(directory, cluster -> builders.get(cluster).reviseResult(results.get(cluster)));
         }
         List<SitePlans.Selection> selections = SitePlans.selectPlans(
                 Streams.zip(builders.stream(), results.stream(), ResultBuilder::getPlans)
                         .toList(),
-                fleet.limits().maxHosts().orElse(Integer.MAX_VALUE) - fleet.countSpareHosts());
+                site.limits().maxHosts().orElse(Integer.MAX_VALUE) - site.countSpareHosts());
         return runForEachCluster(
                 directory,
                 cluster -> builders.get(cluster)

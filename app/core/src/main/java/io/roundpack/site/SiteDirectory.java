@@ -38,7 +38,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * The locked output directory of a fleet. The fleet exists once its index does, and no run is searched or submitted
+ * The locked output directory of a site. The site exists once its index does, and no run is searched or submitted
  * before that. So a directory without an index can be set up again, and one with an index can be resumed.
  */
 public final class SiteDirectory implements Closeable {
@@ -64,7 +64,7 @@ public final class SiteDirectory implements Closeable {
     }
 
     /** Prepares {@code path} for the runs of {@code index}. {@link #publishIndex} completes the setup. */
-    public static SiteDirectory createFleet(Path path, FleetIndex index) throws IOException {
+    public static SiteDirectory createSite(Path path, FleetIndex index) throws IOException {
         OutputDirectory.checkAvailable(path);
         boolean isCreated = Files.notExists(path);
         AtomicFiles.createDirectories(path);
@@ -81,7 +81,7 @@ public final class SiteDirectory implements Closeable {
         return directory;
     }
 
-    public static SiteDirectory openFleet(Path path) throws IOException {
+    public static SiteDirectory openSite(Path path) throws IOException {
         return new SiteDirectory(path, FleetIndex.readIndex(path), /* isCreated= */ false);
     }
 
@@ -147,12 +147,12 @@ public final class SiteDirectory implements Closeable {
         return Files.exists(path.resolve(FleetFiles.RESULT_FILE_NAME));
     }
 
-    /** Publishes {@code results} and their totals, {@code fleet}, in one transaction. */
-    void publishResults(List<ResultFiles> clusters, List<DeliveredResult> results, FleetResult fleet)
+    /** Publishes {@code results} and their totals, {@code site}, in one transaction. */
+    void publishResults(List<ResultFiles> clusters, List<DeliveredResult> results, FleetResult site)
             throws IOException {
         lock.runWrite(() -> {
             try (FileTransaction transaction = new FileTransaction(path)) {
-                stageTotals(transaction, fleet, HostClusterTasks.runForEachCluster(this, cluster -> {
+                stageTotals(transaction, site, HostClusterTasks.runForEachCluster(this, cluster -> {
                     try (CpuPermit unused = CpuPermit.acquire(
                             clusters.get(cluster).getDirectory(),
                             results.get(cluster).result())) {
@@ -168,15 +168,15 @@ public final class SiteDirectory implements Closeable {
         });
     }
 
-    private void stageTotals(FileTransaction transaction, FleetResult fleet, List<FleetFiles.ClusterFiles> clusters)
+    private void stageTotals(FileTransaction transaction, FleetResult site, List<FleetFiles.ClusterFiles> clusters)
             throws IOException {
         Map<String, byte[]> tables = new LinkedHashMap<>(FleetFiles.deriveFiles(clusters, index));
         byte[] json = requireNonNull(tables.remove(FleetFiles.RESULT_FILE_NAME));
         for (Map.Entry<String, byte[]> table : tables.entrySet()) {
             transaction.stageFile(path.resolve(table.getKey()), table.getValue());
         }
-        if (fleet.listPlans().get(0).getWorkload().hasCurrentHosts()) {
-            NextHostsFile.stageFile(transaction, path, fleet.listPlans(), ResultFiles.holdsTables(path, tables));
+        if (site.listPlans().get(0).getWorkload().hasCurrentHosts()) {
+            NextHostsFile.stageFile(transaction, path, site.listPlans(), ResultFiles.holdsTables(path, tables));
         }
         Path jsonFile = path.resolve(FleetFiles.RESULT_FILE_NAME);
         transaction.stageFile(jsonFile, json);
@@ -187,7 +187,7 @@ public final class SiteDirectory implements Closeable {
                 transaction,
                 path,
                 !AtomicFiles.hasContent(jsonFile, json),
-                () -> AppliedReport.addStoredResult(formatReport(fleet), path, resultIds));
+                () -> AppliedReport.addStoredResult(formatReport(site), path, resultIds));
     }
 
     /** Returns whether the bound of the run in {@code runDirectory} was refuted after the totals were written. */
@@ -212,12 +212,12 @@ public final class SiteDirectory implements Closeable {
         });
     }
 
-    private byte[] formatReport(FleetResult fleet) throws IOException {
+    private byte[] formatReport(FleetResult site) throws IOException {
         List<String> risks = new ArrayList<>();
-        PlanRisks.describeOutcome(fleet.getOutcome()).ifPresent(risks::add);
-        fleet.explainExceededLimit().ifPresent(risks::add);
-        fleet.listRefusedClusters().forEach(cluster -> risks.add(PlanRisks.describeRefusal(cluster)));
-        return SiteReport.formatReport(index, fleet.clusterResults(), fleet.getOutcome(), risks);
+        PlanRisks.describeOutcome(site.getOutcome()).ifPresent(risks::add);
+        site.explainExceededLimit().ifPresent(risks::add);
+        site.listRefusedClusters().forEach(cluster -> risks.add(PlanRisks.describeRefusal(cluster)));
+        return SiteReport.formatReport(index, site.clusterResults(), site.getOutcome(), risks);
     }
 
     /** Removes what a failed setup has written. Call it after closing the runs. */

@@ -76,7 +76,7 @@ class WriteTimeTest {
     }
 
     @Test
-    void aFleetReservesTheTimeOfItsOutputOnce() throws Exception {
+    void aSiteReservesTheTimeOfItsOutputOnce() throws Exception {
         List<Workload> workloads = readClusters();
         SolveOptions options = new SolveOptions().setWorkerCount(1).setDeadline(Duration.ofHours(1));
         try (FleetRun fleet = FleetRun.create(workloads, directory, options)) {

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Futures;
 import io.grpc.Deadline;
-import io.roundpack.api.Run;
 import io.roundpack.deadline.RunDeadlines;
 import io.roundpack.engine.DryRun;
 import io.roundpack.engine.StopReason;
@@ -13,7 +12,7 @@ import io.roundpack.execution.Execution;
 import io.roundpack.execution.ExecutionMonitor;
 import io.roundpack.output.Stop;
 import io.roundpack.records.ledger.RunSpec;
-import io.roundpack.runtime.DaemonThreads;
+import io.roundpack.runtime.RunThreads;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.runtime.WarmUp;
 import io.roundpack.service.client.ClusterClient;
@@ -73,7 +72,7 @@ public final class ClusterExecution implements Execution {
 
     public enum StartMode {
         CREATE,
-        /** A new run that {@link Run#submit} has started, so its cluster may hold any number of rounds. */
+        /** A new run that {@code Run.submit} has started, so its cluster may hold any number of rounds. */
         SUBMITTED,
         RESUME,
         RESUME_WITH_NEW_DEADLINE
@@ -120,7 +119,7 @@ public final class ClusterExecution implements Execution {
         Deadline fallbackTime = selectFallbackTime(selectCutoff(mode, deadlines));
         var unused = roundRequested
                 .completeOnTimeout(true, fallbackTime.timeRemaining(MILLISECONDS), MILLISECONDS)
-                .thenRunAsync(() -> commitInitialRound(follower), DaemonThreads.EXECUTOR);
+                .thenRunAsync(() -> commitInitialRound(follower), RunThreads.EXECUTOR);
         try {
             return followRun(follower);
         } finally {

@@ -2,7 +2,6 @@ package io.roundpack.execution.cluster;
 
 import com.google.common.io.Closer;
 import io.roundpack.api.Backend;
-import io.roundpack.api.Run;
 import io.roundpack.deadline.CpuPermit;
 import io.roundpack.deadline.RunDeadlines;
 import io.roundpack.deadline.WriteTime;
@@ -39,7 +38,7 @@ import java.util.function.Consumer;
 public final class RunFetcher {
     private RunFetcher() {}
 
-    /** Implements {@link Run#fetch}. */
+    /** Implements {@code Run.fetch}. */
     public static RunResult fetchRun(Backend.Cluster cluster, String runId, Path outputDirectory, OptionalInt newMaxGap)
             throws IOException {
         try (Closer closer = Closer.create()) {
@@ -55,7 +54,7 @@ public final class RunFetcher {
     }
 
     /**
-     * As {@link Run#fetch}, but publishes neither the result nor the changes of an existing run.pb.
+     * As {@code Run.fetch}, but publishes neither the result nor the changes of an existing run.pb.
      *
      * @param owner receives the directory once it is open. It closes the directory.
      */
@@ -159,7 +158,7 @@ public final class RunFetcher {
                 definition, cluster, deadlineMillis, status.getMaxRound(), status.getMaxWorkerSeconds())
                 .toBuilder();
         stored.filter(file -> file.getDeadlineUnixMillis() == deadlineMillis)
-                .ifPresent(file -> runFile.setFleetReserveMillis(file.getFleetReserveMillis()));
+                .ifPresent(file -> runFile.setSiteReserveMillis(file.getSiteReserveMillis()));
         stored.filter(RunFile::hasMaxGap).ifPresent(file -> runFile.setMaxGap(file.getMaxGap()));
 
         stored.ifPresent(file -> runFile.addAllUnsentChanges(file.getUnsentChangesList()));

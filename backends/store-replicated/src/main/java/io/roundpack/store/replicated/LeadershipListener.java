@@ -1,10 +1,8 @@
 package io.roundpack.store.replicated;
 
-import io.roundpack.store.replicated.catalog.RunCatalog;
-
 /** Told when this master starts and stops leading. The calls alternate, on one thread that they may block. */
 public interface LeadershipListener {
-    /** The {@link RunCatalog} is usable. {@code term} exceeds the term of every earlier leader of the cluster. */
+    /** The {@code RunCatalog} is usable. {@code term} exceeds the term of every earlier leader of the cluster. */
     void onLeadershipGained(long term);
 
     void onLeadershipLost();

@@ -3,7 +3,6 @@ package io.roundpack.store.replicated;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Sets;
-import io.roundpack.store.replicated.membership.MasterExclusion;
 import java.util.Collections;
 import java.util.Set;
 
@@ -60,7 +59,7 @@ public record Quorum(int masterCount) {
 
     /**
      * Returns whether the other masters still include the witnesses if one of them is absent. A master can then restart without
-     * that one ({@code PartialRecovery}). One of three must be excluded first ({@link MasterExclusion}).
+     * that one ({@code PartialRecovery}). One of three must be excluded first ({@code MasterExclusion}).
      */
     public boolean allowsPartialRecovery() {
         return getPeerCount() - 1 >= getWitnessCount();

@@ -5,8 +5,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.Splitter;
 import com.google.common.net.HostAndPort;
 import io.roundpack.store.replicated.disk.DataDirectory;
-import io.roundpack.store.replicated.membership.InitialMembers;
-import io.roundpack.store.replicated.membership.MemberView;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,7 +16,7 @@ import java.util.Set;
  * The configuration of one master's replica.
  *
  * @param masterAddresses the gRPC address of every master, in the same order on each of them. Once the members have changed,
- *     the list in the data directory takes precedence ({@link InitialMembers})
+ *     the list in the data directory takes precedence ({@code InitialMembers})
  * @param address this master's address. If {@code masterAddresses} lacks it, a new master waits to be added
  * @param reservedBytes the free space that packs never take, so that the log can still record the deletion of a run
  * @param clusterFile the source of {@code masterAddresses}, if they are from a file that the next start reads too
@@ -103,7 +101,7 @@ public record ReplicaOptions(
         return Files.exists(dataDirectory.resolve(DataDirectory.RAFT_DIRECTORY));
     }
 
-    /** Returns the position of {@code address} in {@code masterAddresses}, or {@link MemberView#NO_INDEX}. */
+    /** Returns the position of {@code address} in {@code masterAddresses}, or {@code MemberView.NO_INDEX}. */
     public int masterIndex() {
         return masterAddresses.indexOf(address);
     }

@@ -25,7 +25,6 @@ import io.roundpack.store.replicated.proto.MasterFormat;
 import io.roundpack.store.replicated.proto.StoredClusterId;
 import io.roundpack.store.replicated.proto.StoredMember;
 import io.roundpack.store.replicated.raft.RaftSettings;
-import io.roundpack.store.replicated.recovery.RecoveryGuard;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryNotEmptyException;
@@ -52,7 +51,7 @@ import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
  * a directory of the original. The other masters start empty, and copy its runs.
  */
 public final class ClusterRestore {
-    /** An index below the term is what {@link RecoveryGuard} accepts as the start of a cluster beside empty masters. */
+    /** An index below the term is what {@code RecoveryGuard} accepts as the start of a cluster beside empty masters. */
     private static final TermIndex SNAPSHOT_ENTRY = TermIndex.valueOf(2, 1);
 
     private static final String STAGING_DIRECTORY = "restore" + AtomicFiles.TEMPORARY_SUFFIX;

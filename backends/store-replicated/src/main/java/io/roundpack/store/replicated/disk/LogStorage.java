@@ -14,7 +14,6 @@ import io.roundpack.store.replicated.disk.LogSegmentFile.Tail;
 import io.roundpack.store.replicated.membership.MemberView;
 import io.roundpack.store.replicated.raft.RaftSettings;
 import io.roundpack.store.replicated.recovery.RecoveryGuard;
-import io.roundpack.store.replicated.recovery.TermHistory;
 import java.io.File;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -100,7 +99,7 @@ public final class LogStorage {
 
     /**
      * A former single master may have led alone from an old disk. Only the record that those entries are committed lets its
-     * {@link TermHistory} contradict that of the later members, whose leader would otherwise replace them.
+     * {@code TermHistory} contradict that of the later members, whose leader would otherwise replace them.
      */
     private void copyAppliedEntry() throws IOException {
         TermIndex entry;

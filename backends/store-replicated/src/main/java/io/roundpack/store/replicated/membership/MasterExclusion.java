@@ -7,7 +7,6 @@ import io.roundpack.store.replicated.proto.LogState;
 import io.roundpack.store.replicated.proto.ProbeReply;
 import io.roundpack.store.replicated.raft.RaftNode;
 import io.roundpack.store.replicated.raft.RaftVoters;
-import io.roundpack.store.replicated.recovery.RecoveryGuard;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.Set;
@@ -16,7 +15,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Excludes an absent one of three masters from the Raft configuration, and readmits it when it returns. While one is excluded, every
- * quorum holds both others, so either of them can restart without hearing from it (see {@link RecoveryGuard}). No
+ * quorum holds both others, so either of them can restart without hearing from it (see {@code RecoveryGuard}). No
  * safety property depends on when these changes are made. See journal/master-exclusion.md.
  *
  * <p>Each change passes through a provisional exclusion, which proves nothing to a restarting master. A leader that Ratis

@@ -9,7 +9,6 @@ import io.roundpack.store.replicated.disk.LogStorage;
 import io.roundpack.store.replicated.proto.ProbeReply;
 import io.roundpack.store.replicated.proto.StoredMember;
 import io.roundpack.store.replicated.raft.RaftSettings;
-import io.roundpack.store.replicated.recovery.OriginVerifier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,7 +25,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Binds a data directory to one member of its cluster, and tells the original from a copy. A copy may replace the disk of
  * that member, like any old disk. A quorum of nothing but copies may be a second cluster with the same id, so it records
- * the term in which it has started, and {@link OriginVerifier} keeps it from the directories that precede this term.
+ * the term in which it has started, and {@code OriginVerifier} keeps it from the directories that precede this term.
  * Thread-safe. See journal/backup-and-restore.md.
  */
 public final class MemberBinding {

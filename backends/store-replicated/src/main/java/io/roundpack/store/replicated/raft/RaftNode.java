@@ -18,7 +18,6 @@ import io.roundpack.store.replicated.disk.LogLoadChecks;
 import io.roundpack.store.replicated.disk.LogScrubber;
 import io.roundpack.store.replicated.disk.LogStorage;
 import io.roundpack.store.replicated.membership.MasterExclusion;
-import io.roundpack.store.replicated.membership.MemberBinding;
 import io.roundpack.store.replicated.membership.MemberView;
 import io.roundpack.store.replicated.membership.Peer;
 import io.roundpack.store.replicated.pack.PackKey;
@@ -134,7 +133,7 @@ public final class RaftNode implements Closeable {
     /**
      * Loads the log and starts the server.
      *
-     * @param isUnconfirmed the result of {@link MemberBinding#isUnconfirmed}
+     * @param isUnconfirmed the result of {@code MemberBinding.isUnconfirmed}
      */
     RaftNode(
             ReplicaOptions options,

@@ -2,7 +2,6 @@ package io.roundpack.store.replicated.recovery;
 
 import com.google.common.collect.Maps;
 import io.roundpack.store.replicated.Quorum;
-import io.roundpack.store.replicated.membership.MemberView;
 import io.roundpack.store.replicated.proto.LogState;
 import java.time.Duration;
 import java.util.Collection;
@@ -32,7 +31,7 @@ final class PartialRecovery {
     }
 
     /**
-     * @param voterSets as in {@link MemberView}
+     * @param voterSets as in {@code MemberView}
      * @param logByIndex the states of this master and of the peers that have answered, each observed after this master started
      * @param hasProbedAllPeers whether a probe of each peer has ended, so that a missing state is not merely late
      */

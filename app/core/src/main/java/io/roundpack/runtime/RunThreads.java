@@ -5,7 +5,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 
 /** The application's threads may occupy the common pool, so no step of a run is submitted to it. */
-public final class DaemonThreads {
+public final class RunThreads {
     /**
      * Starts each task at once, on an idle thread if there is one. Starting or ending a thread holds a lock of the JVM
      * for a time that grows with the number of threads.
@@ -15,5 +15,5 @@ public final class DaemonThreads {
             .setDaemon(true)
             .build());
 
-    private DaemonThreads() {}
+    private RunThreads() {}
 }
