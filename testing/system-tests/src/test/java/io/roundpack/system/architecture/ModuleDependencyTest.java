@@ -91,9 +91,15 @@ class ModuleDependencyTest {
             batch-slurm      | batch-api store
             store-replicated | rpc store
             service          | engine batch-api batch-cluster search-api records rpc store store-replicated
+            simulation       | engine batch-api batch-cluster search-api records rpc store
             """)
     void aModuleReachesOnlyItsLayers(String module, String allowedModules) {
         assertThat(findTransitiveDependencies(module)).isSubsetOf(allowedModules.split(" "));
+    }
+
+    @Test
+    void theJavaApiDoesNotReachTheExecutionOfPlans() {
+        assertThat(findTransitiveDependencies("app")).doesNotContain("drivers", "apply", "cli");
     }
 
     @Test
