@@ -11,16 +11,24 @@ import io.roundpack.migration.proto.MoveRecord;
 import io.roundpack.migration.proto.Obstacle;
 import io.roundpack.migration.proto.PlanRecord;
 import io.roundpack.model.HostSupply;
+import io.roundpack.model.MoveDurations;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /** Orders the moves to a placement, and groups them into steps whose moves may all run at once. */
 public final class MoveOrder {
+    /** The values of {@link StepBuilder#addMoves} that a plan above its window tries. Which is best depends on the sizes of its VMs. */
+    private static final List<OptionalLong> SHARING_LIMITS = List.of(
+            OptionalLong.empty(),
+            OptionalLong.of(2L * MoveDurations.SETUP_SECONDS),
+            OptionalLong.of(4L * MoveDurations.SETUP_SECONDS));
+
     private MoveOrder() {}
 
     /** Returns the plan that leads to the feasible placement {@code hostByItem}, whatever the {@code budget}. */
@@ -30,12 +38,21 @@ public final class MoveOrder {
 
     /** Returns the plan of {@code transfers}, which are valid one after the other and lead to {@code hostByItem}. */
     static PlanRecord createPlan(Fleet fleet, int[] hostByItem, List<Transfer> transfers, WorkBudget budget) {
-        PlanRecord.Builder plan = createSteps(fleet, hostByItem, transfers, Goal.EARLY_EMPTY_HOSTS, budget);
+        List<Transfer> sequence =
+                new MovePriorities(fleet, hostByItem, transfers, Goal.EARLY_EMPTY_HOSTS, budget).getSequence();
+        PlanRecord.Builder plan = createSteps(fleet, sequence, OptionalLong.empty(), budget);
         MoveTimes times = new MoveTimes(fleet.getRecord());
         long excessSeconds = times.computeExcessSeconds(plan);
         if (excessSeconds > 0) {
-            PlanRecord.Builder compact = createSteps(fleet, hostByItem, transfers, Goal.EARLY_END, budget);
-            plan = times.computeExcessSeconds(compact) < excessSeconds ? compact : plan;
+            sequence = new MovePriorities(fleet, hostByItem, transfers, Goal.EARLY_END, budget).getSequence();
+        }
+        for (int index = 0; index < SHARING_LIMITS.size() && excessSeconds > 0; index++) {
+            PlanRecord.Builder compact = createSteps(fleet, sequence, SHARING_LIMITS.get(index), budget);
+            long compactExcessSeconds = times.computeExcessSeconds(compact);
+            if (compactExcessSeconds < excessSeconds) {
+                plan = compact;
+                excessSeconds = compactExcessSeconds;
+            }
         }
         plan.setHostCount(fleet.getHosts().countHosts(hostByItem));
         Arrays.stream(hostByItem).forEach(plan::addHosts);
@@ -45,10 +62,9 @@ public final class MoveOrder {
     }
 
     private static PlanRecord.Builder createSteps(
-            Fleet fleet, int[] hostByItem, List<Transfer> transfers, Goal goal, WorkBudget budget) {
+            Fleet fleet, List<Transfer> sequence, OptionalLong maxSharingSeconds, WorkBudget budget) {
         PlanRecord.Builder plan = PlanRecord.newBuilder();
-        StepBuilder.addMoves(
-                fleet, new MovePriorities(fleet, hostByItem, transfers, goal, budget).getSequence(), plan, budget);
+        StepBuilder.addMoves(fleet, sequence, maxSharingSeconds, plan, budget);
         budget.charge(1000L * fleet.getVms().size());
         return plan;
     }

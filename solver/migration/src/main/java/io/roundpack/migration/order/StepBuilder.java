@@ -5,15 +5,21 @@ import io.roundpack.migration.fleet.RunningVm;
 import io.roundpack.migration.proto.MoveRecord;
 import io.roundpack.migration.proto.PlanRecord;
 import io.roundpack.migration.proto.ScheduleRecord;
+import io.roundpack.model.MoveDurations.Copy;
 import io.roundpack.search.WorkBudget;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** Groups a valid sequence of transfers into steps. An earlier transfer has precedence, and later ones use what it leaves. */
 final class StepBuilder {
+    private static final long TIME_CHECK_WORK = 300;
+
     private final PendingTransfers pending;
+    private final MoveTimes times;
+    private final OptionalLong maxSharingSeconds;
     private final int maxHostMoveCount;
     private final int maxStepMoveCount;
     private final BitSet waiting = new BitSet();
@@ -22,8 +28,10 @@ final class StepBuilder {
 
     private int stepMoveCount;
 
-    private StepBuilder(Fleet fleet, List<Transfer> sequence) {
+    private StepBuilder(Fleet fleet, List<Transfer> sequence, OptionalLong maxSharingSeconds) {
+        this.maxSharingSeconds = maxSharingSeconds;
         pending = new PendingTransfers(fleet, sequence);
+        times = new MoveTimes(fleet.getRecord());
         maxHostMoveCount = fleet.getRecord().getMaxParallelMoves();
         ScheduleRecord schedule = fleet.getRecord().getSchedule();
         maxStepMoveCount =
@@ -33,9 +41,13 @@ final class StepBuilder {
         moveCounts = new int[Math.max(hostLimit, fleet.getHosts().getListedCount())];
     }
 
-    /** Sets the moves of {@code plan}, and the number of those that use headroom. */
-    static void addMoves(Fleet fleet, List<Transfer> sequence, PlanRecord.Builder plan, WorkBudget budget) {
-        StepBuilder builder = new StepBuilder(fleet, sequence);
+    /**
+     * Sets the moves of {@code plan}, and the number of those that use headroom.
+     *
+     * @param maxSharingSeconds that of each step's {@link StepTimeLimit}; empty for no such limit
+     */
+    static void addMoves(Fleet fleet, List<Transfer> sequence, OptionalLong maxSharingSeconds, PlanRecord.Builder plan, WorkBudget budget) {
+        StepBuilder builder = new StepBuilder(fleet, sequence, maxSharingSeconds);
         for (int step = 1; !builder.waiting.isEmpty(); step++) {
             WorkBudget.checkInterrupt();
             builder.addStep(step, plan, budget);
@@ -47,14 +59,24 @@ final class StepBuilder {
         List<Integer> started = new ArrayList<>();
         stepMoveCount = 0;
         long visitedCount = 0;
+        StepTimeLimit timeLimit = null;
         for (int index = waiting.nextSetBit(0);
                 index >= 0 && stepMoveCount < maxStepMoveCount;
                 index = waiting.nextSetBit(index + 1)) {
             visitedCount++;
-            if (started.isEmpty() || (isWithinLimits(index) && pending.canStart(index))) {
-                startTransfer(index, step, plan);
-                started.add(index);
+            if (!started.isEmpty() && !(isWithinLimits(index) && pending.canStart(index))) {
+                continue;
             }
+            if (timeLimit != null) {
+                budget.charge(TIME_CHECK_WORK);
+                if (!timeLimit.tryAddCopies(listCopies(index))) {
+                    continue;
+                }
+            } else if (maxSharingSeconds.isPresent()) {
+                timeLimit = new StepTimeLimit(listCopies(index), pending.getSeconds(index), maxSharingSeconds.getAsLong());
+            }
+            startTransfer(index, step, plan);
+            started.add(index);
         }
         for (int index : started) {
             pending.finishTransfer(index);
@@ -62,6 +84,13 @@ final class StepBuilder {
             Arrays.stream(pending.getSources(index)).forEach(source -> moveCounts[source] = 0);
         }
         budget.charge(10 * visitedCount);
+    }
+
+    private List<Copy<Integer>> listCopies(int index) {
+        Transfer transfer = pending.getTransfer(index);
+        return transfer.vms().stream()
+                .map(vm -> times.createCopy(vm.index, pending.getHost(vm), transfer.targetHost()))
+                .toList();
     }
 
     /** An affinity group above the limit of a host has its hosts to itself, and one above that of a step has the step. */
