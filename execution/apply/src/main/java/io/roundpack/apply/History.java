@@ -34,6 +34,9 @@ final class History {
     /** By VM, the target of its last move that a plan has started. */
     final Map<String, String> plannedTargets = new HashMap<>();
 
+    /** The hosts to which a repair has moved a VM since the last plan. */
+    final Set<String> repairTargets = new LinkedHashSet<>();
+
     final Set<String> movedVms = new HashSet<>();
     /** The hosts that may be disabled because of this journal. Each is enabled before the end, unless it is powered off. */
     final Set<String> hostsToEnable = new LinkedHashSet<>();
@@ -105,6 +108,7 @@ final class History {
             }
             case COMPARED -> isCompared = true;
             case PLANNED -> {
+                repairTargets.clear();
                 replanCount++;
                 recentReplanCount++;
                 idlePlanCount++;
@@ -127,6 +131,7 @@ final class History {
             case STARTED -> {
                 if (isRepair) {
                     repairCounts.add(move.vmId());
+                    repairTargets.add(move.toHost());
                 } else {
                     plannedTargets.put(move.vmId(), move.toHost());
                 }

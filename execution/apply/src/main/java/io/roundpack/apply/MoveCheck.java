@@ -132,16 +132,24 @@ record MoveCheck(ClusterState state, History history, MoveQueue queue) {
 
     /** Returns whether {@code host} is above its usable capacity, or has a VM that a rule on hosts or groups excludes there. */
     static boolean violatesRule(ClusterState state, String host) {
-        List<VmRow> rows =
-                state.getOccupants(host).stream().filter(VmRow::isPlaced).toList();
+        List<VmRow> rows = listPlacedVms(state, host);
         List<String> groups =
                 rows.stream().flatMap(row -> row.antiAffinityGroups.stream()).toList();
-        List<Resource> resources = state.workload.getHostResources(host);
         return Set.copyOf(groups).size() < groups.size()
                 || rows.stream().anyMatch(row -> !row.mayRunOn(host) || state.isSplit(row))
-                || IntStream.range(0, resources.size())
-                        .anyMatch(dimension ->
-                                exceedsCapacity(rows, resources.get(dimension), dimension, /* isFinal= */ true));
+                || isOverloaded(state, host);
+    }
+
+    /** Returns whether {@code host} is above its usable capacity. */
+    static boolean isOverloaded(ClusterState state, String host) {
+        List<VmRow> rows = listPlacedVms(state, host);
+        List<Resource> resources = state.workload.getHostResources(host);
+        return IntStream.range(0, resources.size())
+                .anyMatch(dimension -> exceedsCapacity(rows, resources.get(dimension), dimension, /* isFinal= */ true));
+    }
+
+    private static List<VmRow> listPlacedVms(ClusterState state, String host) {
+        return state.getOccupants(host).stream().filter(VmRow::isPlaced).toList();
     }
 
     private static boolean exceedsCapacity(Iterable<VmRow> rows, Resource resource, int dimension, boolean isFinal) {

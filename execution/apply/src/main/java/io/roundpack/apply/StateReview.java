@@ -76,6 +76,10 @@ record StateReview(ClusterState state, History history, MoveQueue queue) {
                     !detail.equals(MoveDispatcher.WINDOW_OBSTACLE)));
         }
         listViolatedGroups().forEach(text -> problems.add(new Problem(text, true)));
+        history.repairTargets.stream()
+                .filter(host -> MoveCheck.isOverloaded(state, host))
+                .forEach(host -> problems.add(new Problem(
+                        "Host " + quoteText(host) + " uses its headroom to keep an affinity_group together.", true)));
         return problems;
     }
 

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.AfterEach;
@@ -177,6 +178,19 @@ class PlatformFaultTest {
 
         assertThat(applyAndJoinProblems()).doesNotContain("unknown", "several hosts");
         assertGroupIsOnHost("a");
+    }
+
+    @Test
+    void aGroupThatIsJoinedWithinTheHeadroomNeedsAFurtherPlan() throws IOException, InterruptedException {
+        platform.getVm("web").affinityGroup = "pair";
+        platform.addVm("cache", "b", 4).affinityGroup = "pair";
+        solveNight(Nights.INPUT.withHeadroom(Map.of("memory", "25%")));
+        platform.fates = action -> action.equals(WEB_MOVE) ? Fate.FAIL : Fate.SUCCEED;
+        platform.beforeAction = action -> platform.addVm("arrival", "b", 40);
+        options.setMaxReplans(0);
+
+        assertThat(applyAndJoinProblems()).contains("Host \"b\" uses its headroom");
+        assertGroupIsOnHost("b");
     }
 
     @Test
