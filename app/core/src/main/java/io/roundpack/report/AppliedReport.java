@@ -32,7 +32,9 @@ public final class AppliedReport {
             int plannedMoveCount,
             int failedMoveCount,
             int replanCount,
+            int problemCount,
             int poweredOffCount,
+            int disabledCount,
             int poweredOnCount,
             List<ClusterRow> clusters) {}
 
@@ -99,7 +101,9 @@ public final class AppliedReport {
                 sumCounts(result, ApplyResult.Cluster::plannedMoveCount),
                 sumCounts(result, ApplyResult.Cluster::failedMoveCount),
                 sumCounts(result, ApplyResult.Cluster::replanCount),
+                sumCounts(result, cluster -> cluster.problems().size()),
                 sumCounts(result, cluster -> cluster.poweredOffHosts().size()),
+                sumCounts(result, cluster -> cluster.disabledHosts().size()),
                 sumCounts(result, cluster -> cluster.poweredOnHosts().size()),
                 result.clusters().stream()
                         .map(cluster -> new ClusterRow(

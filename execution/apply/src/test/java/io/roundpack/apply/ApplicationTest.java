@@ -398,6 +398,7 @@ class ApplicationTest {
 
         assertThat(result.getStatus()).isEqualTo(Status.ALL);
         assertThat(result.clusters().get(0).disabledHosts()).containsExactlyInAnyOrder("b", "c");
+        assertThat(run.resolve("report.html")).content().contains("<dt>Hosts emptied</dt><dd>2 ");
         assertThat(platform.calls).hasSize(4);
     }
 
