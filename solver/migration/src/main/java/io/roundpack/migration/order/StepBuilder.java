@@ -46,7 +46,12 @@ final class StepBuilder {
      *
      * @param maxSharingSeconds that of each step's {@link StepTimeLimit}; empty for no such limit
      */
-    static void addMoves(Fleet fleet, List<Transfer> sequence, OptionalLong maxSharingSeconds, PlanRecord.Builder plan, WorkBudget budget) {
+    static void addMoves(
+            Fleet fleet,
+            List<Transfer> sequence,
+            OptionalLong maxSharingSeconds,
+            PlanRecord.Builder plan,
+            WorkBudget budget) {
         StepBuilder builder = new StepBuilder(fleet, sequence, maxSharingSeconds);
         for (int step = 1; !builder.waiting.isEmpty(); step++) {
             WorkBudget.checkInterrupt();
@@ -73,7 +78,8 @@ final class StepBuilder {
                     continue;
                 }
             } else if (maxSharingSeconds.isPresent()) {
-                timeLimit = new StepTimeLimit(listCopies(index), pending.getSeconds(index), maxSharingSeconds.getAsLong());
+                timeLimit =
+                        new StepTimeLimit(listCopies(index), pending.getSeconds(index), maxSharingSeconds.getAsLong());
             }
             startTransfer(index, step, plan);
             started.add(index);

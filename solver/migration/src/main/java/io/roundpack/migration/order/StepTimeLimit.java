@@ -32,8 +32,8 @@ final class StepTimeLimit {
     boolean tryAddCopies(List<Copy<Integer>> copies) {
         copies.forEach(this::addCopy);
         if (copies.stream()
-                .allMatch(copy ->
-                        isWithinLimit(copiesBySource.get(copy.source())) && isWithinLimit(copiesByTarget.get(copy.target())))) {
+                .allMatch(copy -> isWithinLimit(copiesBySource.get(copy.source()))
+                        && isWithinLimit(copiesByTarget.get(copy.target())))) {
             return true;
         }
         for (Copy<Integer> copy : copies) {
