@@ -31,8 +31,10 @@ The first design looked finished until it met a limit on the total moves, which 
 keeps its room on both hosts, and the moves that only lacked a slot start on the last inventory. That is as safe as before, apart from the inventory's age, which is at most
 doubled. Reuse by age alone was rejected: on a small platform it would save nothing and lose freshness, so it is also limited to one move for each 100 VMs.
 
-With one move at a time, 28 of 40 stack samples were in the reader and 3 in the journal's sync. The floor is that sync. Getting near it needs an inventory of changes,
-which the driver's fixed arguments do not offer.
+With one move at a time, a profile had 74% of the time in the reader, 20% in the clusters' decisions and 2% in the journal. No part of the reader was above 17%, so tuning it
+was the wrong lever. The count showed more: 247 inventories for 13,255 moves is 54 moves each, where 180 are allowed. The return of a host's change frees no slot, so no move
+started, and that ended the reuse. The loop now awaits the next return instead, and reads 87 inventories for 14,938 moves. Single runs at a load of 50 to 80 took 9.6 and 5.6 ms for each move.
+The floor is the journal's sync. Getting near it needs an inventory of changes, which the driver's fixed arguments do not offer.
 
 ## Finding a program that outlives `apply`
 
@@ -74,10 +76,37 @@ refers to the host's own cluster.
 Two clusters took 12% longer, because their last host uses only two of the four slots. If the estimates are exact, that can cost the last host. Sorting within groups of hosts in
 the planner was not built: each group lengthens the steps, so the window would hold fewer hosts.
 
+Without a limit on the total, the order by hosts is a trade-off. In an event simulation with the estimate's own constants, one cluster's plan of 713 s for a window of 720 s took
+740 s in the file's order and 811 s by hosts. At 450 s they had freed 0 and 11 of 25 hosts, and at the window's end 24 and 22. Six other plans ended within their windows in both orders.
+
 ## Affinity groups
 
-A further plan would join a group whose member has failed, but only if the window, `--max-moves` and the solver allow one. The queue therefore does it by itself: it tries
-the member again, and then returns the others.
+A further plan would join a group whose member has failed, but only if the window, `--max-moves` and the solver allow one. So `apply` does it by itself.
+
+The first design gave each move of the queue a rollback. It knew only its own plan, and each rollback ran once. A move that completed after its partner had returned left the group split, and so did
+a move and a return that both timed out. The further plan then pinned the members on two hosts, which refused the whole cluster. For a time, the seeded nights were made to accept those splits.
+
+`AffinityRepair` instead derives its moves from each inventory: a group of which a move has started, which is split and has no open move, is joined on the host of one member. No sequence of
+failures, plans and restarts is a special case, and the rollbacks are gone.
+
+| Question | Decision |
+|---|---|
+| Return the others, or repeat the unknown move? | Return them. A repetition could meet a migration that the platform hides, so it is the last resort. If it fails, the outcome stays unknown, because the hidden move may be the cause |
+| A member still migrates when all else is done | Wait, for 15 minutes at most, since every night must end. Returning the others first would be wrong whenever the move succeeds |
+| Neither host has the headroom | Use it, and plan again |
+| No move can join the group | The further plan pins its members and omits the group, so the rest of the cluster goes on |
+
+One case has no solution. If the platform hides a migration, then "it will complete" and "it was aborted" give equal inventories for as long as `apply` looks. Where the partner stays is right in only one
+of them. So listing such migrations is a duty of the driver. Without that, the next `apply` joins the group, even after the window, and so does the next plan.
+
+A power-off that a kill interrupts is the same problem: a host that is shutting down looks like one that never got the request. Never repeating it would leave that host on and disabled for good.
+`apply` waits five minutes for the new state, and then repeats it.
+
+## An inventory is no input
+
+The reader refuses a cluster whose rules no plan can meet, such as a spread group with a member on a failed host. That stopped `apply` exactly when the platform was in trouble.
+Narrowing the other members' allowed hosts in the reader would also have served `solve`, but restarts ignore spread groups and obey allowed hosts, so its bounds would have been false.
+An inventory is now read as an *observation*, which skips those checks. Only a further plan, whose bound nobody relies on, gets the narrower hosts.
 
 ## What the seeded nights found
 
@@ -92,11 +121,14 @@ The simulated platform executes whatever it is told, and records each broken rul
 
 Threads interleave differently in each run, so a seed does not fix its faults: 83 and 193 had passed before they failed. After the last fix, the seeds 0 to 199 and the unused 1,000 to 1,199 passed.
 
-On four libvirt daemons with running guests, two nights reached their plans, one of them across a `kill -9` during two migrations. In each, one migration failed by itself, because the
+With `AffinityRepair`, the checker again accepts no violated rule. The unused seeds 7,000 to 7,419 passed at a load of 45 to 80 on 32 cores. So did 60 nights in which a third of the moves
+failed or hung, and three times as many VMs had an affinity group.
+
+On four libvirt daemons with running guests, three nights reached their plans, two of them across a `kill -9` during two migrations. In two, one migration failed by itself, because the
 daemons of one machine share their range of ports, and a further plan completed it.
 
 ## What stays open
 
 - A VM can arrive between an inventory and the call that follows it. Only the platform can refuse that move.
-- A hung member of an affinity group that completes after its partners have returned, and after `apply` has ended, splits the group. The result names that move.
+- The reader's checks on names still apply to an inventory. If the moves leave one of several equal VMs with similar names on each host, it may take them for agents, and the cluster stops.
 - A further plan treats a VM that cannot move as pinned, which exempts it from restarts. The check before a power-off does not, so with `--tolerate-failures 1` a host may stay on.

@@ -48,6 +48,39 @@ Without a stated link speed the estimate assumes one, but `--window` is refused:
 The window ranks plans like `--max-moves`, so the same search narrows down the host count. A plan that exceeds it is first ordered again for an early end. With six moves at once, emptying
 three hosts and then a fourth leaves four slots idle for half of the time.
 
+## What the links allow
+
+A host cannot be empty before its own link has sent its memory. That floor and an event simulation of the execution by dependencies, both with the product's constants, for the unused seeds 11 and 12:
+
+| Cluster | Freed hosts | Floor of the quickest, s | Mean time until empty, s | End, s | Empty at half of that |
+|---|---|---|---|---|---|
+| prod-a | 10, 14 | 628, 600 | 634, 627 | 642, 678 | 0, 0 |
+| prod-b | 7, 7 | 525, 525 | 567, 541 | 641, 551 | 0, 0 |
+| data | 6, 5 | 504, 507 | 506, 522 | 507, 535 | 0, 0 |
+| vdi | 28, 29 | 354, 391 | 713, 708 | 1,129, 1,172 | 11, 13 |
+
+In three clusters the mean is within 7% of the floor, and no host can be empty at half of even the longer estimate by steps. Only a slower plan would have a better share. In vdi, 14 targets serve 28 sources,
+so the order matters. Starting the host with the least remaining time first lowers the mean by 7% and 1%, and ends 1% and 5% later. Admitting only 12 to 20 sources at once, or serving the busiest target first,
+was no better. None was built. Of all freed hosts, 23% are empty at half of their cluster's execution, and 39% at half of its estimate.
+
+The real loss was in the steps. Two moves share a link for the whole step, so a VM of 8 GiB beside one of 64 GiB costs 110 s and saves 34. The estimate of data was 748 s for a floor of 507 s,
+and the window is judged by it. `StepTimeLimit` keeps each step as short as its first move alone, unless that move is itself short. Seconds of a prototype without capacities, for seed 11:
+
+| The first move may share its link up to | prod-a | prod-b | vdi | data |
+|---|---|---|---|---|
+| Any duration, as before | 772 | 654 | 1,285 | 747 |
+| Never | 755 | 844 | 1,115 | 547 |
+| 40 s | 722 | 672 | 1,063 | 547 |
+| 80 s | 669 | 654 | 1,285 | 547 |
+| Chosen for each step by the busiest host | 682 | 663 | 1,042 | 589 |
+
+No row wins everywhere, so a plan above its window tries the first, third and fourth. Other plans keep their order. Hosts freed in single runs with seed 11, without `--tolerate-failures`:
+
+| Window | Before | After |
+|---|---|---|
+| 10 min | 0, 7, 19, 1 | 0, 7, 21, 7 |
+| 12 min | 10, 7, 21, 7 | 11, 7, 25, 7 |
+
 ## The order of a region's incumbent
 
 An incumbent of 100,000 VMs moves 80,000 of them and meets thousands of deadlocks. Ordering it missed a deadline of 70 s by 76 s, and first fit's placement on full hosts took 375 s.

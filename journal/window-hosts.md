@@ -37,6 +37,8 @@ Where the window costs hosts, the search gets 15% on top of the work of each ope
 - The first version ran only after those three kinds of task. A fleet that is searched in shards may end without any of them, so its first pass has a task `WINDOW`.
 - Slow targets were blamed for the mixed fleet's result before that was known. The rule against them in `LinkLoads.canReceive` was not measured by itself.
 
+`PlanTrimmer` also returns hosts to a plan, but shares no logic with `WindowPlans`. It ranks hosts by the moves that they save, and needs no order. `WindowPlans` cuts the ordered moves, and so ranks hosts by time.
+
 ## What remains
 
 With both estimates, prod-a at 12 minutes is three hosts worse than with sums only. Half the attempts go to equal steps, and the shares changed from 0.4–1 to 0.6–1; the cause was not isolated.

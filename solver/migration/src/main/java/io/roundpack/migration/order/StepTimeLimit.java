@@ -9,7 +9,7 @@ import java.util.List;
 
 /**
  * Keeps one step as short as its first transfer. A short move beside a long one halves the long one's speed for the whole step, and
- * saves only its own setup. See journal/plan-in-time.md.
+ * saves only its own duration. See journal/plan-in-time.md.
  */
 final class StepTimeLimit {
     private final ListMultimap<Integer, Copy<Integer>> copiesBySource = ArrayListMultimap.create();
