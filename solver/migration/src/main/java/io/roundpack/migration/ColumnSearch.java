@@ -97,7 +97,7 @@ final class ColumnSearch {
 
     /** Adjusts the prices to the trees of as many hosts as {@code budget} allows, for a pass of up to {@code maxPassWork}. */
     void stabilizePrices(SeededRandom random, long maxPassWork, WorkBudget budget) {
-        var unused = new ProofPass(relaxation, createPricing(budget), maxPassWork, random, budget).proveHosts();
+        var unused = new ProofPass(relaxation, createPricing(1, budget), maxPassWork, random, budget).proveHosts();
     }
 
     /** Proves the bound of the prices if {@code budget} suffices, and otherwise prepares them for the parts of a later proof. */
@@ -109,7 +109,7 @@ final class ColumnSearch {
                     - findings.computeBound(hostCount);
             long maxWork =
                     Math.max(budget.getRemaining(), Effort.computeMaxProofWork(Math.max(maxGain, computeGain())));
-            ProofPass pass = new ProofPass(relaxation, createPricing(budget), maxWork, findings.random, budget);
+            ProofPass pass = new ProofPass(relaxation, createPricing(1, budget), maxWork, findings.random, budget);
             ProofPass.Outcome outcome = pass.proveHosts();
             if (outcome == ProofPass.Outcome.TOO_LARGE) {
                 lowerHostPrice(TARGET_WORK_SHARE * (double) maxWork / (double) pass.estimateWork(), budget);
@@ -166,9 +166,13 @@ final class ColumnSearch {
                 : record.setPassWork(passWork).setIsUnstable(isUnstable).build();
     }
 
-    ExactPricing createPricing(WorkBudget budget) {
+    /** @param partCount the tasks that share the leaf */
+    ExactPricing createPricing(int partCount, WorkBudget budget) {
         return new ExactPricing(
-                relaxation, Math.max(MIN_TOTAL_MARGIN, MARGIN_SHARE * relaxation.estimateBound()), budget);
+                relaxation,
+                Math.max(MIN_TOTAL_MARGIN, MARGIN_SHARE * relaxation.estimateBound()),
+                new Effort(findings.fleet).computeRecordBytes(partCount),
+                budget);
     }
 
     /** Raises the bound by one move at a time, as long as branching proves that within {@code budget}. */

@@ -52,6 +52,9 @@ record Effort(int itemCount, boolean limitsMoves, boolean hasCosts) {
     private static final long PROOF_WORK_PER_MOVE = 100_000_000;
 
     private static final long MAX_PROOF_WORK = 16_000_000_000L;
+    /** The most that a leaf stores of its trees. Each later round copies them. */
+    private static final long MAX_RECORD_BYTES = 4 << 20;
+
     /** The tree of a host is hardly smaller in a small fleet. So a task that stabilizes prices has this budget, unless its fleet is tiny. */
     private static final long MIN_PRICING_WORK = 2_000_000_000L;
 
@@ -156,6 +159,11 @@ record Effort(int itemCount, boolean limitsMoves, boolean hasCosts) {
     /** Returns the work for the trees of all hosts that is worth raising the bound by {@code moveCount}. */
     static long computeMaxProofWork(int moveCount) {
         return Math.min(MAX_PROOF_WORK, PROOF_WORK_PER_MOVE * moveCount);
+    }
+
+    /** Returns the bytes that each of {@code partCount} parts of a proof may record. The trees of a large fleet exceed any limit. */
+    long computeRecordBytes(int partCount) {
+        return usesShards() ? 0 : MAX_RECORD_BYTES / Math.max(1, partCount);
     }
 
     /** Returns the number of tasks of {@code round} that close trees of {@code passWork} together. */

@@ -278,6 +278,10 @@ final class RuleMigration implements MigrationPhase {
     private MoveCertificate removeVirtualItems(MoveCertificate certificate) {
         MoveCertificate.Builder builder = certificate.toBuilder();
         if (certificate.hasPrices()) {
+            if (certificate.getPrices().getItemPricesCount() > fleet.getItemCount()) {
+                // The recorded trees have the virtual items among their positions.
+                builder.getPricesBuilder().clearRecordedForests();
+            }
             builder.getPricesBuilder()
                     .clearItemPrices()
                     .addAllItemPrices(

@@ -201,7 +201,8 @@ final class TaskRunner {
                 : computeLimitPrices(task, sliceBudget(budget, LIMIT_PRICE_SHARE));
         relaxation.limitHostPrice(task.getMaxHostPrice());
         double margin = LIMIT_MARGIN_SHARE * findings.getPlans().goal().getMaxMoves();
-        result.setPartialLeaf(new ExactPricing(relaxation, margin, budget)
+        result.setPartialLeaf(new ExactPricing(
+                        relaxation, margin, new Effort(findings.fleet).computeRecordBytes(task.getPartCount()), budget)
                 .computePart(task.getPartIndex(), task.getPartCount(), budget));
     }
 
@@ -307,8 +308,8 @@ final class TaskRunner {
         // The trees lower the estimate by the columns that they find, but adjusted prices would restore it.
         double estimate = relaxation.estimateBound();
         long availableWork = budget.getRemaining();
-        result.setPartialLeaf(
-                        search.createPricing(budget).computePart(task.getPartIndex(), task.getPartCount(), budget))
+        result.setPartialLeaf(search.createPricing(task.getPartCount(), budget)
+                        .computePart(task.getPartIndex(), task.getPartCount(), budget))
                 .setWasLate(budget.getRemaining() < LATE_SHARE * availableWork);
         if (new Effort(findings.fleet).usesRelaxation()) {
             result.setRelaxation(

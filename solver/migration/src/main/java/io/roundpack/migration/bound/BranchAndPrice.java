@@ -51,7 +51,7 @@ public final class BranchAndPrice {
                 break;
             }
             MoveCertificate leaf = MoveCertificate.newBuilder()
-                    .setPrices(new ExactPricing(relaxation, surplus / 4, budget)
+                    .setPrices(new ExactPricing(relaxation, surplus / 4, /* maxRecordBytes= */ 0, budget)
                             .computeLeaf(budget.createSlice(budget.getRemaining() / 2)))
                     .build();
             if (Certificates.computeBound(relaxation.model.fleet, relaxation.restrictions, leaf, relaxation.hostLimit)

@@ -3,7 +3,9 @@ package io.roundpack.migration.bound;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.roundpack.packing.pricing.PriceVector.HOST_DUAL_VALUE;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
 import io.roundpack.migration.columns.Column;
 import io.roundpack.migration.columns.HostModel;
 import io.roundpack.migration.columns.Relaxation;
@@ -15,6 +17,7 @@ import io.roundpack.packing.count.CountKnapsacks;
 import io.roundpack.packing.count.CountTree;
 import io.roundpack.packing.node.ItemNode;
 import io.roundpack.records.moves.MovePrices;
+import io.roundpack.records.moves.RecordedTree;
 import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -57,8 +60,14 @@ public final class ExactPricing {
     /** That of the best pattern of the last tree. */
     private long bestValue;
 
-    /** @param totalMargin in moves: what the margins of all hosts may cost the bound even if no tree is large */
-    public ExactPricing(Relaxation relaxation, double totalMargin, WorkBudget budget) {
+    private final TreeRecords records;
+
+    /**
+     * @param totalMargin in moves: what the margins of all hosts may cost the bound even if no tree is large
+     * @param maxRecordBytes the most that the leaf stores of its trees
+     */
+    public ExactPricing(Relaxation relaxation, double totalMargin, long maxRecordBytes, WorkBudget budget) {
+        records = new TreeRecords(maxRecordBytes);
         this.relaxation = relaxation;
         model = relaxation.model;
         table = model.fleet.getHosts();
@@ -84,6 +93,7 @@ public final class ExactPricing {
                 item -> restrictions.isFixed(item) ? 2L * HOST_DUAL_VALUE : roundPrice(relaxation.getPrice(item)));
         Arrays.setAll(knownValues, this::findKnownValue);
         Arrays.fill(values, 0);
+        records.clear();
         marginalValue = findMarginalValue();
         budget.charge(100L * itemPrices.length);
     }
@@ -190,6 +200,7 @@ public final class ExactPricing {
                 .setStayPrice(stayPrice)
                 .setMaxGroupRowCount(CountTree.MAX_GROUP_ROW_COUNT)
                 .addAllItemPrices(Longs.asList(itemPrices))
+                .setRecordedForests(records.serializeForests())
                 .setNewHostValue(values[table.getListedCount()]);
         IntStream.range(0, table.getListedCount()).forEach(host -> leaf.addHostValues(values[representatives[host]]));
         return leaf.build();
@@ -209,7 +220,8 @@ public final class ExactPricing {
                 leaf.setHostValues(host, Math.max(leaf.getHostValues(host), part.getHostValues(host)));
             }
         }
-        return leaf.build();
+        return leaf.setRecordedForests(ByteString.copyFrom(Lists.transform(parts, MovePrices::getRecordedForests)))
+                .build();
     }
 
     private int[] findRepresentatives() {
@@ -255,14 +267,16 @@ public final class ExactPricing {
             knapsacksType = table.getType(host);
             knapsacks = createKnapsacks(budget);
         }
-        return knapsacks
-                .openTree(dualValues)
-                .computeUpperBound(computeMinValue(host), startMargin, workPerMargin, budget, pattern -> {
-                    int[] items = pattern.toArray();
-                    bestValue = Arrays.stream(items)
-                            .mapToLong(item -> dualValues[item])
-                            .sum();
-                    relaxation.addPermanentColumn(host, items);
-                });
+        CountKnapsacks.Tree tree = knapsacks.openTree(dualValues);
+        RecordedTree.Builder record = records.isFull() ? null : tree.startRecording();
+        long value = tree.computeUpperBound(computeMinValue(host), startMargin, workPerMargin, budget, pattern -> {
+            int[] items = pattern.toArray();
+            bestValue = Arrays.stream(items).mapToLong(item -> dualValues[item]).sum();
+            relaxation.addPermanentColumn(host, items);
+        });
+        if (record != null) {
+            records.addTree(knapsacks, (host < table.getListedCount() ? record.setHost(host) : record).build());
+        }
+        return value;
     }
 }

@@ -13,6 +13,9 @@ final class BranchSelector {
     /** Neighboring columns are similar, so the best of each of this many ranges stands for the others in a trial. */
     private static final int CORE_SIZE = 128;
 
+    /** Shared pseudo-costs make up for coarser trials. */
+    private static final int SHARED_CORE_SIZE = 64;
+
     /** Keeps a child that gains nothing from hiding the gain of its sibling. A share of the distance to the cutoff. */
     private static final double MIN_GAIN_SHARE = 1e-4;
 
@@ -29,7 +32,7 @@ final class BranchSelector {
 
     private final CountModel model;
     private final NodeLp trial;
-    private final @Nullable NodeLp core;
+    private final NodeLp core;
     private final int[] candidates;
 
     /** By branching index: the part of its count that comes from fractional columns. All 0 between selections. */
@@ -45,8 +48,8 @@ final class BranchSelector {
     private final BranchGains gains;
     long work;
 
-    /** Both LPs are scratch space. Without {@code core}, trials have all columns of their node. */
-    BranchSelector(CountModel model, NodeLp trial, @Nullable NodeLp core, BranchGains gains) {
+    /** Both LPs are scratch space. */
+    BranchSelector(CountModel model, NodeLp trial, NodeLp core, BranchGains gains) {
         this.core = core;
         this.gains = gains;
         this.model = model;
@@ -75,10 +78,11 @@ final class BranchSelector {
     @Nullable
     Choice selectBranching(NodeLp nodeLp, LpSolution solution, double cutoff) {
         NodeLp lp = nodeLp;
-        if (core != null && nodeLp.columns.size() > 2 * CORE_SIZE) {
+        int coreSize = gains.isPathLocal ? CORE_SIZE : SHARED_CORE_SIZE;
+        if (nodeLp.columns.size() > 2 * coreSize) {
             lp = core;
             lp.copyFrom(nodeLp);
-            lp.reduceToCore(CORE_SIZE);
+            lp.reduceToCore(coreSize);
         }
         int count = collectCandidates(solution);
         double gap = Math.max(MIN_GAP, lp.objective - cutoff);

@@ -2,14 +2,18 @@ package io.roundpack.packing.count;
 
 import static io.roundpack.packing.pricing.PriceVector.HOST_DUAL_VALUE;
 
+import com.google.common.primitives.Ints;
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.pricing.Knapsack;
 import io.roundpack.packing.pricing.PriceVector;
+import io.roundpack.records.moves.RecordedForest;
+import io.roundpack.records.moves.RecordedTree;
 import io.roundpack.records.packing.CountProofStep;
 import io.roundpack.records.packing.CountRow;
 import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -25,6 +29,7 @@ public final class CountKnapsacks {
     private final SizeClasses classes;
     private final BranchGains gains;
     private final int maxGroupRowCount;
+    private final BitSet usedBranchings = new BitSet();
 
     /**
      * {@code typePrices} has the common price of each type of {@code node}. A negative one counts as 0.
@@ -59,6 +64,16 @@ public final class CountKnapsacks {
         return new Tree(prices);
     }
 
+    /** Returns the order and the rows of the trees that have been recorded. A row on which none branches only keeps its index. */
+    public RecordedForest.Builder createForest() {
+        RecordedForest.Builder forest = RecordedForest.newBuilder().addAllOrder(Ints.asList(classes.order));
+        CountRow unusedRow = CountRow.newBuilder().setEnd(1).build();
+        for (int index = 0; index < classes.rows.size(); index++) {
+            forest.addRows(usedBranchings.get(index) ? classes.rows.get(index) : unusedRow);
+        }
+        return forest;
+    }
+
     /** The count tree of one knapsack. */
     public final class Tree {
         private final int[] order;
@@ -85,6 +100,14 @@ public final class CountKnapsacks {
 
         public List<CountRow> getRows() {
             return classes.rows;
+        }
+
+        /** Returns the record to which {@link #computeUpperBound} will add the steps that prove its result. */
+        public RecordedTree.Builder startRecording() {
+            RecordedTree.Builder record = RecordedTree.newBuilder()
+                    .addAllExtraOrder(Ints.asList(order).subList(classes.order.length, order.length));
+            search.setRecorder(new StepRecorder(record, usedBranchings));
+            return record;
         }
 
         /**

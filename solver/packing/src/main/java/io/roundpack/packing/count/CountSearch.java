@@ -112,7 +112,7 @@ final class CountSearch {
         exactBound = new ExactBound(model.size());
         propagator = new LoadPropagator(model.dimensionCount, exactBound);
         this.gains = gains;
-        selector = new BranchSelector(model, createLp(), gains.isPathLocal ? createLp() : null, gains);
+        selector = new BranchSelector(model, createLp(), createLp(), gains);
         solution = new LpSolution(model);
         root = createLp();
         root.solve(Double.NEGATIVE_INFINITY, MAX_ITERATION_COUNT);
@@ -266,10 +266,8 @@ final class CountSearch {
         CountProofStep.Builder step = proofSink == null ? null : CountProofStep.newBuilder();
         exactBound.step = step;
         solution.size = 0;
-        if (step != null && depth > 0 && parent.branching.excludesRow(model, parent.childIndex)) {
-            step.addTighteningsBuilder()
-                    .addRows(model.dimensionCount + parent.branching.index())
-                    .addMultipliers(1);
+        if (depth > 0 && parent.branching.excludesRow(model, parent.childIndex)) {
+            exactBound.writeExclusion(model.dimensionCount + parent.branching.index());
         }
         boolean isClosed = frame.isEmpty
                 || (depth > 0 && parent.childIndex == 0 && propagator.closeOrTighten(frame.lp))
@@ -320,8 +318,7 @@ final class CountSearch {
                 status = lp.solve(cutoff, MAX_ITERATION_COUNT);
             }
         }
-        boolean isRay = status == NodeLp.Status.INFEASIBLE;
-        if (exactBound.closeOrTighten(lp, lp.duals, isRay, threshold)) {
+        if (exactBound.closeOrTighten(lp, status, threshold)) {
             return true;
         }
         lp.dropExcludedColumns();
@@ -382,6 +379,11 @@ final class CountSearch {
         return Outcome.BRANCHED;
     }
 
+    /** Makes {@link #computeUpperBound} record its steps. */
+    void setRecorder(StepRecorder recorder) {
+        exactBound.recorder = recorder;
+    }
+
     /** See {@link CountKnapsacks.Tree#computeUpperBound}. */
     long computeUpperBound(
             long minValue, long margin, long workPerMargin, WorkBudget budget, Consumer<Pattern> patterns) {
@@ -399,6 +401,9 @@ final class CountSearch {
                 currentMargin *= 2;
                 nextDoublingWork = budget.getUsed() + workPerMargin;
             } else {
+                if (exactBound.recorder != null) {
+                    exactBound.recorder.endStep(outcome == Outcome.BRANCHED ? getFrame(depth).branching : null);
+                }
                 isOpen = moveToNext(outcome, 0);
             }
             setThreshold(bestValue + currentMargin);

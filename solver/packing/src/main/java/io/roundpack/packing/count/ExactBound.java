@@ -16,6 +16,10 @@ final class ExactBound {
     /** If present, it receives the multipliers that are applied. */
     CountProofStep.@Nullable Builder step;
 
+    /** If present, it receives the multipliers that have an effect, and they are rounded to few bits where that suffices. */
+    @Nullable
+    StepRecorder recorder;
+
     ExactBound(int maxColumnCount) {
         reducedProfits = new long[maxColumnCount];
     }
@@ -28,11 +32,24 @@ final class ExactBound {
      * @param isRay whether the duals claim that the node is infeasible, whatever the prices
      */
     boolean closeOrTighten(NodeLp lp, double[] duals, boolean isRay, long threshold) {
-        roundMultipliers(lp, duals, isRay, threshold);
+        roundMultipliers(lp, duals, isRay, threshold, /* isShort= */ false);
         if (step != null) {
             writeMultipliers(lp, roundedMultipliers, step.setPriceMultiplier(roundedPriceMultiplier));
         }
         return applyMultipliers(lp, roundedPriceMultiplier, roundedMultipliers, threshold);
+    }
+
+    /** Likewise with the duals of {@code lp}, whose solve has ended with {@code status}. */
+    boolean closeOrTighten(NodeLp lp, NodeLp.Status status, long threshold) {
+        boolean isRay = status == NodeLp.Status.INFEASIBLE;
+        if (recorder != null) {
+            roundMultipliers(lp, lp.duals, isRay, threshold, /* isShort= */ true);
+            boolean isClosed = applyMultipliers(lp, roundedPriceMultiplier, roundedMultipliers, threshold);
+            if (isClosed || status == NodeLp.Status.OPTIMAL) {
+                return isClosed;
+            }
+        }
+        return closeOrTighten(lp, lp.duals, isRay, threshold);
     }
 
     /** Likewise for all patterns, whatever their prices. A row with a positive multiplier must have an upper bound. */
@@ -41,6 +58,16 @@ final class ExactBound {
             writeMultipliers(lp, multipliers, step.addTighteningsBuilder());
         }
         return applyMultipliers(lp, 0, multipliers, 0);
+    }
+
+    /** Writes the multiplier that removes the columns of the row {@code rowId}, whose upper bound is 0. */
+    void writeExclusion(int rowId) {
+        if (step != null) {
+            step.addTighteningsBuilder().addRows(rowId).addMultipliers(1);
+        }
+        if (recorder != null) {
+            recorder.addMultipliers(0, new int[] {rowId}, new long[] {1}, 1);
+        }
     }
 
     private boolean applyMultipliers(NodeLp lp, long priceMultiplier, long[] multipliers, long threshold) {
@@ -69,8 +96,10 @@ final class ExactBound {
             }
         }
         work += 100 + 3L * columnCount / 2;
-        if (slack >= 0) {
-            tightenColumns(lp, slack);
+        boolean hasEffect = slack < 0 || tightenColumns(lp, slack);
+        if (hasEffect && recorder != null) {
+            recorder.addMultipliers(priceMultiplier, lp.rowIds, multipliers, lp.rowCount);
+            work += 10L * lp.rowCount;
         }
         return slack < 0;
     }
@@ -79,7 +108,8 @@ final class ExactBound {
         return multiplier > 0 ? lp.rowUpperBounds[row] : lp.rowLowerBounds[row];
     }
 
-    private void roundMultipliers(NodeLp lp, double[] duals, boolean isRay, long threshold) {
+    /** @param isShort whether each multiplier keeps only the bits that {@link StepRecorder} stores compactly */
+    private void roundMultipliers(NodeLp lp, double[] duals, boolean isRay, long threshold, boolean isShort) {
         if (roundedMultipliers.length < lp.rowCount) {
             roundedMultipliers = new long[2 * lp.rowCount];
         }
@@ -94,14 +124,19 @@ final class ExactBound {
         }
         double unit = MAX_TERM / maxTerm;
         roundedPriceMultiplier = isRay ? 0 : (long) (unit / PriceVector.HOST_DUAL_VALUE);
+        roundedPriceMultiplier = isShort ? Long.highestOneBit(roundedPriceMultiplier) : roundedPriceMultiplier;
         unit = isRay ? unit : (double) roundedPriceMultiplier * PriceVector.HOST_DUAL_VALUE;
         for (int row = 0; row < lp.rowCount; row++) {
             boolean isBounded = getRowBound(lp, row, duals[row]) != Long.MAX_VALUE;
-            roundedMultipliers[row] = isBounded ? Math.round(duals[row] * lp.rows[row].scale * unit) : 0;
+            double multiplier = isBounded ? duals[row] * lp.rows[row].scale * unit : 0;
+            int shift = isShort ? Math.max(0, Math.getExponent(multiplier) + 1 - StepRecorder.MULTIPLIER_BIT_COUNT) : 0;
+            roundedMultipliers[row] = Math.round(Math.scalb(multiplier, -shift)) << shift;
         }
     }
 
-    private void tightenColumns(NodeLp lp, long slack) {
+    /** Returns whether it has narrowed a bound. */
+    private boolean tightenColumns(NodeLp lp, long slack) {
+        boolean isNarrowed = false;
         int columnCount = lp.columns.size();
         for (int column = 0; column < columnCount; column++) {
             long profit = reducedProfits[column];
@@ -115,10 +150,12 @@ final class ExactBound {
                 } else {
                     lp.restrictColumn(column, lowerBound, lowerBound + newRange);
                 }
+                isNarrowed |= newRange < range;
                 work += 8;
             }
         }
         work += 3L * columnCount / 2;
+        return isNarrowed;
     }
 
     private static void writeMultipliers(NodeLp lp, long[] multipliers, CountProofStep.Builder target) {

@@ -2,8 +2,11 @@ package io.roundpack.verifier.certificate;
 
 import static io.roundpack.verifier.VerificationException.checkCondition;
 
+import com.google.common.base.Suppliers;
 import com.google.common.primitives.Longs;
 import io.roundpack.model.Instance;
+import io.roundpack.records.moves.RecordedForest;
+import io.roundpack.records.moves.RecordedTree;
 import io.roundpack.records.packing.CountBranching;
 import io.roundpack.records.packing.PriceArgument;
 import io.roundpack.verifier.VerificationException;
@@ -12,7 +15,10 @@ import io.roundpack.verifier.proto.HostClaims;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /** Proves the claims of docs/design/move-bound.md that need a search. */
@@ -35,7 +41,7 @@ public final class HostProofs {
                 .withCapacities(Arrays.stream(instance.copyCapacities(claims.getHostType()))
                         .map(capacity -> Math.max(1, capacity))
                         .toArray());
-        HostTreeProducer producer = CountClaim.callProducer(() -> producers.openLeaf(
+        Supplier<HostTreeProducer> producer = Suppliers.memoize(() -> producers.openLeaf(
                 instance,
                 claims.getHostType(),
                 Longs.toArray(claims.getItemPricesList()),
@@ -45,22 +51,43 @@ public final class HostProofs {
             long[] dualValues = Longs.toArray(claims.getNewHostDualValuesList());
             claim.getDualValuesMap().forEach((item, dualValue) -> dualValues[item] = dualValue);
             Arrays.setAll(dualValues, item -> holdableItems.get(item) ? dualValues[item] : 0);
+            ToLongFunction<HostTreeProducer.Tree> checker = tree -> {
+                PriceArgument argument = checkTree(tree, dualValues, holdableItems);
+                Knapsack knapsack = new Knapsack(table, argument, claim.getValue());
+                CountRows rows = new CountRows(instance, items, knapsack, argument.getCountBranching());
+                CountProof proof = new CountProof(new CountNode(knapsack, rows), List.of());
+                tree.stream().accept(proof::checkStep);
+                return proof.checkEnd();
+            };
             try {
-                stepCount += CountClaim.callProducer(() -> {
-                    HostTreeProducer.Tree tree = producer.openTree(dualValues.clone(), claim.getValue());
-                    PriceArgument argument = checkTree(tree, dualValues, holdableItems);
-                    Knapsack knapsack = new Knapsack(table, argument, claim.getValue());
-                    CountRows rows = new CountRows(instance, items, knapsack, argument.getCountBranching());
-                    CountProof proof = new CountProof(new CountNode(knapsack, rows), List.of());
-                    tree.stream().accept(proof::checkStep);
-                    return proof.checkEnd();
-                });
+                stepCount += replayRecord(claims, claim, checker)
+                        .orElseGet(() -> CountClaim.callProducer(() ->
+                                checker.applyAsLong(producer.get().openTree(dualValues.clone(), claim.getValue()))));
             } catch (VerificationException e) {
                 String host = claim.hasHost() ? "host " + claim.getHost() : "a new host";
                 throw new VerificationException(e, claims.getLocation() + ", the value of " + host);
             }
         }
         return stepCount;
+    }
+
+    /** Returns the steps of the recorded tree of {@code claim}, if it has one that {@code checker} accepts. */
+    private static OptionalLong replayRecord(
+            HostClaims claims, HostClaim claim, ToLongFunction<HostTreeProducer.Tree> checker) {
+        for (RecordedForest forest : claims.getForestsList()) {
+            for (RecordedTree tree : forest.getTreesList()) {
+                if (tree.hasHost() == claim.hasHost() && tree.getHost() == claim.getHost()) {
+                    try {
+                        return OptionalLong.of(CountClaim.callProducer(
+                                () -> checker.applyAsLong(RecordedSteps.openTree(forest, tree))));
+                    } catch (VerificationException e) {
+                        // A wrong record refutes nothing, so the search decides.
+                        return OptionalLong.empty();
+                    }
+                }
+            }
+        }
+        return OptionalLong.empty();
     }
 
     /** Returns the items that a host of {@code hostType} accepts, and that alone fit it. */

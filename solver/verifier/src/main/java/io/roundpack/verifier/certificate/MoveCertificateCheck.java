@@ -2,11 +2,13 @@ package io.roundpack.verifier.certificate;
 
 import static io.roundpack.verifier.VerificationException.checkCondition;
 import static io.roundpack.verifier.VerificationException.checkValue;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Multiset;
 import com.google.common.math.LongMath;
@@ -61,9 +63,8 @@ public final class MoveCertificateCheck {
     private final List<Multiset<Integer>> currentItems = new ArrayList<>();
 
     private final List<List<Leaf>> leavesByCertificate = new ArrayList<>();
-    private final List<HostClaims> claims = new ArrayList<>();
     /** Most callers need only the bounds. */
-    private final List<Supplier<List<HostClaims>>> boxClaims = new ArrayList<>();
+    private final List<Supplier<List<HostClaims>>> claimsByLeaf = new ArrayList<>();
 
     /** States whether {@code host} holds {@code item}, which may be {@link #ANY_ITEM}. Being {@code keep_on} counts as holding any. */
     private record Restriction(int host, int item, boolean holds) {}
@@ -176,9 +177,7 @@ public final class MoveCertificateCheck {
 
     /** Returns the claims that need a search, divided into independent tasks. */
     public List<HostClaims> listClaims() {
-        List<HostClaims> allClaims = new ArrayList<>(claims);
-        boxClaims.forEach(supplier -> allClaims.addAll(supplier.get()));
-        return allClaims;
+        return claimsByLeaf.stream().flatMap(claims -> claims.get().stream()).toList();
     }
 
     private List<Leaf> readNode(MoveCertificate node, List<Restriction> restrictions, String location) {
@@ -240,7 +239,7 @@ public final class MoveCertificateCheck {
             var unused = Math.addExact(
                     Math.multiplyExact(prices.getStayPrice(), workload.getVms().size()),
                     prices.getItemPricesList().stream().reduce(0L, Math::max));
-            boxClaims.add(() -> listBoxClaims(prices, restrictions, hosts, location));
+            claimsByLeaf.add(() -> listBoxClaims(prices, restrictions, hosts, location));
         } else {
             addClaims(prices, restrictions, hosts, location);
         }
@@ -332,9 +331,12 @@ public final class MoveCertificateCheck {
                         .mapToLong(item -> newHostDualValues[item])
                         .reduce(0, Math::addExact));
         Map<KnapsackKey, HostClaim> openClaims = new LinkedHashMap<>();
+        Map<Integer, KnapsackKey> keysByHost = new HashMap<>();
         if (prices.getNewHostValue() < baseTotals.applyAsLong(HostSupply.UNLIMITED_TYPE)) {
+            KnapsackKey key = new KnapsackKey(HostSupply.UNLIMITED_TYPE, Map.of());
+            keysByHost.put(RecordedTreeIndex.NEW_HOST, key);
             openClaims.put(
-                    new KnapsackKey(HostSupply.UNLIMITED_TYPE, Map.of()),
+                    key,
                     HostClaim.newBuilder().setValue(prices.getNewHostValue()).build());
         }
         for (int host : hosts) {
@@ -350,8 +352,10 @@ public final class MoveCertificateCheck {
             }
             long value = prices.getHostValues(host);
             if (value < total && value - prices.getNewHostValue() < maxGain) {
+                KnapsackKey key = new KnapsackKey(hostType, dualValues);
+                keysByHost.put(host, key);
                 openClaims.merge(
-                        new KnapsackKey(hostType, dualValues),
+                        key,
                         HostClaim.newBuilder()
                                 .setHost(host)
                                 .setValue(value)
@@ -370,12 +374,20 @@ public final class MoveCertificateCheck {
         openClaims.forEach((key, claim) -> claimsByType
                 .computeIfAbsent(key.hostType, unused -> new ArrayList<>())
                 .add(claim));
+        List<HostClaims> claims = new ArrayList<>();
         claimsByType.forEach((hostType, typeClaims) -> Lists.partition(
                         typeClaims, Math.max(CLAIMS_PER_TASK, itemCount / ITEMS_PER_CLAIM))
                 .forEach(part -> claims.add(leaf.toBuilder()
                         .setHostType(hostType)
                         .addAllClaims(part)
                         .build())));
+        claimsByLeaf.add(() -> {
+            RecordedTreeIndex index = new RecordedTreeIndex(
+                    prices.getRecordedForests(),
+                    Maps.transformValues(
+                            keysByHost, key -> RecordedTreeIndex.getHost(requireNonNull(openClaims.get(key)))));
+            return claims.stream().map(index::addTrees).toList();
+        });
     }
 
     private BitSet getHoldableItems(int hostType) {

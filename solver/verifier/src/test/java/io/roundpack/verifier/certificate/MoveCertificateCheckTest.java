@@ -13,6 +13,7 @@ import io.roundpack.records.moves.BoxPrices;
 import io.roundpack.records.moves.MoveCertificate;
 import io.roundpack.records.moves.MoveCertificates;
 import io.roundpack.records.moves.MovePrices;
+import io.roundpack.records.moves.RecordedForests;
 import io.roundpack.records.packing.CountBranching;
 import io.roundpack.records.packing.CountProofStep;
 import io.roundpack.verifier.VerificationException;
@@ -133,6 +134,56 @@ class MoveCertificateCheckTest {
         assertThatThrownBy(() -> parseCertificates(LEAF, text))
                 .isInstanceOf(VerificationException.class)
                 .hasMessageContainingAll("move certificate 1", message);
+    }
+
+    /** Only host 1 needs a tree: its items b and c have the dual value 2 each, and do not fit together. */
+    private static MoveCertificateCheck createRecordedCheck(long hostValue, ByteString forests) throws IOException {
+        MoveCertificate.Builder certificate = TextFormat.parse(
+                "prices {stay_price:1 item_prices:[-1,1,1,-1] host_values:[2,%d] new_host_value:2}"
+                        .formatted(hostValue),
+                MoveCertificate.class)
+                .toBuilder();
+        certificate.getPricesBuilder().setRecordedForests(forests);
+        return readCertificate(FLEET, certificate.build());
+    }
+
+    private static ByteString encodeTree(String order, String codes) throws IOException {
+        return TextFormat.parse(
+                        "forests {order:[%s] trees {host:1 codes:[%s]}}".formatted(order, codes), RecordedForests.class)
+                .toByteString();
+    }
+
+    /** The first tree only branches. The second closes the node without b by the price multiplier 3 * 2^1 alone. */
+    @ParameterizedTest
+    @ValueSource(strings = {"-1,0, -2,0, 0, 0, -2,0, 0, 0", "-1,0, 3,0,0, 0, 2,65, 0"})
+    void aRecordedTreeNeedsNoProducer(String codes) throws IOException {
+        proveClaims(FLEET, createRecordedCheck(2, encodeTree("1,2", codes)), (instance, type, prices, rowCount) -> {
+            throw new AssertionError("The producer was called.");
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            1,2 | ''
+            1,2 | 0
+            1,2 | -1
+            1,2 | -1,0, 0
+            1,2 | -9,0, 0, 0
+            1,2 | 2,-64, 0
+            1,2 | 9223372036854775807
+            1,2 | -1,0, -2,0, 0, 0, -2,0, 0, 0
+            1,2 | -1,0, -2,0, 0, 0, -2,0, 0, 0, 0
+            1   | -1,0, 0, 0
+            1,9 | -1,0, -2,0, 0, 0, -2,0, 0, 0
+            ''  | 0
+            """)
+    void noRecordedTreeRefutesATrueClaimOrProvesAFalseOne(String order, String codes) throws IOException {
+        for (ByteString forests : List.of(encodeTree(order, codes), ByteString.fromHex("0a05"))) {
+            proveClaims(FLEET, createRecordedCheck(2, forests), EXHAUSTIVE_TREES);
+            assertThatThrownBy(() -> proveClaims(FLEET, createRecordedCheck(1, forests), EXHAUSTIVE_TREES))
+                    .isInstanceOf(VerificationException.class)
+                    .hasMessageContaining("the value of host 1");
+        }
     }
 
     @Test

@@ -3,6 +3,8 @@ package io.roundpack.system.exactness;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Ints;
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
@@ -21,9 +23,12 @@ import io.roundpack.runtime.TaskCode;
 import io.roundpack.runtime.VerifierChecks;
 import io.roundpack.search.Refinement;
 import io.roundpack.search.Solution;
+import io.roundpack.verifier.certificate.HostProofs;
 import io.roundpack.verifier.certificate.MoveCertificateCheck;
+import io.roundpack.verifier.ledger.AuditedRun;
 import io.roundpack.verifier.output.AuditedOutput;
 import io.roundpack.verifier.output.MoveBoundCheck;
+import io.roundpack.verifier.proto.HostClaims;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,9 +36,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Follows true and forged move certificates from the store to the result files. */
 class MoveProofTest {
@@ -130,6 +138,32 @@ class MoveProofTest {
         LocalRun run = commitRounds(TRUE_LEAF.replace("2000]", "2000,0]"));
 
         assertThat(checkBounds(run, Duration.ZERO).defect()).contains("the number of host_values is 3");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void theRecordedTreesOfTheSolverProveEveryClaim(int seed) throws Exception {
+        Random random = new Random(seed);
+        StringBuilder input = new StringBuilder("name,cpu,memory,disk,anti_affinity_group,current_host\n");
+        for (int vm = 0; vm < 60; vm++) {
+            input.append("vm%d,%s,g%d,h%d\n"
+                    .formatted(vm, Ints.join(",", random.ints(3, 50, 400).toArray()), vm % 25, vm / 4));
+        }
+        LocalRun run =
+                LocalRun.readInput(parent, input.toString(), Map.of("cpu", "1000", "memory", "1000", "disk", "1000"));
+        run.commitRounds(TaskCode.createTaskFunction(), 2);
+        AuditedRun ledger = run.auditLedger();
+        List<HostClaims> tasks = new MoveBoundCheck(
+                        run.workload(), ledger.readRefinement(Iterables.getLast(ledger.manifests())))
+                .listClaims();
+
+        assertThat(tasks.stream().mapToInt(HostClaims::getClaimsCount).sum()).isGreaterThan(10);
+        for (HostClaims claims : tasks) {
+            assertThat(HostProofs.proveClaims(run.workload().getInstance(), claims, (instance, type, prices, rows) -> {
+                        throw new AssertionError("A claim of type " + type + " has no valid recorded tree.");
+                    }))
+                    .isGreaterThanOrEqualTo(claims.getClaimsCount());
+        }
     }
 
     /** The certificate is true of the demands that were rounded up, of which a host holds only two. */
