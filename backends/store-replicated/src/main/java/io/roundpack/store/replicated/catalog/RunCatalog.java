@@ -50,7 +50,11 @@ public final class RunCatalog {
     private final PackReplicator replicator;
     private final ClusterClock clock;
 
-    /** @param nextPageToken zero after the last page */
+    /**
+     * One page of a listing of runs.
+     *
+     * @param nextPageToken zero after the last page
+     */
     public record RunPage(List<RunInfo> runs, long nextPageToken) {}
 
     public RunCatalog(

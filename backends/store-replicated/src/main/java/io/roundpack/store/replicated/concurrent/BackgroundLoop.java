@@ -21,7 +21,11 @@ public final class BackgroundLoop {
 
     private BackgroundLoop() {}
 
-    /** @param action completes the message "Cannot ..." */
+    /**
+     * Repeats {@code step} on one of {@code threads} until they shut down.
+     *
+     * @param action completes the message "Cannot ..."
+     */
     public static void startLoop(ExecutorService threads, String action, Step step) {
         threads.execute(() -> {
             while (!threads.isShutdown()) {

@@ -27,6 +27,8 @@ public final class LogScrubber {
     private static final String LOST_VOTE_PREFIX = "Cannot write the vote to ";
 
     /**
+     * Damage in the files of the log or the snapshot.
+     *
      * @param committedIndex the commit index when the damage was first seen
      * @param isConfirmed whether a second pass has seen the same damage, and an error of the disk has had time to end
      */

@@ -38,7 +38,11 @@ public record LogSegmentFile(Path file, long startIndex, boolean isOpen) {
         DAMAGED
     }
 
-    /** @param lastIndex the index of the last entry within the first {@code intactBytes} */
+    /**
+     * The intact prefix of a segment, and what follows it.
+     *
+     * @param lastIndex the index of the last entry within the first {@code intactBytes}
+     */
     public record Content(int intactBytes, long lastIndex, Tail tail) {}
 
     /** Returns the segments in {@code directory}, oldest first. */

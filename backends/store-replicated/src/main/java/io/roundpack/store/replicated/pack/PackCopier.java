@@ -36,7 +36,11 @@ public final class PackCopier {
         this.target = target;
     }
 
-    /** @param isRequired whether to fail for a retained pack that no master has sent */
+    /**
+     * Copies the packs that the catalog of {@code leader} retains and that are not yet copied.
+     *
+     * @param isRequired whether to fail for a retained pack that no master has sent
+     */
     public void copyPacks(Leadership leader, Predicate<PackKey> isRequired) throws IOException {
         Set<PackKey> pendingPacks =
                 new HashSet<>(Sets.difference(leader.getState().listRetainedPacks(), copiedPacks));

@@ -34,7 +34,11 @@ public final class TermRecorder {
         return history;
     }
 
-    /** @param entries the log as it was loaded, of which a snapshot has replaced those up to {@code snapshotIndex} */
+    /**
+     * Adds the terms of a log that has just been loaded.
+     *
+     * @param entries the log as it was loaded, of which a snapshot has replaced those up to {@code snapshotIndex}
+     */
     public synchronized void recordLoadedLog(List<LogEntryProto> entries, long snapshotIndex) {
         entries.forEach(appliedHistory::recordWriter);
         List<TermIndex> positions = entries.stream()
@@ -81,7 +85,11 @@ public final class TermRecorder {
                 .toList();
     }
 
-    /** @param records empty in a snapshot of release 0.3.0 or earlier */
+    /**
+     * Replaces the applied history by that of a snapshot.
+     *
+     * @param records empty in a snapshot of release 0.3.0 or earlier
+     */
     public synchronized void restoreSnapshot(List<TermRecord> records, TermIndex lastEntry) {
         appliedHistory.replaceRecords(records);
         appliedHistory.recordCommit(lastEntry);
