@@ -3,6 +3,9 @@ package io.roundpack.system.exactness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hashing;
+import io.roundpack.store.DirectoryRunStore;
+import io.roundpack.verifier.ledger.LedgerAudit;
+import io.roundpack.verifier.output.AuditedOutput;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,6 +33,12 @@ final class EditedFiles {
         Files.writeString(file, Files.readString(file).replaceFirst(pattern, replacement));
         Path result = directory.resolve("result.json");
         Files.writeString(result, Files.readString(result).replace(oldHash, hashFile(file)));
+    }
+
+    /** Audits the files in {@code directory} against the store of {@code original}. */
+    static void auditFiles(Path original, Path directory) throws IOException {
+        var unused = AuditedOutput.auditFiles(
+                directory, LedgerAudit.auditRun(DirectoryRunStore.openReadOnly(original.resolve("store"))));
     }
 
     private static String hashFile(Path file) throws IOException {

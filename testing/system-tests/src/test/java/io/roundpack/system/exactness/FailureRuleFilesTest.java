@@ -3,11 +3,8 @@ package io.roundpack.system.exactness;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.roundpack.store.DirectoryRunStore;
 import io.roundpack.system.harness.ProcessHarness;
 import io.roundpack.verifier.VerificationException;
-import io.roundpack.verifier.ledger.LedgerAudit;
-import io.roundpack.verifier.output.AuditedOutput;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,7 +54,7 @@ class FailureRuleFilesTest {
                 Files.writeString(directory.resolve("vms.csv"), VMS),
                 List.of("--hosts", Files.writeString(directory.resolve("hosts.csv"), HOSTS), "--output", original),
                 List.of("--tolerate-failures=1", "--max-moves=0", "--max-rounds=2", "--workers=1"));
-        auditFiles(original);
+        EditedFiles.auditFiles(original, original);
         assertThat(harness.startStandaloneChecker(original).expectExit(0).readStdout())
                 .contains("on 4 hosts", "apart from 1 that a pin exempts");
     }
@@ -67,13 +64,8 @@ class FailureRuleFilesTest {
         harness.close();
     }
 
-    private static void auditFiles(Path directory) throws IOException {
-        var unused = AuditedOutput.auditFiles(
-                directory, LedgerAudit.auditRun(DirectoryRunStore.openReadOnly(original.resolve("store"))));
-    }
-
     private void assertRejection(String expectedVerifierMessage, String expectedScriptMessage) {
-        assertThatThrownBy(() -> auditFiles(copy))
+        assertThatThrownBy(() -> EditedFiles.auditFiles(original, copy))
                 .isInstanceOf(VerificationException.class)
                 .hasMessageContaining(expectedVerifierMessage);
         assertThat(harness.startStandaloneChecker(copy).expectExit(1).readStderr())

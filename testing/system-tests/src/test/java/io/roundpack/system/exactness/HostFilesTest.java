@@ -69,18 +69,13 @@ class HostFilesTest {
                                 original),
                         List.of("--host=cpu=16,disk=200", "--exclude=team=y", "--workers=1"))
                 .expectExit(9);
-        auditFiles(original);
+        EditedFiles.auditFiles(original, original);
         harness.startStandaloneChecker(original).expectExit(0);
     }
 
     @AfterAll
     static void stopProcesses() {
         harness.close();
-    }
-
-    private static void auditFiles(Path directory) throws IOException {
-        var unused = AuditedOutput.auditFiles(
-                directory, LedgerAudit.auditRun(DirectoryRunStore.openReadOnly(original.resolve("store"))));
     }
 
     /** The edited order takes b to h1 before a leaves, which with s needs 130 of its 100 units of disk. */
@@ -149,7 +144,7 @@ class HostFilesTest {
         Path file = copy.resolve(fileName);
         Files.writeString(file, Files.readString(file).replaceFirst(pattern, replacement.replace(';', '\n')));
 
-        assertThatThrownBy(() -> auditFiles(copy))
+        assertThatThrownBy(() -> EditedFiles.auditFiles(original, copy))
                 .isInstanceOf(VerificationException.class)
                 .hasMessageContaining(expectedMessage);
         assertThat(harness.startStandaloneChecker(copy).expectExit(1).readStderr())

@@ -3,11 +3,8 @@ package io.roundpack.system.exactness;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.roundpack.store.DirectoryRunStore;
 import io.roundpack.system.harness.ProcessHarness;
 import io.roundpack.verifier.VerificationException;
-import io.roundpack.verifier.ledger.LedgerAudit;
-import io.roundpack.verifier.output.AuditedOutput;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -53,7 +50,7 @@ class HostRuleFilesTest {
                 Files.writeString(directory.resolve("vms.csv"), VMS),
                 List.of("--hosts", Files.writeString(directory.resolve("hosts.csv"), HOSTS), "--output", original),
                 List.of("--overcommit=cpu=4", "--workers=1"));
-        auditFiles(original);
+        EditedFiles.auditFiles(original, original);
         assertThat(harness.startStandaloneChecker(original).expectExit(0).readStdout())
                 .contains("on 3 hosts", "At least 3 hosts are needed");
     }
@@ -61,11 +58,6 @@ class HostRuleFilesTest {
     @AfterAll
     static void stopProcesses() {
         harness.close();
-    }
-
-    private static void auditFiles(Path directory) throws IOException {
-        var unused = AuditedOutput.auditFiles(
-                directory, LedgerAudit.auditRun(DirectoryRunStore.openReadOnly(original.resolve("store"))));
     }
 
     @ParameterizedTest
@@ -88,7 +80,7 @@ class HostRuleFilesTest {
             throws IOException {
         EditedFiles.copyWithEdit(original, copy, fileName, pattern, replacement);
 
-        assertThatThrownBy(() -> auditFiles(copy))
+        assertThatThrownBy(() -> EditedFiles.auditFiles(original, copy))
                 .isInstanceOf(VerificationException.class)
                 .hasMessageContaining(expectedMessage);
         assertThat(harness.startStandaloneChecker(copy).expectExit(1).readStderr())
@@ -109,7 +101,7 @@ class HostRuleFilesTest {
             throws IOException {
         EditedFiles.copyWithEdit(original, copy, fileName, pattern, replacement);
 
-        assertThatThrownBy(() -> auditFiles(copy)).isInstanceOf(VerificationException.class);
+        assertThatThrownBy(() -> EditedFiles.auditFiles(original, copy)).isInstanceOf(VerificationException.class);
         assertThat(harness.startStandaloneChecker(copy).expectExit(1).readStderr())
                 .contains(expectedMessage);
     }

@@ -3,11 +3,8 @@ package io.roundpack.system.exactness;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.roundpack.store.DirectoryRunStore;
 import io.roundpack.system.harness.ProcessHarness;
 import io.roundpack.verifier.VerificationException;
-import io.roundpack.verifier.ledger.LedgerAudit;
-import io.roundpack.verifier.output.AuditedOutput;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -64,14 +61,9 @@ class ScheduleFilesTest {
         harness.close();
     }
 
-    private static void auditFiles(Path directory) throws IOException {
-        var unused = AuditedOutput.auditFiles(
-                directory, LedgerAudit.auditRun(DirectoryRunStore.openReadOnly(original.resolve("store"))));
-    }
-
     @Test
     void planEmptiesOnlyTheHostsThatFitTheWindow() throws IOException {
-        auditFiles(original);
+        EditedFiles.auditFiles(original, original);
         assertThat(harness.startStandaloneChecker(original).expectExit(0).readStdout())
                 .contains("on 3 hosts");
         assertThat(Files.readAllLines(original.resolve("hosts.csv"))).contains("slow,keep", "fast,power_off");
@@ -115,7 +107,7 @@ class ScheduleFilesTest {
             throws IOException {
         EditedFiles.copyWithEdit(original, copy, fileName, pattern, replacement);
 
-        assertThatThrownBy(() -> auditFiles(copy))
+        assertThatThrownBy(() -> EditedFiles.auditFiles(original, copy))
                 .isInstanceOf(VerificationException.class)
                 .hasMessageContaining(expectedMessage);
         assertThat(harness.startStandaloneChecker(copy).expectExit(1).readStderr())
