@@ -18,6 +18,7 @@ import io.roundpack.model.InputOptions;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.output.Stop;
 import io.roundpack.service.client.ClusterClient;
+import io.roundpack.service.client.RunFollower;
 import io.roundpack.service.master.MasterNode;
 import io.roundpack.service.proto.RunStatus;
 import io.roundpack.system.harness.InProcessMaster;
@@ -60,6 +61,13 @@ class ExpiredCutoffTest {
             }
             try (Run run = Run.open(path, new SolveOptions())) {
                 ClusterClient client = Objects.requireNonNull(run.getSetup().client());
+                if (expectedReason == StopReason.DEADLINE) {
+                    // The copy of an open run counts as incomplete if its last response has brought a round. So the
+                    // client's own round 0 must not race with that of the cluster.
+                    var unusedStatus = new RunFollower(
+                                    client, run.getId(), run.getDirectory().getStore(), () -> {})
+                            .copyResult();
+                }
                 if (!isMasterUp) {
                     proxy.close();
                 }
@@ -149,6 +157,7 @@ class ExpiredCutoffTest {
     private static Stop attachRun(Run run, ClusterClient client) throws Exception {
         RunDeadlines deadlines = run.getSetup().createDeadlines().reserveTime(Duration.ofHours(1));
         Deadline windowEnd = Deadline.after(10, TimeUnit.MINUTES);
+        boolean hasRound = run.getDirectory().getStore().countCommits() > 0;
         Execution execution = new ClusterExecution(
                 client,
                 run.getDirectory().getStore(),
@@ -159,7 +168,8 @@ class ExpiredCutoffTest {
                 StartMode.RESUME,
                 new ClusterWarnings(round -> {}));
         try {
-            return new ExecutionMonitor().runExecution(execution, deadlines.cutoff(), Duration.ZERO, false, () -> {});
+            return new ExecutionMonitor()
+                    .runExecution(execution, deadlines.cutoff(), Duration.ZERO, hasRound, () -> {});
         } finally {
             var unused = execution.shutDown();
         }
