@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.roundpack.model.schema.ResourceKind;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.ToIntFunction;
@@ -23,7 +24,10 @@ public record MemoryResource(
     /** Matches normalized names. */
     private static final Pattern NAME = Pattern.compile("(max|v)?(mem|memory|ram)(size)?\\(?([kmgt]i?b)?\\)?");
 
-    /** Returns the first resource that is declared as memory, or has no declared kind and a name such as mem or ram. */
+    /**
+     * Returns a resource that is declared as memory, or has no declared kind and a name such as mem or ram. Of several, the first with such
+     * a name is preferred, because another one, such as hugepages, is only a part of the memory.
+     */
     public static Optional<MemoryResource> findResource(Workload workload) {
         List<Resource> resources = workload.getResources();
         int kilobyte =
@@ -32,6 +36,8 @@ public record MemoryResource(
                 .filter(samples -> isMemory(
                         workload, resources.get(samples.firstDimension()).name()))
                 .map(samples -> samples.findBusiestDimension(List.of(workload)))
+                .sorted(Comparator.comparing(
+                        dimension -> !isMemoryName(resources.get(dimension).name())))
                 .map(dimension -> new MemoryResource(
                         dimension,
                         resources.get(dimension),
@@ -81,7 +87,11 @@ public record MemoryResource(
                 .schema()
                 .findResourceKind(name)
                 .map(kind -> kind == ResourceKind.MEMORY)
-                .orElseGet(() -> NAME.matcher(Names.normalizeName(name)).matches());
+                .orElseGet(() -> isMemoryName(name));
+    }
+
+    private static boolean isMemoryName(String name) {
+        return NAME.matcher(Names.normalizeName(name)).matches();
     }
 
     /** Returns the sum over the rows of migrations.csv, in the resource's unit. */

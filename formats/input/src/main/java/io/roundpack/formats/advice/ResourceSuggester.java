@@ -171,7 +171,8 @@ record ResourceSuggester(
         for (String name : fields.listResources()) {
             if (Declarations.findResourceKind(name, options.reading()).isEmpty()) {
                 suggestions.addSuggestion(
-                        "kind of the resource " + quoteText(name) + " (a stopped VM uses only storage)",
+                        "kind of the resource " + quoteText(name)
+                                + " (cpu, memory, storage or runtime; a stopped VM uses only storage)",
                         List.of(),
                         new InputSchema.Builder().setResourceKind(name, suggestKind(simplifyText(name))),
                         "");
@@ -181,7 +182,7 @@ record ResourceSuggester(
 
     /** Storage is the safe kind, since every row then counts. */
     private static ResourceKind suggestKind(String name) {
-        if (name.matches("running.*|.*(iops|bps|speed|bandwidth|throughput|network|gpu).*")) {
+        if (name.matches("running.*|.*(iops|bps|speed|bandwidth|throughput|network|gpu|hugepage).*")) {
             return ResourceKind.RUNTIME;
         }
         return Aliases.findResource(name).map(ResourceKind.CANONICAL_KINDS::get).orElse(ResourceKind.STORAGE);

@@ -11,6 +11,7 @@ import io.roundpack.formats.output.InstanceJson;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Host;
 import io.roundpack.model.InputOptions;
+import io.roundpack.model.MemoryResource;
 import io.roundpack.model.UnplannedVm;
 import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
@@ -192,6 +193,29 @@ class ContractTest {
         assertThat(readFleet("name,cpu,Site/a,1,east", options, schema)).hasSize(1);
         assertThatThrownBy(() -> readFleet("name,cpu,Site/a,1,west", options, schema))
                 .hasMessageContaining("\"east\" in --hosts");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"hugepages, memory", "memory, hugepages"})
+    void moveCopiesTheResourceNamedMemoryAmongSeveralOfThatKind(String first, String second) throws IOException {
+        InputOptions options = addHosts(InputOptions.forHost(Map.of()), "name,%s,%s/h1,64,64".formatted(first, second));
+        Workload workload = readFleet(
+                        "name,%s,%s,current_host/a,4,8,h1".formatted(first, second),
+                        options,
+                        "{vms: {%1$s: %1$s, %2$s: %2$s}, resources: {hugepages: memory}}".formatted(first, second))
+                .get(0);
+
+        assertThat(MemoryResource.findResource(workload)
+                        .orElseThrow()
+                        .resource()
+                        .name())
+                .isEqualTo("memory");
+    }
+
+    @Test
+    void adviceForAKindListsTheKindsAndTakesHugePagesForRuntime() {
+        assertThatThrownBy(() -> readFleet("name,hugepages,state/a,4,running", createOptions("hugepages=10"), ""))
+                .hasMessageContainingAll("cpu, memory, storage or runtime", "--resource-kind hugepages=runtime");
     }
 
     @ParameterizedTest
