@@ -113,7 +113,7 @@ public final class Aliases {
                     Values.POLICY),
             createAlias("(possible|allowed|permitted)(hosts?|nodes?|owners?(nodes)?)", "allowed_hosts"),
             createAlias(
-                    "(rack|domain|topology)spread(groups?)?|(rack|domain)antiaff?inity(groups?)?|spreadgroups",
+                    "(rack|domain|topology)spread(groups?)?|(rack|domain)antiaff?inity(groups?)?|spreadgroups|(different|separate|distinct)(racks?|(failure|fault)domains?)",
                     "spread_group"),
             createAlias(
                     ".*antiaff?init.*|(replica|failover|separation|redundancy|aa)groups?|(ha|failover)pair|availabilitysets?(names?)?|(keep)?(apart|separate)(from)?|conflicts?(with|groups?)?",
@@ -170,12 +170,12 @@ public final class Aliases {
     private static final Pattern VM_RESTRICTION = Pattern.compile(
             "(?i)(?<!(cpu|numa|core|session).?)affinity|\\b(do.?not|don.?t|must.not|never|can.?not|can.t|not|non|no).?(allow.|be.|live.)?(mov|migrat|evict|disrupt|vmotion)"
                     + "|\\bpinned\\b|\\bplb_|daemon.?set|\\b(stays?|remains?|must|only|always|bound|tied|locked|licen[sc]ed?|dongle)\\b[^.;]{0,30}\\b(on|host|node)\\b"
-                    + "|\\b(same|separate|different) (host|node)|\\b(apart|separated?) from|together with|keep.?apart|nicht verschieben");
+                    + "|\\b(same|separate|different) (host|node|rack)|\\b(apart|separated?) from|together with|keep.?apart|nicht verschieben");
 
     /** Each match of {@link #VM_RESTRICTION} contains one of these, which are far cheaper to find in a large table. */
     private static final List<String> VM_KEYWORDS = Splitter.on(' ')
             .splitToList(
-                    "affinity mov migrat evict disrupt vmotion pinned plb_ daemon on host node apart separat together verschieben");
+                    "affinity mov migrat evict disrupt vmotion pinned plb_ daemon on host node rack apart separat together verschieben");
 
     private static final Pattern HOST_RESTRICTION = Pattern.compile(
             "(?i)maintenance|\\b(do.?not|don.?t|never|no) (use|place|schedule|new|further|more|vms|power)|decommission|drain|cordon|NoSchedule|NoExecute|witness|control.?plane|\\bmaster\\b|do.not.disrupt"

@@ -90,7 +90,8 @@ public record HostCapacities(String name, String hostOption, List<BigDecimal> ca
                     throw columns.get(0)
                             .getCells()
                             .get(index)
-                            .createError("is missing. Fill it in, or give a capacity for " + name + " with --host.");
+                            .createError("is missing. Write the capacity, or 0 if the host has none. With " + name
+                                    + " in --host, an empty cell means that capacity, and no host has more.");
                 }
             } catch (RowException e) {
                 cells.set(index, UNKNOWN);

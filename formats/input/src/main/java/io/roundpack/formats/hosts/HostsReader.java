@@ -108,7 +108,7 @@ final class HostsReader {
         List<Host.State> states = readStates(rows);
         List<Optional<String>> domains = table.readColumns(HostFields.FAILURE_DOMAIN).stream()
                 .findFirst()
-                .map(new LabelReader(reading, errors)::parseNames)
+                .map(new LabelReader(reading, errors)::parseDomains)
                 .orElse(Collections.nCopies(names.size(), Optional.empty()));
         // The domains a;b and a would count as disjoint.
         table.readColumns(HostFields.FAILURE_DOMAIN).stream()

@@ -4,6 +4,7 @@ import static io.roundpack.model.BadInputException.joinEntries;
 import static io.roundpack.model.BadInputException.quoteText;
 
 import com.google.common.collect.Iterables;
+import io.roundpack.formats.advice.Aliases;
 import io.roundpack.model.BadInputException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -56,8 +57,34 @@ public record HeaderMatch(RowSource source, Row header, List<List<String>> missi
         }
         return candidates.stream()
                 .min(BEST_FIRST)
+                .map(best -> skipTitle(best, candidates))
                 .map(match -> new HeaderMatch(
                         source, StackedHeader.completeRules(match, rows, requiredColumns), match.missingColumns));
+    }
+
+    /**
+     * A spreadsheet pads a title to the width of its table, so the title ties with a header that has no required column yet. Returns the
+     * first tied candidate with more filled fields and the header of a resource, unless {@code best} has such a header.
+     */
+    private static HeaderMatch skipTitle(HeaderMatch best, List<HeaderMatch> candidates) {
+        if (best.isComplete() || best.hasResourceHeader()) {
+            return best;
+        }
+        return candidates.stream()
+                .filter(match -> BEST_FIRST.compare(match, best) == 0
+                        && match.countFilledFields() > best.countFilledFields()
+                        && match.hasResourceHeader())
+                .findFirst()
+                .orElse(best);
+    }
+
+    private boolean hasResourceHeader() {
+        return header.fields().stream()
+                .anyMatch(field -> Aliases.findResource(field).isPresent());
+    }
+
+    long countFilledFields() {
+        return header.fields().stream().filter(field -> !field.isEmpty()).count();
     }
 
     private static HeaderMatch matchRow(RowSource source, Row row, List<List<String>> requiredColumns) {

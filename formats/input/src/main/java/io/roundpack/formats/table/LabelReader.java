@@ -38,13 +38,22 @@ public record LabelReader(ReadOptions options, InputErrors errors) {
 
     /** Returns the host or cluster of each cell. */
     public List<Optional<String>> parseNames(List<Cell> cells) {
+        // A hosts file shows which names exist.
+        return parseNames(cells, /* checksSeparators= */ options.hostsFile() == null);
+    }
+
+    /** Returns the failure domain of each cell. Two spellings of one domain would let it hold two VMs of a spread group. */
+    public List<Optional<String>> parseDomains(List<Cell> cells) {
+        return parseNames(cells, /* checksSeparators= */ true);
+    }
+
+    private List<Optional<String>> parseNames(List<Cell> cells, boolean checksSeparators) {
         LabelChecker checker = new LabelChecker(options, /* acceptsZero= */ isNumbered(cells));
         List<Optional<String>> names = errors.parseCells(
                 cells,
                 cell -> Optional.ofNullable(checker.checkLabel(checkLength(cell), cell.text())),
                 Optional.empty());
-        // A hosts file shows which names exist.
-        if (options.hostsFile() == null) {
+        if (checksSeparators) {
             checker.checkSeparators(errors);
         }
         return names;

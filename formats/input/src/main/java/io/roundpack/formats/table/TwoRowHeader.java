@@ -22,7 +22,7 @@ record TwoRowHeader(HeaderMatch upper, HeaderMatch lower, List<List<String>> req
     /** Returns the joined header. Below a complete header that it does not continue, a row is data, or the header below a title. */
     Row joinRows() {
         if (upper.isComplete() && !continuesHeader()) {
-            return countFields(lower) > countFields(upper)
+            return lower.countFilledFields() > upper.countFilledFields()
                     ? lower.header()
                     : new Row(lower.header().number(), List.of());
         }
@@ -38,12 +38,6 @@ record TwoRowHeader(HeaderMatch upper, HeaderMatch lower, List<List<String>> req
             fields.add(nameColumn(index, heading));
         }
         return new Row(lower.header().number(), fields);
-    }
-
-    private static long countFields(HeaderMatch match) {
-        return match.header().fields().stream()
-                .filter(field -> !field.isEmpty())
-                .count();
     }
 
     /** The second row of a header has no name of a VM or host, no number, and a unit, a symbol or a merged cell. */

@@ -54,7 +54,7 @@ class HostCapacitiesTest {
             memory / h1,64GHz => memory=128GiB => does not convert
             memory / h1,64 / h2,32GiB => memory=128GiB => does not convert
             memory / h1,64GB => memory=128GiB => --kilobyte
-            memory / h1,64 / h2, => => is missing
+            memory / h1,64 / h2, => => is missing. Write the capacity, or 0 if the host has none
             memory / h1,64 / h2,n/a => memory=128 => n/a
             """)
     void doubtfulCapacityIsRefused(String hosts, @Nullable String host, String expectedMessage) {
