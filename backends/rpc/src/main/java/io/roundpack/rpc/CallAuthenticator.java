@@ -106,7 +106,10 @@ final class CallAuthenticator implements ServerInterceptor {
         } else if (!rules.isAllowed(caller.role(), call.getMethodDescriptor())) {
             status = Status.PERMISSION_DENIED.withDescription("Credentials with the role "
                     + caller.role().formatName() + " may not call "
-                    + call.getMethodDescriptor().getBareMethodName() + ".");
+                    + call.getMethodDescriptor().getBareMethodName() + "."
+                    + (caller.role() == Role.CLIENT && rules.isAllowed(Role.ADMIN, call.getMethodDescriptor())
+                            ? " It requires the role admin."
+                            : ""));
         }
         if (!status.isOk()) {
             AuditLog.recordCall(caller, call, "", status);

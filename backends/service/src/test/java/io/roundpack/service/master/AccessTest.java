@@ -199,7 +199,7 @@ class AccessTest {
 
         assertThatThrownBy(() -> BackupFile.downloadBackup(address, red, directory.resolve("backup")))
                 .isExactlyInstanceOf(IOException.class)
-                .hasMessage("Credentials with the role client may not call ReadBackup.");
+                .hasMessage("Credentials with the role client may not call ReadBackup. It requires the role admin.");
     }
 
     @Test
