@@ -68,7 +68,8 @@ public final class HostLabelKeys {
     static void checkKeys(
             HostsTable hosts, Table vmTable, Binding vmBinding, List<String> ignoredKeys, Undeclared undeclared) {
         List<Set<String>> labels = readLabels(hosts.table(), hosts.binding(), HostFields.LABELS, HostFields.LABEL);
-        if (labels.stream().allMatch(Set::isEmpty)) {
+        // A table without VMs is refused later, and that error names the cause.
+        if (vmTable.getRows().isEmpty() || labels.stream().allMatch(Set::isEmpty)) {
             return;
         }
         Set<String> declaredKeys = new HashSet<>(ignoredKeys);

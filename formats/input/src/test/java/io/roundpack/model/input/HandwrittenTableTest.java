@@ -81,6 +81,15 @@ class HandwrittenTableTest {
     }
 
     @Test
+    void tableWithoutRowsIsNotRefusedForTheLabelsOfItsHosts() {
+        SiteFixture fixture = new SiteFixture(directory).withHosts("name,labels/h1,licence=oracle/h2,");
+
+        assertThatThrownBy(() -> fixture.readRows("name,cpu,required_labels"))
+                .hasMessageContaining("no VMs")
+                .hasMessageNotContaining("--ignore-label");
+    }
+
+    @Test
     void unitInACurrencyFormatIsCompared() throws IOException {
         Path workbook = WorkbookFixture.writeWorkbook(directory, Map.of("VMs", "name;disk\na;4~0 [$TB-409]\nb;100"));
 
