@@ -33,7 +33,8 @@ doubled. Reuse by age alone was rejected: on a small platform it would save noth
 
 With one move at a time, a profile had 74% of the time in the reader, 20% in the clusters' decisions and 2% in the journal. No part of the reader was above 17%, so tuning it
 was the wrong lever. The count showed more: 247 inventories for 13,255 moves is 54 moves each, where 180 are allowed. The return of a host's change frees no slot, so no move
-started, and that ended the reuse. The loop now awaits the next return instead, and reads 87 inventories for 14,938 moves. Single runs at a load of 50 to 80 took 9.6 and 5.6 ms for each move.
+started, and that ended the reuse. The loop now awaits the next return instead, and reads about 80 inventories. Alternating runs at a load of 40 to 60 took 8.3 and 8.7 ms for each move before,
+and 2.9 to 3.0 ms in three runs after. At a load of up to 80, they took 9.6 and 5.6 ms.
 The floor is the journal's sync. Getting near it needs an inventory of changes, which the driver's fixed arguments do not offer.
 
 ## Finding a program that outlives `apply`
