@@ -132,10 +132,20 @@ final class TaskSelector {
         if (task.activeAttempts.isEmpty() || task.activeAttempts.size() >= AttemptPolicy.MAX_ACTIVE_ATTEMPTS_PER_TASK) {
             return false;
         }
+        if (!needsBackup(task) && task.activeAttempts.stream().anyMatch(attempt -> isUnjudged(attempt, nowNanos))) {
+            return false;
+        }
         double duplicateNanos = selectMinSpeedup(task) * predictRunNanos(task, slowdown) + MIN_SPECULATION_GAIN_NANOS;
         // A running combination is not runnable while one of its inputs is being recomputed.
         return predictRemainingNanos(task, nowNanos) > Math.max(duplicateNanos, predictQueueDrainNanos())
                 && task.isRunnable();
+    }
+
+    /** Returns whether only a guess of its worker's speed could make {@code attempt} a straggler. */
+    private boolean isUnjudged(AttemptState attempt, long nowNanos) {
+        return !attempt.worker.hasKnownSpeed()
+                && attempt.worker.health != WorkerHealth.UNRESPONSIVE
+                && nowNanos - attempt.startNanos <= predictRunNanos(attempt.task, group.getMedianSlowdown());
     }
 
     private double selectMinSpeedup(TaskState task) {

@@ -16,6 +16,9 @@ final class WorkerState {
     /** The run time over which old speed samples lose half their weight. */
     private static final double SPEED_WINDOW_NANOS = 3e9;
 
+    /** The reference time of the samples from which a worker's speed is known. The first ones are mostly of cold code. */
+    private static final long MIN_KNOWN_SPEED_NANOS = 8_000_000_000L;
+
     private static final int MAX_INLINED_BLOB_COUNT = 256;
 
     final long id;
@@ -39,6 +42,7 @@ final class WorkerState {
 
     private double weightedRunNanos;
     private double weightedReferenceNanos;
+    private long totalReferenceNanos;
 
     WorkerState(long id, Registration registration, WorkerLink link, WorkerGroup group, long nowNanos) {
         this.id = id;
@@ -92,6 +96,11 @@ final class WorkerState {
         return weightedReferenceNanos > 0;
     }
 
+    /** Returns whether the samples suffice to call an attempt slow before it is overdue. */
+    boolean hasKnownSpeed() {
+        return totalReferenceNanos >= MIN_KNOWN_SPEED_NANOS;
+    }
+
     /** Returns the estimated run time per unit of reference time. */
     double getSlowdown() {
         return hasSpeedSample() ? weightedRunNanos / weightedReferenceNanos : group.getInitialSlowdown();
@@ -106,5 +115,6 @@ final class WorkerState {
         double decay = SPEED_WINDOW_NANOS / (SPEED_WINDOW_NANOS + runNanos);
         weightedRunNanos = weightedRunNanos * decay + runNanos;
         weightedReferenceNanos = weightedReferenceNanos * decay + referenceNanos;
+        totalReferenceNanos += referenceNanos;
     }
 }
