@@ -48,7 +48,8 @@ public final class ResultBuilder {
     /** In an idle client without the optimizing compiler. A busy one takes several times as long, and times out. */
     private static final int FALLBACK_NANOS_PER_WORK_UNIT = 10;
 
-    private static final long MIN_FALLBACK_TIMEOUT_NANOS = 500_000_000;
+    /** Covers the least budget of a fallback in compiled code. A result that has no time left is later by this much. */
+    private static final long MIN_FALLBACK_TIMEOUT_NANOS = 100_000_000;
 
     private final OutputDirectory directory;
     private final Workload workload;

@@ -28,6 +28,7 @@ import io.roundpack.output.proto.RunFile;
 import io.roundpack.output.proto.SettingsChange;
 import io.roundpack.result.StoredProof;
 import io.roundpack.runtime.JavaCommand;
+import io.roundpack.runtime.WarmUp;
 import io.roundpack.service.client.ClusterClient;
 import io.roundpack.service.client.ClusterUnreachableException;
 import io.roundpack.service.proto.RunDefinition;
@@ -65,6 +66,8 @@ public record RunSetup(
     private static final Duration MAX_REMOVAL_TIMEOUT = Duration.ofSeconds(10);
     private static final long MAX_START_UP_NANOS = Duration.ofSeconds(30).toNanos();
     private static final int REMOVAL_TIME_DIVISOR = 10;
+    /** The directory, round 0 and the output take up to this multiple of the time of the draft, in cold code under any load. */
+    private static final int FALLBACK_DRAFT_FACTOR = 3;
 
     /** Implements {@code Run.create}. */
     public static RunSetup createRun(Workload workload, Path outputDirectory, SolveSettings options)
@@ -78,12 +81,18 @@ public record RunSetup(
         }
         OutputDirectory.checkAvailable(outputDirectory);
         Backend backend = options.backendSelector().selectBackend(Backend.createDefault());
-        long draftStartNanos = System.nanoTime();
-        NewRun newRun = NewRun.create(workload, options, deadlineMillis);
-        long draftNanos = System.nanoTime() - draftStartNanos;
+        if (backend instanceof Backend.Cluster) {
+            // A caller of the Java API would otherwise load round 0 and the writers inside the reserve before its
+            // deadline.
+            WarmUp.startOutput();
+        }
         return createWithClient(backend, client -> {
             // Without the start-up time, since a new run has no round to collect.
             Deadline connectDeadline = AttachWindow.createConnectDeadline(Duration.ZERO);
+            // The client connects meanwhile.
+            long draftStartNanos = System.nanoTime();
+            NewRun newRun = NewRun.create(workload, options, deadlineMillis);
+            long draftNanos = System.nanoTime() - draftStartNanos;
             RunFile runFile = null;
             if (client != null) {
                 // Before the directory exists, so that wrong credentials or a refused run leave nothing behind.
@@ -94,7 +103,9 @@ public record RunSetup(
                         .offset(Math.min(System.nanoTime() - startNanos, MAX_START_UP_NANOS), NANOSECONDS);
                 Deadline timeout = options.clusterRequired()
                         ? search
-                        : ClusterExecution.selectFallbackTime(search).minimum(probe);
+                        : ClusterExecution.selectFallbackTime(search)
+                                .minimum(probe)
+                                .minimum(search.offset(-FALLBACK_DRAFT_FACTOR * draftNanos, NANOSECONDS));
                 try {
                     if (options.clusterRequired() || !timeout.isExpired()) {
                         runFile = newRun.configureForCluster((Backend.Cluster) backend, client, timeout);

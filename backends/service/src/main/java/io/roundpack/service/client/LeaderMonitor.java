@@ -33,6 +33,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ScheduledExecutorService;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -69,7 +71,11 @@ final class LeaderMonitor {
     private final Credentials credentials;
     private final KnownMasterLists knownLists;
     private final ScheduledExecutorService timer = DaemonThreads.createPool("leader-monitor", 1);
-    private final Map<HostAndPort, ManagedChannel> channels = new HashMap<>();
+    /** Not guarded by this, because the first channel of a process takes a second to open, which no query may wait for. */
+    private final Map<HostAndPort, ManagedChannel> channels = new ConcurrentHashMap<>();
+    /** Opens them, so that the timeouts on {@link #timer} do not wait either. */
+    private final ExecutorService prober = DaemonThreads.createPool("leader-probe", 1);
+
     private final Set<HostAndPort> probedMasters = new HashSet<>();
     /** Why each master was not the leader at its last probe. */
     private final Map<HostAndPort, Throwable> failures = new HashMap<>();
@@ -120,10 +126,10 @@ final class LeaderMonitor {
             }
             MONITORS.remove(key);
         }
-        synchronized (this) {
-            timer.shutdownNow();
-            channels.values().forEach(ManagedChannel::shutdownNow);
-        }
+        timer.shutdownNow();
+        // An interrupt could fail the loading of the TLS library, which a process attempts only once.
+        prober.shutdown();
+        channels.values().forEach(ManagedChannel::shutdownNow);
     }
 
     ScheduledExecutorService getTimer() {
@@ -184,11 +190,12 @@ final class LeaderMonitor {
     }
 
     /** Also completes the list of masters if the caller gave only some of them. */
-    synchronized ListenableFuture<MasterStatus> requestStatus(HostAndPort master, long timeoutMillis) {
+    ListenableFuture<MasterStatus> requestStatus(HostAndPort master, long timeoutMillis) {
+        ManagedChannel channel = channels.computeIfAbsent(master, address -> Rpc.openChannel(address, credentials));
         if (timer.isShutdown()) {
+            channel.shutdownNow();
             return Futures.immediateCancelledFuture();
         }
-        ManagedChannel channel = channels.computeIfAbsent(master, address -> Rpc.openChannel(address, credentials));
         channel.resetConnectBackoff();
         return Futures.transform(
                 RunServiceGrpc.newFutureStub(channel)
@@ -250,7 +257,7 @@ final class LeaderMonitor {
             return;
         }
         Futures.addCallback(
-                Futures.submitAsync(() -> requestStatus(master, PROBE_TIMEOUT_MILLIS), Runnable::run),
+                Futures.submitAsync(() -> requestStatus(master, PROBE_TIMEOUT_MILLIS), prober),
                 new FutureCallback<MasterStatus>() {
                     @Override
                     public void onSuccess(@Nullable MasterStatus status) {
