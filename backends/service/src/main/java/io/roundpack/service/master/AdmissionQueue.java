@@ -3,6 +3,7 @@ package io.roundpack.service.master;
 import com.google.common.collect.BoundType;
 import com.google.common.collect.SortedMultiset;
 import com.google.common.collect.TreeMultiset;
+import com.google.common.math.LongMath;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which open runs have a driver in memory. The team with the least memory goes first. Within a team, a run's level counts its committed rounds in steps, and runs are
- * admitted by level and then by deadline, so a new run passes the long ones. Not thread-safe. See journal/admission.md.
+ * admitted by level and then by {@link #computeDueNanos}, so a new run passes the long ones, and a small one the large. Not thread-safe. See journal/admission.md.
  *
  * @param <T> the driver of a run
  */
@@ -39,8 +40,19 @@ final class AdmissionQueue<T> {
     /** The runs that are queued ahead of it may have to be ended first. */
     private static final long EXPIRY_LEAD_NANOS_PER_RUN = Duration.ofMillis(2).toNanos();
 
+    /** A run ranks as if its deadline were later by up to this fraction of its remaining time. */
+    private static final double MAX_DELAY_FRACTION = 0.5;
+    /** The memory of a run that has half of that delay: about 4,000 VMs. */
+    private static final double HALF_DELAY_BYTES = 32 << 20;
+
     private record Entry<T>(
-            T driver, int commitCount, long byteCount, long deadlineNanos, long expiryNanos, long sequenceNumber) {
+            T driver,
+            int commitCount,
+            long byteCount,
+            long deadlineNanos,
+            long dueNanos,
+            long expiryNanos,
+            long sequenceNumber) {
         int getLevel() {
             return commitCount / COMMITS_PER_LEVEL;
         }
@@ -51,7 +63,7 @@ final class AdmissionQueue<T> {
 
     private final class Team {
         final NavigableSet<Entry<T>> byPriority = new TreeSet<>(Comparator.<Entry<T>>comparingInt(Entry::getLevel)
-                .thenComparingLong(Entry::deadlineNanos)
+                .thenComparingLong(Entry::dueNanos)
                 .thenComparingLong(Entry::sequenceNumber));
         /** The deadlines of the admitted runs of level 0: once for a large run, and {@link #LARGE_RUNS_PER_NEW_RUN} times for another. */
         final SortedMultiset<Long> newRunDeadlines = TreeMultiset.create();
@@ -72,7 +84,7 @@ final class AdmissionQueue<T> {
                             < LARGE_RUNS_PER_NEW_RUN * (MIN_NEW_RUN_COUNT + workerCount)
                     ? first
                     : byPriority.ceiling(
-                            new Entry<>(first.driver(), COMMITS_PER_LEVEL, 0, Long.MIN_VALUE, 0, Long.MIN_VALUE));
+                            new Entry<>(first.driver(), COMMITS_PER_LEVEL, 0, 0, Long.MIN_VALUE, 0, Long.MIN_VALUE));
         }
     }
 
@@ -111,11 +123,18 @@ final class AdmissionQueue<T> {
                 commitCount,
                 driverByteCount == 0 ? maxByteCount : driverByteCount,
                 deadlineNanos,
+                computeDueNanos(driverByteCount, deadlineNanos, nowNanos),
                 deadlineNanos - leadNanos,
                 nextSequenceNumber++);
         entries.put(driver, entry);
         getTeam(driver).byPriority.add(entry);
         byExpiry.add(entry);
+    }
+
+    /** Returns the rank of a run. The leader's work for it grows with {@code driverByteCount}, so small runs go first. */
+    static long computeDueNanos(long driverByteCount, long deadlineNanos, long nowNanos) {
+        double fraction = MAX_DELAY_FRACTION * driverByteCount / (driverByteCount + HALF_DELAY_BYTES);
+        return LongMath.saturatedAdd(deadlineNanos, (long) (fraction * Math.max(0, (double) deadlineNanos - nowNanos)));
     }
 
     void removeDriver(T driver) {

@@ -197,9 +197,8 @@ final class RunQueries {
         if (run.isOpen()) {
             DriverPool drivers = supervisor.getDrivers();
             if (drivers.isQueued(run.runId())) {
-                status.setCause(
-                        "The run is queued. The leader admits its %d queued runs in the order of their deadlines."
-                                .formatted(Math.max(1, drivers.countQueuedRuns())));
+                status.setCause("The run is queued. The leader admits its %d queued runs by their deadlines and sizes."
+                        .formatted(Math.max(1, drivers.countQueuedRuns())));
             } else if (drivers.findDriver(run.runId())
                     .filter(HostedDriver::isInTrial)
                     .isPresent()) {

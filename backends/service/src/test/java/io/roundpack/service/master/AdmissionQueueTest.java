@@ -22,6 +22,16 @@ class AdmissionQueueTest {
     }
 
     @Test
+    void aSmallRunPassesALargeOneUnlessThatHasAMuchEarlierDeadline() {
+        AdmissionQueue<String> roomyQueue = new AdmissionQueue<>(Long.MAX_VALUE, driver -> "team");
+        roomyQueue.addDriver("large", 0, 100 << 20, DEADLINE_NANOS, 0);
+        roomyQueue.addDriver("small", 0, 1 << 20, DEADLINE_NANOS + 1, 0);
+        roomyQueue.addDriver("large and urgent", 0, 100 << 20, DEADLINE_NANOS / 2, 0);
+
+        assertThat(roomyQueue.admitDrivers(0)).containsExactly("large and urgent", "small", "large");
+    }
+
+    @Test
     void runsOfUnknownSizeLoadOneAtATime() {
         queue.addDriver("first", 0, 0, DEADLINE_NANOS, 0);
         queue.addDriver("second", 0, 0, DEADLINE_NANOS, 0);
