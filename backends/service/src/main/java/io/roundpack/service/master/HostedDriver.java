@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.grpc.Deadline;
 import io.roundpack.batch.Job;
 import io.roundpack.batch.JobResult;
 import io.roundpack.engine.CommittedRun;
@@ -63,6 +64,8 @@ final class HostedDriver {
     private final RunMetadata metadata;
     private final long deadlineNanos;
     private final boolean suspected;
+    private final Deadline dueTime;
+    private final StepPermit permit;
     private final AtomicInteger runningStepCount = new AtomicInteger();
 
     private volatile int commitCount;
@@ -98,6 +101,11 @@ final class HostedDriver {
             throw new UncheckedIOException(e);
         }
         specBytes = metadata.getSpecBytes();
+        long nowNanos = context.ticker().read();
+        dueTime = Deadline.after(
+                AdmissionQueue.computeDueNanos(getByteCount(), deadlineNanos, nowNanos) - nowNanos,
+                TimeUnit.NANOSECONDS);
+        permit = new StepPermit(dueTime);
     }
 
     String getTeam() {
@@ -185,7 +193,12 @@ final class HostedDriver {
             if (stopped) {
                 unloadRun();
             } else {
-                step.run();
+                permit.acquire();
+                try {
+                    step.run();
+                } finally {
+                    permit.release();
+                }
             }
         } catch (IOException | ExecutionException e) {
             handleFailure(e instanceof IOException failure ? failure : new IOException(e.getCause()));
@@ -206,7 +219,7 @@ final class HostedDriver {
 
     private void loadRun() throws IOException {
         loadedAfterDeadline = context.ticker().read() > deadlineNanos;
-        RunStore store = context.host().openStore(run.runId());
+        RunStore store = permit.wrapStore(context.host().openStore(run.runId()));
         if (lastError instanceof DiskFullException) {
             setLastError(null);
         }
