@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.grpc.Deadline;
 import io.roundpack.batch.Job;
 import io.roundpack.batch.JobResult;
 import io.roundpack.engine.CommittedRun;
@@ -64,8 +63,6 @@ final class HostedDriver {
     private final RunMetadata metadata;
     private final long deadlineNanos;
     private final boolean suspected;
-    private final Deadline dueTime;
-    private final StepPermit permit;
     private final AtomicInteger runningStepCount = new AtomicInteger();
 
     private volatile int commitCount;
@@ -101,11 +98,6 @@ final class HostedDriver {
             throw new UncheckedIOException(e);
         }
         specBytes = metadata.getSpecBytes();
-        long nowNanos = context.ticker().read();
-        dueTime = Deadline.after(
-                AdmissionQueue.computeDueNanos(getByteCount(), deadlineNanos, nowNanos) - nowNanos,
-                TimeUnit.NANOSECONDS);
-        permit = new StepPermit(dueTime);
     }
 
     String getTeam() {
@@ -193,12 +185,7 @@ final class HostedDriver {
             if (stopped) {
                 unloadRun();
             } else {
-                permit.acquire();
-                try {
-                    step.run();
-                } finally {
-                    permit.release();
-                }
+                step.run();
             }
         } catch (IOException | ExecutionException e) {
             handleFailure(e instanceof IOException failure ? failure : new IOException(e.getCause()));
@@ -219,7 +206,7 @@ final class HostedDriver {
 
     private void loadRun() throws IOException {
         loadedAfterDeadline = context.ticker().read() > deadlineNanos;
-        RunStore store = permit.wrapStore(context.host().openStore(run.runId()));
+        RunStore store = context.host().openStore(run.runId());
         if (lastError instanceof DiskFullException) {
             setLastError(null);
         }
