@@ -39,6 +39,7 @@ final class TaskRunner {
     private static final double LOWER_ROW_SHARE = 0.5;
     private static final double FIRST_ROW_SHARE = 0.6;
     private static final double PROVER_AUCTION_SHARE = 0.2;
+    private static final double ANNEALING_SHARE = 0.5;
     private static final double LIMIT_SHARE = 0.35;
     private static final double LIMIT_PRICE_SHARE = 0.15;
     /** The share of the limit on moves that the margins of its proof may cost. */
@@ -245,12 +246,24 @@ final class TaskRunner {
             if (findings.computeCost(hostCount) > estimate) {
                 runOpeningAuction(hostCount, estimate, sliceBudget(budget, PROVER_AUCTION_SHARE));
             }
+            annealIncumbent(hostCount, sliceBudget(budget, ANNEALING_SHARE));
             proveBound(search, hostCount, budget);
         } else {
+            // Its work comes on top, because the auction uses up the budget before it fails.
+            WorkBudget extra = new WorkBudget(prefersProof ? (long) (ANNEALING_SHARE * budget.getRemaining()) : 0);
             runOpeningAuction(hostCount, findings.computeBound(hostCount), budget);
+            annealIncumbent(hostCount, extra);
+            budget.charge(extra.getUsed());
         }
         findings.ensurePlan(hostCount, budget);
         avoidTemporaryHosts(hostCount, budget);
+    }
+
+    /** Unlike the searches from the current placement, this one cannot fail. The incumbent itself moves nearly every VM. */
+    private void annealIncumbent(int hostCount, WorkBudget budget) {
+        if (!findings.hasPlan(hostCount) && findings.countIncumbentHosts() <= hostCount && !budget.isExhausted()) {
+            annealing.improvePlan(hostCount, budget);
+        }
     }
 
     private void runOpeningAuction(int hostCount, int moveBound, WorkBudget budget) {
