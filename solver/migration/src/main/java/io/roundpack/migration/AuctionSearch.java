@@ -16,6 +16,9 @@ record AuctionSearch(Findings findings, HostModel model) {
     /** In moves: the first penalty for a cycle of moves where a plan needs a temporary host. */
     private static final double CYCLE_PENALTY = 3;
 
+    /** An auction orders many drafts, and only its best one gets the full work. */
+    private static final long DRAFT_ORDERING_WORK_PER_ITEM = Findings.ORDERING_WORK_PER_ITEM / 3;
+
     private static final int ACYCLIC_ATTEMPT = 2;
 
     /**
@@ -72,7 +75,7 @@ record AuctionSearch(Findings findings, HostModel model) {
     }
 
     private int computeOrderedCost(Draft draft, WorkBudget budget) {
-        WorkBudget slice = budget.createSlice(Findings.ORDERING_WORK_PER_ITEM * draft.hostByItem.length);
+        WorkBudget slice = budget.createSlice(DRAFT_ORDERING_WORK_PER_ITEM * draft.hostByItem.length);
         return PlanGoal.computeMoveCost(MoveOrder.createPlan(findings.fleet, draft.hostByItem, findings.random, slice));
     }
 }

@@ -33,7 +33,7 @@ public final class MoveOrder {
 
     /** Returns the plan that leads to the feasible placement {@code hostByItem}, whatever the {@code budget}. */
     public static PlanRecord createPlan(Fleet fleet, int[] hostByItem, SeededRandom random, WorkBudget budget) {
-        return createPlan(fleet, hostByItem, new MoveSequencer(fleet, hostByItem, random).findSequence(budget), budget);
+        return createPlan(fleet, hostByItem, SequenceSearch.findSequence(fleet, hostByItem, random, budget), budget);
     }
 
     /** Returns the plan of {@code transfers}, which are valid one after the other and lead to {@code hostByItem}. */

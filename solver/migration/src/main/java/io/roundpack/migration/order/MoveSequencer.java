@@ -19,7 +19,9 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -27,7 +29,8 @@ import java.util.stream.IntStream;
 /**
  * Finds a sequence of valid moves to a placement. It makes every move that fits the usable capacity, and one that needs
  * headroom only if there is none. If no move is possible, it stages a unit: it moves it to an intermediate host. A unit is staged at most once,
- * and only where it also fits beside the final VMs. So every move is possible at the latest when all units are staged.
+ * and only where it also fits beside the final VMs. So every move is possible at the latest when all units are staged. Only {@link
+ * #trySequence} also stages units in room that is needed later. An instance finds one sequence.
  */
 final class MoveSequencer {
     private static final int MAX_CANDIDATE_COUNT = 256;
@@ -44,6 +47,12 @@ final class MoveSequencer {
     private static final double STAGED_VOLUME_COST = 10;
     /** The reward for making room where a staged unit must go. */
     private static final double RELEASE_REWARD = 0.1;
+
+    /** In completed moves: the cost of leaving a unit where it does not fit beside the final VMs. */
+    private static final double TRANSIENT_ROOM_COST = 2;
+
+    /** The hosts with room that are compared for each unit. */
+    private static final int MAX_TRANSIENT_HOST_COUNT = 4;
 
     private final Fleet fleet;
     private final SeededRandom random;
@@ -62,6 +71,9 @@ final class MoveSequencer {
     private final int permanentHostCount;
     /** The hosts that accept VMs and are not among {@link #stagingHosts}. */
     private final List<Integer> offHosts;
+
+    /** These receive no arrival for now. The last one is released first. */
+    private List<Integer> delayedHosts = List.of();
 
     private int nextNewHost;
     private long exhaustiveCheckCount;
@@ -89,7 +101,8 @@ final class MoveSequencer {
         }
     }
 
-    private record Candidate(Unit unit, double score) {}
+    /** @param canLeave whether the unit's target has room for it after the moves that its staging enables */
+    private record Candidate(Unit unit, double score, boolean canLeave) {}
 
     MoveSequencer(Fleet fleet, int[] hostByItem, SeededRandom random) {
         this.fleet = fleet;
@@ -136,6 +149,48 @@ final class MoveSequencer {
 
     /** Returns the moves in order. An exhausted {@code budget} only makes the choice of staged units worse. */
     List<Transfer> findSequence(WorkBudget budget) {
+        moveUnits(budget, (units, changedHosts) -> {
+            if (!units.isEmpty()) {
+                stageUnit(units, changedHosts);
+            }
+            return !units.isEmpty();
+        });
+        return transfers;
+    }
+
+    /** Returns a sequence without a temporary host, unless it ends in a deadlock. The arrivals of {@code hosts} come as late as possible. */
+    Optional<List<Transfer>> trySequence(List<Integer> hosts, WorkBudget budget) {
+        delayedHosts = hosts;
+        moveUnits(budget, (units, changedHosts) -> {
+            if (budget.isOverrun()) {
+                return false;
+            } else if (stageInTransientRoom(removeDelayedUnits(units), changedHosts)) {
+                return true;
+            } else if (delayedHosts.isEmpty()) {
+                return false;
+            }
+            changedHosts.add(delayedHosts.get(delayedHosts.size() - 1));
+            delayedHosts = delayedHosts.subList(0, delayedHosts.size() - 1);
+            return true;
+        });
+        return Iterables.all(Iterables.concat(unitsByTarget.values()), unit -> unit.done)
+                ? Optional.of(transfers)
+                : Optional.empty();
+    }
+
+    /** Requires {@link #findSequence}. */
+    int countTemporaryHosts() {
+        return stagingHosts.size() - permanentHostCount;
+    }
+
+    /** Requires {@link #findSequence}. */
+    boolean needsMissingHost() {
+        return fleet.getRecord().getGoal().hasExistingHostLimit()
+                && nextNewHost > fleet.getHosts().getListedCount();
+    }
+
+    /** @param deadlockHandler gets some of the units that are neither staged nor done, and returns whether to go on */
+    private void moveUnits(WorkBudget budget, BiPredicate<List<Unit>, Deque<Integer>> deadlockHandler) {
         Deque<Integer> changedHosts = new ArrayDeque<>(unitsByTarget.keySet());
         // Every host with an arrival that fits only with headroom is in here.
         Set<Integer> headroomHosts = new LinkedHashSet<>();
@@ -148,23 +203,18 @@ final class MoveSequencer {
                 MIN_CANDIDATE_COUNT,
                 MAX_CANDIDATE_COUNT);
         long chargedWork = 0;
-        while (true) {
+        for (boolean isActive = true; isActive; ) {
             for (Unit unit : completeUnits(changedHosts, false, hostListener)) {
                 transfers.add(new Transfer(unit.vms, unit.target, false));
             }
             if (!moveIntoHeadroom(headroomHosts, changedHosts)) {
                 int candidateCount = budget.isExhausted() ? MIN_CANDIDATE_COUNT : maxCandidateCount;
-                List<Unit> units = sampleUnits(candidateCount);
-                if (units.isEmpty()) {
-                    break;
-                }
-                stageUnit(units, changedHosts);
+                isActive = deadlockHandler.test(sampleUnits(candidateCount), changedHosts);
             }
             long work = loads.getWorkUnits() + reservedLoads.getWorkUnits();
             budget.charge(work - chargedWork);
             chargedWork = work;
         }
-        return transfers;
     }
 
     /** Moves every unit that fits its target, starting with those of {@code changedHosts}, and returns them in order. */
@@ -185,7 +235,7 @@ final class MoveSequencer {
     }
 
     private List<Unit> getArrivals(int host) {
-        return unitsByTarget.getOrDefault(host, List.of());
+        return delayedHosts.contains(host) ? List.of() : unitsByTarget.getOrDefault(host, List.of());
     }
 
     private void completeUnit(Unit unit, Deque<Integer> changedHosts) {
@@ -264,17 +314,62 @@ final class MoveSequencer {
         }
     }
 
+    /** Returns {@code units} without those that only wait for {@link #delayedHosts}. */
+    private List<Unit> removeDelayedUnits(List<Unit> units) {
+        List<Integer> hosts = delayedHosts;
+        delayedHosts = List.of();
+        List<Unit> completed = completeUnits(new ArrayDeque<>(hosts), true, host -> {});
+        List<Unit> blocked = units.stream().filter(unit -> !unit.done).toList();
+        completed.forEach(this::undoCompletion);
+        delayedHosts = hosts;
+        return blocked;
+    }
+
+    /** Stages one of {@code units} on any host that has room now, and returns whether there is one. The choice is partly random. */
+    private boolean stageInTransientRoom(List<Unit> units, Deque<Integer> changedHosts) {
+        List<Integer> hosts = Lists.newArrayList(sampleStagingHosts());
+        Unit bestUnit = null;
+        int bestHost = Fleet.NO_HOST;
+        double bestScore = Double.NEGATIVE_INFINITY;
+        for (Unit unit : units) {
+            int start = random.nextInt(hosts.size());
+            for (int offset = 0, count = 0; offset < hosts.size() && count < MAX_TRANSIENT_HOST_COUNT; offset++) {
+                int host = hosts.get((start + offset) % hosts.size());
+                if (canWait(unit, host, true)) {
+                    count++;
+                    double score = scoreTransientStaging(unit, host) + random.nextDouble();
+                    if (score > bestScore) {
+                        bestScore = score;
+                        bestUnit = unit;
+                        bestHost = host;
+                    }
+                }
+            }
+        }
+        if (bestUnit != null) {
+            moveToStagingHost(bestUnit, bestHost, !loads.canReceive(bestHost, bestUnit.vms, false), changedHosts);
+        }
+        return bestUnit != null;
+    }
+
+    private double scoreTransientStaging(Unit unit, int host) {
+        boolean isSafe = reservedLoads.canReceive(host, unit.vms, true);
+        unit.vms.forEach(vm -> loads.addVm(vm, host));
+        Candidate candidate = scoreStaging(unit);
+        unit.vms.forEach(vm -> loads.removeVm(vm, host));
+        return candidate.score() - (isSafe || candidate.canLeave() ? 0 : TRANSIENT_ROOM_COST);
+    }
+
     private List<Candidate> rankUnits(List<Unit> units) {
         List<Candidate> candidates = new ArrayList<>();
-        units.forEach(unit -> candidates.add(new Candidate(unit, scoreStaging(unit))));
+        units.forEach(unit -> candidates.add(scoreStaging(unit)));
         candidates.sort(Comparator.comparingDouble(candidate -> -candidate.score()));
         return candidates;
     }
 
     /** The first missing host makes a plan unexecutable, so only {@link #MAX_EXHAUSTIVE_CHECK_COUNT} limits this search. */
     private boolean tryAllUnits(Deque<Integer> changedHosts) {
-        if (!fleet.getRecord().getGoal().hasExistingHostLimit()
-                || nextNewHost > fleet.getHosts().getListedCount()) {
+        if (!fleet.getRecord().getGoal().hasExistingHostLimit() || needsMissingHost()) {
             return false;
         }
         // The hosts that end empty come first, since they have the most room.
@@ -337,7 +432,7 @@ final class MoveSequencer {
     }
 
     /** Simulates the moves that become possible once {@code unit} has left its hosts. */
-    private double scoreStaging(Unit unit) {
+    private Candidate scoreStaging(Unit unit) {
         Deque<Integer> changedHosts = new ArrayDeque<>();
         double score = 0;
         for (RunningVm vm : unit.vms) {
@@ -349,7 +444,8 @@ final class MoveSequencer {
         }
         unit.done = true;
         List<Unit> completed = completeUnits(changedHosts, true, host -> {});
-        if (!loads.canReceive(unit.target, unit.vms, true)) {
+        boolean canLeave = loads.canReceive(unit.target, unit.vms, true);
+        if (!canLeave) {
             score -= STAGED_VOLUME_COST * unit.size;
         }
         for (Unit other : completed) {
@@ -358,12 +454,15 @@ final class MoveSequencer {
         }
         unit.done = false;
         unit.vms.forEach(vm -> loads.addVm(vm, vm.host));
-        return score - unit.vms.size();
+        return new Candidate(unit, score - unit.vms.size(), canLeave);
     }
 
     private boolean canStage(Unit unit, int host, boolean usesHeadroom) {
+        return reservedLoads.canReceive(host, unit.vms, true) && canWait(unit, host, usesHeadroom);
+    }
+
+    private boolean canWait(Unit unit, int host, boolean usesHeadroom) {
         return host != unit.target
-                && reservedLoads.canReceive(host, unit.vms, true)
                 && loads.canReceive(host, unit.vms, usesHeadroom)
                 && unit.vms.stream().noneMatch(vm -> vm.host == host);
     }
