@@ -23,6 +23,9 @@ record Forecast(List<RoundOutcome> outcomes, int cost, int bound, double estimat
 
     private static final int MIN_UNPRICED_GAP = 10;
 
+    /** The share of the reachable gap that the first round closes, unless the plan is poor. */
+    private static final double FIRST_GAIN_SHARE = 0.4;
+
     /** The first auctions come as near to the estimate as any, and a later round closes about this share of the rest. */
     private static final double LATER_GAIN_SHARE = 0.25;
 
@@ -69,6 +72,7 @@ record Forecast(List<RoundOutcome> outcomes, int cost, int bound, double estimat
             gain = estimate > 0 || cost - limit >= MIN_UNPRICED_GAP
                     ? cost - limit - REACHABLE_GAP_FACTOR * Math.sqrt(limit)
                     : 0;
+            gain *= estimate > 0 && !isPoorPlan() ? FIRST_GAIN_SHARE : 1;
         } else if (outcomes.size() > auctionRoundCount + 1) {
             gain = Math.min(gain, outcomes.get(outcomes.size() - 2).getCost() - cost);
         }

@@ -1,5 +1,7 @@
 package io.roundpack.migration;
 
+import static io.roundpack.migration.columns.Auction.CostFunction.TEMPORARY_HOST_COST;
+
 import com.google.common.math.IntMath;
 import com.google.common.primitives.Ints;
 import io.roundpack.migration.bound.MoveBounds;
@@ -50,7 +52,6 @@ final class TaskSelector {
     private static final int SEARCH_TASK_COUNT = 4;
 
     private static final int ACYCLIC_TASK_COUNT = 2;
-    private static final List<Integer> PLAN_AUCTION_ATTEMPTS = List.of(1, 3);
     /** The last round that searches, whatever the forecast, while no auction has placed every item. */
     private static final int LAST_FAILED_AUCTION_ROUND = 3;
     /** A gain that pays for fewer tasks does not pay for the time of a round. */
@@ -170,7 +171,12 @@ final class TaskSelector {
         if (isSettledByShards(hostCount) || !hasLargeGap(hostCount) || effort.computeRemainingWork(state) <= 0) {
             return List.of();
         }
-        Forecast forecast = new Forecast(state, round, computeCost(hostCount), bounds.computeBound(hostCount));
+        // The other searches rarely save a temporary host, so its cost is no reason for them then.
+        boolean avoidsCycles = round == 2
+                && !effort.usesShards()
+                && plans.findPlan(hostCount).orElseThrow().getTemporaryHostCount() == 1;
+        int cost = computeCost(hostCount) - (avoidsCycles ? TEMPORARY_HOST_COST : 0);
+        Forecast forecast = new Forecast(state, round, cost, bounds.computeBound(hostCount));
         int searchCount = (int) Math.min(
                 forecast.computeSearchWork() / effort.computeSearchBudget(round),
                 effort.usesShards() ? taskCount : SEARCH_TASK_COUNT);
@@ -182,8 +188,9 @@ final class TaskSelector {
             // The estimate may then be far too high.
             searchCount = Math.max(searchCount, MIN_PAYING_TASK_COUNT);
         }
-        List<MigrationTask> tasks = new ArrayList<>();
-        boolean needsProof = effort.usesRelaxation() && forecast.needsProof(searchCount > 0);
+        List<MigrationTask> tasks = new ArrayList<>(
+                Collections.nCopies(avoidsCycles ? ACYCLIC_TASK_COUNT : 0, createTask(Method.ACYCLIC, hostCount)));
+        boolean needsProof = effort.usesRelaxation() && forecast.needsProof(searchCount > 0 || avoidsCycles);
         if (needsProof) {
             tasks.addAll(selectProof(hostCount));
         }
@@ -230,22 +237,18 @@ final class TaskSelector {
                 tasks.add(createTask(Method.ROW, relaxedHostCount));
             }
         }
-        int auctionCount = isPoor && !haveFailed && round > 2 ? 0 : searchCount;
+        // After two rounds of them, annealing and the auctions from the plan gain far more on such full hosts.
+        int auctionCount = (isPoor || haveFailed) && round > 2 ? 0 : searchCount;
         for (int index = 0; index < auctionCount; index++) {
             tasks.add(createTask(Method.AUCTION, hostCount).toBuilder()
                     .setPartIndex(index + (haveFailed ? round : 1))
                     .build());
         }
-        if (round == 2 && plans.findPlan(hostCount).orElseThrow().getTemporaryHostCount() == 1) {
-            tasks.addAll(Collections.nCopies(ACYCLIC_TASK_COUNT, createTask(Method.ACYCLIC, hostCount)));
-        }
         if (haveFailed || isPoor || (round > 2 && !effort.usesRelaxation())) {
             // These keep the tight patterns of the best plan, which an auction from the current placement rarely finds.
-            for (int attempt : isPoor && !haveFailed ? PLAN_AUCTION_ATTEMPTS : List.of(round)) {
-                tasks.add(createTask(Method.PLAN_AUCTION, hostCount).toBuilder()
-                        .setPartIndex(attempt)
-                        .build());
-            }
+            tasks.add(createTask(Method.PLAN_AUCTION, hostCount).toBuilder()
+                    .setPartIndex(haveFailed ? round : round - 1)
+                    .build());
             tasks.add(createTask(Method.IMPROVEMENT, hostCount));
         }
         return tasks;

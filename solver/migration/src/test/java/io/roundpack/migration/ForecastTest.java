@@ -31,6 +31,14 @@ class ForecastTest {
     }
 
     @Test
+    void firstRoundIsWorthLittleUnlessThePlanIsPoor() {
+        assertThat(createForecast(2, 170, 182, 160).computeSearchWork()).isZero();
+        assertThat(createForecast(2, 170, 210, 160).computeSearchWork())
+                .isGreaterThan(2 * createForecast(2, 170, 205, 160).computeSearchWork())
+                .isPositive();
+    }
+
+    @Test
     void limitedPricesLowerTheTargetOfTheProofButNotThatOfTheSearch() {
         MigrationState.Builder state = MigrationState.newBuilder();
         state.addOutcomesBuilder().setCost(205).setBound(145);
