@@ -75,7 +75,6 @@ final class MoveSequencer {
     /** These receive no arrival for now. The last one is released first. */
     private List<Integer> delayedHosts = List.of();
 
-    private final Map<Integer, Unit> residents = new LinkedHashMap<>();
     private int nextNewHost;
     private long exhaustiveCheckCount;
     private final List<Transfer> transfers = new ArrayList<>();
@@ -113,10 +112,6 @@ final class MoveSequencer {
         Map<Integer, Unit> units = new LinkedHashMap<>();
         for (RunningVm vm : fleet.getVms()) {
             reservedLoads.addVm(vm, hostByItem[vm.item]);
-            if (hostByItem[vm.item] == vm.host && !fleet.isPinned(vm.item)) {
-                Unit resident = residents.computeIfAbsent(vm.unit, unused -> new Unit(vm.host));
-                resident.vms.add(vm);
-            }
             if (hostByItem[vm.item] != vm.host) {
                 Unit unit = units.computeIfAbsent(vm.unit, unused -> new Unit(hostByItem[vm.item]));
                 unit.vms.add(vm);
@@ -172,7 +167,7 @@ final class MoveSequencer {
             } else if (stageInTransientRoom(removeDelayedUnits(units), changedHosts)) {
                 return true;
             } else if (delayedHosts.isEmpty()) {
-                return stageAfterEvictions(units, changedHosts);
+                return false;
             }
             changedHosts.add(delayedHosts.get(delayedHosts.size() - 1));
             delayedHosts = delayedHosts.subList(0, delayedHosts.size() - 1);
@@ -355,65 +350,6 @@ final class MoveSequencer {
             moveToStagingHost(bestUnit, bestHost, !loads.canReceive(bestHost, bestUnit.vms, false), changedHosts);
         }
         return bestUnit != null;
-    }
-
-    /** Moves the fewest units that would stay to other hosts and back, so that one of {@code units} can wait on theirs. */
-    private boolean stageAfterEvictions(List<Unit> units, Deque<Integer> changedHosts) {
-        List<Integer> hosts = Lists.newArrayList(sampleStagingHosts());
-        Map<Unit, Integer> best = null;
-        Unit bestUnit = null;
-        int bestHost = Fleet.NO_HOST;
-        for (int host : hosts) {
-            List<Unit> movable = new ArrayList<>(residents.values().stream()
-                    .filter(resident -> resident.target == host && resident.stagingHost == Fleet.NO_HOST)
-                    .filter(resident -> hosts.stream().anyMatch(other -> canWait(resident, other, true)))
-                    .toList());
-            for (int index = 0; !movable.isEmpty() && index < 4 * units.size(); index++) {
-                Unit unit = units.get(index / 4);
-                Collections.shuffle(movable, new java.util.Random(random.nextLong()));
-                Map<Unit, Integer> evictions = new LinkedHashMap<>();
-                for (Unit resident : movable) {
-                    if (unit.vms.get(0).host == host || loads.canReceive(host, unit.vms, true)) {
-                        break;
-                    }
-                    hosts.stream()
-                            .filter(other -> canWait(resident, other, true))
-                            .findFirst()
-                            .ifPresent(other -> {
-                                resident.vms.forEach(vm -> loads.removeVm(vm, host));
-                                resident.vms.forEach(vm -> loads.addVm(vm, other));
-                                evictions.put(resident, other);
-                            });
-                }
-                if (unit.vms.get(0).host != host
-                        && loads.canReceive(host, unit.vms, true)
-                        && (best == null || evictions.size() < best.size())) {
-                    best = evictions;
-                    bestUnit = unit;
-                    bestHost = host;
-                }
-                evictions.forEach((resident, other) -> {
-                    resident.vms.forEach(vm -> loads.removeVm(vm, other));
-                    resident.vms.forEach(vm -> loads.addVm(vm, host));
-                });
-            }
-        }
-        if (best == null || bestUnit == null) {
-            return false;
-        }
-        best.forEach((resident, other) -> {
-            moveToStagingHost(resident, other, true, changedHosts);
-            unitsByTarget
-                    .computeIfAbsent(resident.target, unused -> new ArrayList<>())
-                    .add(resident);
-        });
-        if (bestHost == bestUnit.target) {
-            completeUnit(bestUnit, changedHosts);
-            transfers.add(new Transfer(bestUnit.vms, bestHost, true));
-        } else {
-            moveToStagingHost(bestUnit, bestHost, true, changedHosts);
-        }
-        return true;
     }
 
     private double scoreTransientStaging(Unit unit, int host) {
