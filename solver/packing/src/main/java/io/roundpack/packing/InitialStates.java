@@ -1,6 +1,5 @@
 package io.roundpack.packing;
 
-import com.google.common.primitives.Ints;
 import io.roundpack.model.HostSupply;
 import io.roundpack.model.Instance;
 import io.roundpack.packing.hosts.HostCountSearch;
@@ -14,12 +13,12 @@ import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.node.RootTypes;
 import io.roundpack.packing.node.VolumeBound;
+import io.roundpack.packing.region.CurrentPlacement;
 import io.roundpack.packing.region.ShardTasks;
 import io.roundpack.records.packing.BoundCertificate;
 import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.search.WorkBudget;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** Builds round 0: the better of first fit and the repaired current placement, and the best bound that needs no search. */
 final class InitialStates {
@@ -35,23 +34,10 @@ final class InitialStates {
         if (record.getCurrentHostsCount() == 0) {
             return fresh;
         }
-        Incumbent best = new Incumbent(
-                root.getHosts().getSupply(),
-                FirstFitDecreasing.repairPatterns(root, groupCurrentHosts(record, rootTypes)),
-                0);
+        Incumbent best =
+                new Incumbent(root.getHosts().getSupply(), CurrentPlacement.repairPatterns(record, rootTypes), 0);
         best.offer(fresh);
         return best.getHosts();
-    }
-
-    /** A host without a type accepts no item, so its items count as unplaced. */
-    private static List<Pattern> groupCurrentHosts(ProblemRecord record, RootTypes rootTypes) {
-        List<Pattern> patterns = rootTypes.groupItems(Ints.toArray(record.getCurrentHostsList()));
-        return record.getHostTypesCount() == 0
-                ? patterns
-                : IntStream.range(0, Math.min(patterns.size(), record.getCurrentHostTypesCount()))
-                        .filter(host -> record.getCurrentHostTypes(host) >= 0)
-                        .mapToObj(host -> patterns.get(host).withHostType(record.getCurrentHostTypes(host)))
-                        .toList();
     }
 
     /** @param objective that of a placement, which no bound exceeds */

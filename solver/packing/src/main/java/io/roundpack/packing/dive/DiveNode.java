@@ -4,6 +4,7 @@ import io.roundpack.packing.local.FirstFitDecreasing;
 import io.roundpack.packing.local.HostSelection;
 import io.roundpack.packing.local.LocalSearch;
 import io.roundpack.packing.lp.ColumnGeneration;
+import io.roundpack.packing.lp.StayRows;
 import io.roundpack.packing.lp.WarmStart;
 import io.roundpack.packing.node.AvailableHosts;
 import io.roundpack.packing.node.Incumbent;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** An immutable partial placement with the LP of the items that it leaves. */
 final class DiveNode {
@@ -36,7 +38,16 @@ final class DiveNode {
 
     private final int[] rootTypes;
 
-    private DiveNode(List<Pattern> fixedHosts, PackingNode residual, WarmStart solution, int[] rootTypes) {
+    /** Over the types of {@link #residual}. Null unless staying has a bonus. */
+    private final @Nullable StayRows stays;
+
+    private DiveNode(
+            List<Pattern> fixedHosts,
+            PackingNode residual,
+            WarmStart solution,
+            int[] rootTypes,
+            @Nullable StayRows stays) {
+        this.stays = stays;
         this.fixedHosts = fixedHosts;
         this.residual = residual;
         this.solution = solution;
@@ -48,7 +59,8 @@ final class DiveNode {
                 List.of(),
                 root,
                 solution,
-                IntStream.range(0, root.getTypeCount()).toArray());
+                IntStream.range(0, root.getTypeCount()).toArray(),
+                null);
     }
 
     /** Returns the node after fixing {@code patterns}, which together must not exceed the residual counts. */
@@ -64,11 +76,17 @@ final class DiveNode {
                 appendHosts(patterns),
                 residual.selectTypes(types, typeCounts).withHosts(hosts),
                 solution.selectTypes(types, typeCounts, hosts),
-                Arrays.stream(types).map(type -> rootTypes[type]).toArray());
+                Arrays.stream(types).map(type -> rootTypes[type]).toArray(),
+                stays == null ? null : stays.selectTypes(types, patterns));
     }
 
     DiveNode withSolution(WarmStart newSolution) {
-        return new DiveNode(fixedHosts, residual, newSolution, rootTypes);
+        return new DiveNode(fixedHosts, residual, newSolution, rootTypes, stays);
+    }
+
+    /** Only {@link #fixBestColumns} and {@link #solveLp} suit a node with a bonus, whose estimates are too low. */
+    DiveNode withStays(@Nullable StayRows newStays) {
+        return new DiveNode(fixedHosts, residual, solution, rootTypes, newStays);
     }
 
     /** Fixes {@code share} of the remaining hosts, at least one, to columns of high value. */
@@ -122,7 +140,7 @@ final class DiveNode {
         if (residual.getTypeCount() == 0) {
             return this;
         }
-        ColumnGeneration lp = new ColumnGeneration(residual, solution, random);
+        ColumnGeneration lp = new ColumnGeneration(residual, solution, stays, random);
         // One move tries all patterns of up to three entries. Larger patterns need longer walks and steadier prices.
         int moveCount = (int) Math.max(1, Math.min(walkFactor * MAX_MOVE_COUNT, 2 * estimatePatternSize() - 5));
         int iteration = 0;

@@ -90,6 +90,17 @@ public final class LocalSearch {
                 node,
                 Arrays.stream(prices).map(price -> price / unit).toArray(),
                 Arrays.stream(thresholds).map(threshold -> threshold / unit).toArray());
+        return repairPlacement(items, partial, random, budget);
+    }
+
+    /** As the other method of this name, without prices. {@code partial} must have a pattern. */
+    public static Optional<List<Pattern>> repairPlacement(
+            PackingNode node, List<Pattern> partial, SeededRandom random, WorkBudget budget) {
+        return repairPlacement(new ScaledItems(node), partial, random, budget);
+    }
+
+    private static Optional<List<Pattern>> repairPlacement(
+            ScaledItems items, List<Pattern> partial, SeededRandom random, WorkBudget budget) {
         Assignment assignment = new Assignment(items, partial);
         return new OverloadSearch(assignment, random).findFeasible(budget)
                 ? Optional.of(assignment.toPatterns())
@@ -120,7 +131,7 @@ public final class LocalSearch {
     }
 
     /** Runs the overload search on ever fewer hosts of {@code start}, and returns the last feasible placement. */
-    private static List<Pattern> removeHosts(
+    public static List<Pattern> removeHosts(
             PackingNode node, List<Pattern> start, int minHostCount, SeededRandom random, WorkBudget budget) {
         ScaledItems items = new ScaledItems(node);
         if (node.hasHostTypes()) {

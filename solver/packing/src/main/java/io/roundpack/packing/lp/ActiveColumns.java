@@ -21,6 +21,11 @@ final class ActiveColumns {
     private double[] values = new double[0];
     private double[] inverseCurvatures = new double[0];
 
+    /** These two are empty without {@link StayRows}. */
+    private int[] origins = new int[0];
+
+    private double[] bonuses = new double[0];
+
     ActiveColumns(MasterColumns allColumns, double[] steps, @Nullable HostRows hostRows) {
         this.hostRows = hostRows;
         this.allColumns = allColumns;
@@ -36,10 +41,11 @@ final class ActiveColumns {
         for (int column = 0; column < selected.length; column++) {
             if (allColumns.values[column] > 0
                     || computeDualValue(
-                                    prices,
-                                    allColumns.entries,
-                                    allColumns.offsets[column],
-                                    allColumns.offsets[column + 1])
+                                            prices,
+                                            allColumns.entries,
+                                            allColumns.offsets[column],
+                                            allColumns.offsets[column + 1])
+                                    + allColumns.computeNetBonus(column)
                             > (hostRows == null ? 1 : hostRows.computeThreshold(allColumns.hostTypes[column]))) {
                 selected[count++] = column;
                 entryCount += getSize(column);
@@ -68,6 +74,11 @@ final class ActiveColumns {
         hostTypes = new int[columns.length];
         values = new double[columns.length];
         inverseCurvatures = new double[columns.length];
+        StayRows stays = allColumns.stays;
+        if (stays != null) {
+            origins = new int[columns.length];
+            bonuses = new double[columns.length];
+        }
         for (int index = 0; index < columns.length; index++) {
             int column = columns[index];
             offsets[index + 1] = offsets[index] + getSize(column);
@@ -75,6 +86,11 @@ final class ActiveColumns {
             hostTypes[index] = allColumns.hostTypes[column];
             // The k-th copy of a type adds 2k - 1, so that the copies add up to the square of their number.
             double curvature = hostRows == null ? 0 : hostRows.steps[hostTypes[index]];
+            if (stays != null) {
+                origins[index] = allColumns.origins[column];
+                bonuses[index] = stays.getMoveCost() * (allColumns.stayCounts[column] - 1);
+                curvature += stays.steps[origins[index]];
+            }
             int weight = 1;
             for (int entry = offsets[index]; entry < offsets[index + 1]; entry++) {
                 entries[entry] = allColumns.entries[allColumns.offsets[column] + entry - offsets[index]];
@@ -97,15 +113,21 @@ final class ActiveColumns {
         for (int index = 0; index < columns.length; index++) {
             allColumns.values[columns[index]] = values[index];
         }
-        budget.charge(passCount * ((hostRows == null ? 5L : 12L) * columns.length + entries.length));
+        budget.charge(
+                passCount * ((hostRows == null ? 5L : 12L) * columns.length + entries.length + 3L * origins.length));
     }
 
     private void runPass(double[] prices) {
         HostRows rows = hostRows;
+        StayRows stays = allColumns.stays;
         for (int index = 0; index < values.length; index++) {
             int start = offsets[index];
             int end = offsets[index + 1];
             double threshold = rows == null ? 1 : rows.computeThreshold(hostTypes[index]);
+            if (stays != null) {
+                double dual = stays.unclippedDuals[origins[index]];
+                threshold += 0.5 * (dual + Math.abs(dual)) - bonuses[index];
+            }
             double value = values[index]
                     + (computeDualValue(prices, entries, start, end) - threshold) * inverseCurvatures[index];
             value = 0.5 * (value + Math.abs(value));
@@ -113,6 +135,9 @@ final class ActiveColumns {
             values[index] = value;
             if (rows != null) {
                 rows.addHosts(hostTypes[index], change);
+            }
+            if (stays != null) {
+                stays.unclippedDuals[origins[index]] += stays.steps[origins[index]] * change;
             }
             for (int entry = start; entry < end; entry++) {
                 prices[entries[entry]] -= steps[entries[entry]] * change;

@@ -34,7 +34,7 @@ public final class ColumnGeneration {
 
     private final PackingNode node;
     private final SeededRandom random;
-    private final MasterColumns columns = new MasterColumns();
+    private final MasterColumns columns;
     private final Set<Pattern> violatedPatterns = new LinkedHashSet<>();
     private final double[] prices;
     private final double[] thresholds;
@@ -51,6 +51,12 @@ public final class ColumnGeneration {
 
     /** Starts from {@code start}, whose columns must be feasible at {@code node}. */
     public ColumnGeneration(PackingNode node, WarmStart start, SeededRandom random) {
+        this(node, start, null, random);
+    }
+
+    /** As the other constructor, with a bonus for staying unless {@code stays} is null. The dual objective then underestimates the hosts. */
+    public ColumnGeneration(PackingNode node, WarmStart start, @Nullable StayRows stays, SeededRandom random) {
+        columns = new MasterColumns(stays);
         this.node = node;
         this.random = random;
         prices = start.copyPrices();
@@ -144,6 +150,7 @@ public final class ColumnGeneration {
             }
         }
         HeuristicPricer pricer = new HeuristicPricer(node, prices, random);
+        StayPricer stayPricer = columns.stays == null ? null : new StayPricer(pricer, columns.stays, random);
         maxDualValue = 0;
         int walkCount = node.hasHostTypes()
                 ? Math.min(MAX_WALKS_PER_TYPE, 1 + WALKS_PER_HOST_TYPE * availableHostTypes.length / prices.length)
@@ -167,7 +174,20 @@ public final class ColumnGeneration {
                     start = start.withHostType(hostType);
                     addColumn(start);
                 }
-                if (budget.getUsed() - initialWork - overrunWork <= remainingWork) {
+                if (budget.getUsed() - initialWork - overrunWork > remainingWork) {
+                    continue;
+                }
+                if (stayPricer != null) {
+                    stayPricer.walk(
+                            start,
+                            hostType,
+                            thresholds,
+                            type,
+                            moveCount,
+                            isCovered ? MIN_COLUMN_DUAL_VALUE : 0,
+                            budget,
+                            this::addColumn);
+                } else {
                     double threshold = thresholds[hostType];
                     double minDualValue = isCovered ? MIN_COLUMN_DUAL_VALUE * threshold : 0;
                     double dualValue = pricer.walk(

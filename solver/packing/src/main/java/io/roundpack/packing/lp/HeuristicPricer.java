@@ -14,7 +14,7 @@ import java.util.function.Consumer;
  * of types that fits.
  */
 public final class HeuristicPricer {
-    private static final double WALK_TOLERANCE = 0.05;
+    static final double WALK_TOLERANCE = 0.05;
     private static final int RANDOM_ENTRY_PERCENT = 10;
     /** A search that accepts no worse pattern leaves local optima only through random entries. */
     private static final int GREEDY_RANDOM_ENTRY_PERCENT = 40;
@@ -36,9 +36,11 @@ public final class HeuristicPricer {
     private static final int SETUP_WORK = 10_000;
     private static final int SETUP_WORK_PER_TYPE = 120;
 
+    final PackingNode node;
+    final RankedTypes ranked;
+    final MutablePattern pattern;
+
     private final SeededRandom random;
-    private final RankedTypes ranked;
-    private final MutablePattern pattern;
     private final int[] removedRanks = new int[3];
 
     /** For each type, how much more excess dual value the reported patterns that hold it may have. */
@@ -48,8 +50,8 @@ public final class HeuristicPricer {
     private double threshold = 1;
 
     public HeuristicPricer(PackingNode node, double[] prices, SeededRandom random) {
+        this.node = node;
         this.random = random;
-
         ranked = new RankedTypes(node, prices);
         pattern = new MutablePattern(node, ranked);
         excessAllowances = new double[prices.length];
@@ -74,20 +76,8 @@ public final class HeuristicPricer {
             double minDualValue,
             WorkBudget budget,
             Consumer<Pattern> sink) {
-        int anchorPosition = 0;
-        while (start.getType(anchorPosition) != anchorType) {
-            anchorPosition++;
-        }
-        threshold = hostThreshold;
-        pattern.setHostType(hostType);
-        boolean isTransferred = hostType != start.getHostType();
-        for (int count = 0; count < start.size(); count++) {
-            int rank = ranked.ranks[start.getType((anchorPosition + count) % start.size())];
-            if (!isTransferred || pattern.canAdd(rank)) {
-                pattern.addEntry(rank);
-            }
-        }
-        double startDualValue = isTransferred ? -1 : pattern.getDualValue();
+        loadStart(start, hostType, hostThreshold, anchorType);
+        double startDualValue = hostType != start.getHostType() ? -1 : pattern.getDualValue();
         double bestDualValue = minDualValue;
         Pattern bestPattern = null;
         for (int move = 0; move < moveCount; move++) {
@@ -108,6 +98,23 @@ public final class HeuristicPricer {
         budget.charge(pattern.work + (long) MOVE_WORK * moveCount);
         pattern.work = 0;
         return bestDualValue;
+    }
+
+    /** Fills the empty pattern with the entries of {@code start} that fit, {@code anchorType} first. */
+    void loadStart(Pattern start, int hostType, double hostThreshold, int anchorType) {
+        int anchorPosition = 0;
+        while (start.getType(anchorPosition) != anchorType) {
+            anchorPosition++;
+        }
+        threshold = hostThreshold;
+        pattern.setHostType(hostType);
+        boolean isTransferred = hostType != start.getHostType();
+        for (int count = 0; count < start.size(); count++) {
+            int rank = ranked.ranks[start.getType((anchorPosition + count) % start.size())];
+            if (!isTransferred || pattern.canAdd(rank)) {
+                pattern.addEntry(rank);
+            }
+        }
     }
 
     /**
@@ -133,7 +140,7 @@ public final class HeuristicPricer {
      * Keeps later walks from adding a type that enough reported patterns already show to be overpriced. Otherwise every walk
      * takes the same few types, and each master solve corrects only those.
      */
-    private void recordExcess(Pattern reportedPattern, int anchorType, double excess) {
+    void recordExcess(Pattern reportedPattern, int anchorType, double excess) {
         for (int type : reportedPattern.toArray()) {
             if (type != anchorType && excessAllowances[type] >= 0) {
                 excessAllowances[type] -= excess;
@@ -155,16 +162,8 @@ public final class HeuristicPricer {
         }
         int keptSize = pattern.size();
         pattern.tabuRank = removedCount > 0 ? removedRanks[0] : NONE;
-        if (addsRandomEntry) {
-            addIfPresent(findRandomFit());
-        }
-        boolean hasMoved = addBestPair(minDualValue - pattern.getDualValue());
-        pattern.tabuRank = NONE;
-        if (hasMoved) {
-            for (int rank = pattern.findFirstFit(0, 0); rank != NONE; rank = pattern.findFirstFit(rank, 0)) {
-                pattern.addEntry(rank);
-            }
-        } else {
+        boolean hasMoved = completePattern(addsRandomEntry, minDualValue);
+        if (!hasMoved) {
             if (pattern.size() > keptSize) {
                 pattern.removeEntry(keptSize);
             }
@@ -173,6 +172,21 @@ public final class HeuristicPricer {
             }
         }
         return hasMoved;
+    }
+
+    /** Fills the pattern and clears its tabu rank. Returns false if no pair reaches {@code minDualValue}; a random entry then remains. */
+    boolean completePattern(boolean addsRandomEntry, double minDualValue) {
+        if (addsRandomEntry) {
+            addIfPresent(findRandomFit());
+        }
+        boolean hasPair = addBestPair(minDualValue - pattern.getDualValue());
+        pattern.tabuRank = NONE;
+        if (hasPair) {
+            for (int rank = pattern.findFirstFit(0, 0); rank != NONE; rank = pattern.findFirstFit(rank, 0)) {
+                pattern.addEntry(rank);
+            }
+        }
+        return hasPair;
     }
 
     /** Adds the one or two types of the highest total price found, if that exceeds {@code minGain}. */

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The distinct columns of a master LP in compressed sparse form, with their values. */
 final class MasterColumns {
@@ -20,6 +21,22 @@ final class MasterColumns {
     int[] entries = new int[256];
     double[] values = new double[64];
     int[] hostTypes = new int[64];
+
+    /** Null unless staying has a bonus. */
+    final @Nullable StayRows stays;
+
+    /** With {@link #stays}, the origin that each column claims and its items there. */
+    int[] origins = new int[64];
+
+    int[] stayCounts = new int[64];
+
+    MasterColumns() {
+        this(null);
+    }
+
+    MasterColumns(@Nullable StayRows stays) {
+        this.stays = stays;
+    }
 
     int size() {
         return patterns.size();
@@ -53,6 +70,10 @@ final class MasterColumns {
     private void growColumns() {
         values = Arrays.copyOf(values, 2 * values.length);
         hostTypes = Arrays.copyOf(hostTypes, values.length);
+        if (stays != null) {
+            origins = Arrays.copyOf(origins, values.length);
+            stayCounts = Arrays.copyOf(stayCounts, values.length);
+        }
         offsets = Arrays.copyOf(offsets, values.length + 1);
         slots = new long[2 * values.length];
         for (int column = 0; column < size(); column++) {
@@ -82,6 +103,10 @@ final class MasterColumns {
         offsets[column + 1] = end;
         values[column] = value;
         hostTypes[column] = pattern.getHostType();
+        if (stays != null) {
+            origins[column] = stays.findOrigin(pattern);
+            stayCounts[column] = stays.countStayingItems(pattern, origins[column]);
+        }
         patterns.add(pattern);
         return true;
     }
@@ -94,11 +119,18 @@ final class MasterColumns {
         return dualValue;
     }
 
+    double computeNetBonus(int column) {
+        return stays == null ? 0 : stays.computeNetBonus(origins[column], stayCounts[column]);
+    }
+
     /** Returns the {@code count} columns with the highest value plus dual value, less their threshold. */
     List<WarmStart.Column> selectBest(double[] prices, double[] thresholds, int count) {
         double[] scores = new double[size()];
         for (int column = 0; column < scores.length; column++) {
-            scores[column] = values[column] + computeDualValue(column, prices) - (thresholds[hostTypes[column]] - 1);
+            scores[column] = values[column]
+                    + computeDualValue(column, prices)
+                    + computeNetBonus(column)
+                    - (thresholds[hostTypes[column]] - 1);
         }
         BitSet selected = TopScores.selectIndexes(scores, count);
         List<WarmStart.Column> columns = new ArrayList<>(selected.cardinality());

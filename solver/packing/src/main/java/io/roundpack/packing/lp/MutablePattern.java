@@ -85,6 +85,14 @@ final class MutablePattern {
         return size;
     }
 
+    int getEntry(int position) {
+        return entries[position];
+    }
+
+    boolean hasFreeCopy(int rank) {
+        return freeCounts[rank] > 0;
+    }
+
     double getDualValue() {
         return dualValue;
     }

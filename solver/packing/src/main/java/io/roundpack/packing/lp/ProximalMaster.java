@@ -16,6 +16,8 @@ final class ProximalMaster {
     private static final int PASSES_PER_PENALTY_PASS = 2;
     private static final int FULL_SWEEP_PERIOD = 3;
     private static final double MIN_STEP_SHARE = 0.3;
+    /** The step of an origin's row, relative to that of an item of the mean price. */
+    private static final double ORIGIN_STEP_SHARE = 0.3;
 
     private final int[] counts;
     private final MasterColumns columns;
@@ -77,6 +79,9 @@ final class ProximalMaster {
             if (hostRows != null) {
                 hostRows.moveCenter();
             }
+            if (columns.stays != null) {
+                columns.stays.moveCenter();
+            }
         }
     }
 
@@ -118,6 +123,14 @@ final class ProximalMaster {
                     columns.values[column] > 0 && entry < columns.offsets[column + 1];
                     entry++) {
                 unclippedPrices[columns.entries[entry]] -= steps[columns.entries[entry]] * columns.values[column];
+            }
+        }
+        StayRows stays = columns.stays;
+        if (stays != null) {
+            stays.initializeSteps(ORIGIN_STEP_SHARE * stepSize * totalPrice / itemCount);
+            for (int column = 0; column < columns.size(); column++) {
+                stays.unclippedDuals[columns.origins[column]] +=
+                        stays.steps[columns.origins[column]] * columns.values[column];
             }
         }
         if (hostRows != null) {

@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 
 /** Groups the items of an instance by equal demands, conflict groups and restrictions. Types are numbered by first occurrence. */
 public final class RootTypes {
-    private record TypeKey(List<Long> demands, List<Integer> conflictGroups, int restriction) {}
+    private record TypeKey(List<Long> demands, List<Integer> conflictGroups, int restriction, int origin) {}
 
     private final List<List<Integer>> itemsByType = new ArrayList<>();
     private final Instance instance;
@@ -22,6 +22,15 @@ public final class RootTypes {
     private final PackingNode node;
 
     public RootTypes(Instance instance) {
+        this(instance, List.of());
+    }
+
+    /** Returns the types in which equal items also have one of {@code currentHosts}, which are by item, or empty. */
+    public static RootTypes separateOrigins(Instance instance, List<Integer> currentHosts) {
+        return new RootTypes(instance, currentHosts);
+    }
+
+    private RootTypes(Instance instance, List<Integer> currentHosts) {
         this.instance = instance;
         typeByItem = new int[instance.getItemCount()];
         Map<TypeKey, Integer> typeByKey = new HashMap<>();
@@ -29,7 +38,8 @@ public final class RootTypes {
             TypeKey key = new TypeKey(
                     Longs.asList(instance.copyDemands(item)),
                     Ints.asList(instance.copyConflictGroups(item)),
-                    instance.getHostSupply().getRestriction(item));
+                    instance.getHostSupply().getRestriction(item),
+                    currentHosts.isEmpty() ? 0 : currentHosts.get(item));
             int type = typeByKey.computeIfAbsent(key, unused -> itemsByType.size());
             if (type == itemsByType.size()) {
                 itemsByType.add(new ArrayList<>());

@@ -78,11 +78,7 @@ final class HostPartitioner {
      * that have one similar item, so that this item has as many close substitutes as in the whole instance.
      */
     List<List<PricedHost>> clusterHosts(List<PricedHost> hosts, int shardCount) {
-        List<PricedHost> sorted = hosts.stream()
-                .map(host -> new KeyedHost(host, computePriority(host)))
-                .sorted(Comparator.comparingDouble(keyed -> -keyed.key))
-                .map(KeyedHost::host)
-                .toList();
+        List<PricedHost> sorted = sortByWaste(hosts);
         List<List<PricedHost>> shards = new ArrayList<>();
         int count = Math.min(shardCount, hosts.size());
         int wasteShardCount = (int) Math.ceil(WASTE_SHARD_SHARE * count);
@@ -106,6 +102,15 @@ final class HostPartitioner {
             IntStream.of(order).mapToObj(clusters::get).forEachOrdered(shards::add);
         }
         return shards;
+    }
+
+    /** Returns {@code hosts} with the most wasteful one first. */
+    List<PricedHost> sortByWaste(List<PricedHost> hosts) {
+        return hosts.stream()
+                .map(host -> new KeyedHost(host, computePriority(host)))
+                .sorted(Comparator.comparingDouble(keyed -> -keyed.key))
+                .map(KeyedHost::host)
+                .toList();
     }
 
     /** A host that must be added to the existing ones is wasted whole. */

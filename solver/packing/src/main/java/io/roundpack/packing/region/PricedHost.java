@@ -105,6 +105,10 @@ record PricedHost(int type, ImmutableIntArray items, ImmutableIntArray prices, i
         return hosts.stream().mapToInt(host -> host.items.length()).sum();
     }
 
+    static int computeObjective(List<PricedHost> hosts, HostSupply supply) {
+        return supply.computeObjective(countByType(hosts, supply.getTypeCount()));
+    }
+
     static int[] countByType(List<PricedHost> hosts, int hostTypeCount) {
         int[] counts = new int[hostTypeCount];
         hosts.forEach(host -> counts[host.type]++);

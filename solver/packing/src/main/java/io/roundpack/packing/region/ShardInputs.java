@@ -6,6 +6,7 @@ import io.roundpack.packing.hints.ShardInput;
 import io.roundpack.records.packing.ItemRecord;
 import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.records.packing.RestrictionRecord;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,12 +16,16 @@ import java.util.SortedMap;
 final class ShardInputs {
     private ShardInputs() {}
 
-    /** @param instance that of {@code record} */
+    /**
+     * @param instance that of {@code record}
+     * @param hostPrice that of {@link ShardInput}. If it is positive, {@code record} must have current hosts
+     */
     static ShardInput.Builder createInput(
             ProblemRecord record,
             Instance instance,
             List<PricedHost> hosts,
-            SortedMap<Integer, HostQuotas.Quota> quotas) {
+            SortedMap<Integer, HostQuotas.Quota> quotas,
+            double hostPrice) {
         ShardInput.Builder input = ShardInput.newBuilder()
                 .setPlacement(PricedHost.toRecord(hosts))
                 .addHostTypes(HostSupply.UNLIMITED_TYPE)
@@ -55,7 +60,24 @@ final class ShardInputs {
                         return problem.getRestrictionsCount();
                     })));
         }
-        return input.setProblem(problem);
+        if (hostPrice > 0) {
+            addCurrentHosts(record, input, problem);
+        }
+        return input.setProblem(problem).setHostPrice(hostPrice);
+    }
+
+    /** A current host whose type the shard lacks gets the type -1, so that no item stays on it. */
+    private static void addCurrentHosts(ProblemRecord record, ShardInput.Builder input, ProblemRecord.Builder problem) {
+        Map<Integer, Integer> newIdByHost = new HashMap<>(Map.of(-1, -1));
+        for (int item : input.getPlacement().getItemsList()) {
+            problem.addCurrentHosts(newIdByHost.computeIfAbsent(record.getCurrentHosts(item), host -> {
+                if (record.getHostTypesCount() > 0) {
+                    problem.addCurrentHostTypes(Math.max(
+                            -1, Collections.binarySearch(input.getHostTypesList(), record.getCurrentHostTypes(host))));
+                }
+                return newIdByHost.size() - 1;
+            }));
+        }
     }
 
     private static RestrictionRecord selectHostTypes(HostSupply supply, int restriction, ShardInput.Builder input) {

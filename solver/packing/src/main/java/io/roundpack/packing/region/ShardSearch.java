@@ -6,6 +6,7 @@ import io.roundpack.packing.dive.PacedDive;
 import io.roundpack.packing.hosts.HostCountSearch;
 import io.roundpack.packing.local.LocalSearch;
 import io.roundpack.packing.lp.ColumnGeneration;
+import io.roundpack.packing.lp.StayRows;
 import io.roundpack.packing.lp.WarmStart;
 import io.roundpack.packing.node.AvailableHosts;
 import io.roundpack.packing.node.PackingNode;
@@ -16,6 +17,7 @@ import io.roundpack.records.packing.BoundCertificate;
 import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Places the items of one shard anew, and prices them. A new placement with as many hosts replaces the old one too: a dive leaves
@@ -41,14 +43,19 @@ final class ShardSearch {
     private static final int VOLUME_EXPONENT = 16;
 
     private final PackingNode node;
+    private final @Nullable StayRows stays;
     private final SeededRandom random;
     private List<Pattern> hosts;
     private double[] prices;
     private double[] thresholds;
     private double estimate;
 
-    /** @param start a feasible placement of {@code root} */
-    ShardSearch(PackingNode root, List<Pattern> start, SeededRandom random) {
+    /**
+     * @param start a feasible placement of {@code root}
+     * @param stays null if moves are free
+     */
+    ShardSearch(PackingNode root, List<Pattern> start, @Nullable StayRows stays, SeededRandom random) {
+        this.stays = stays;
         boolean addsHosts =
                 root.hasHostTypes() && start.stream().anyMatch(host -> host.getHostType() == HostSupply.UNLIMITED_TYPE);
         node = addsHosts ? root.withHosts(root.getHosts().allowAddedHosts()) : root;
@@ -60,7 +67,7 @@ final class ShardSearch {
 
     /** @param startPrices by type, or empty */
     void searchPlacement(double[] startPrices, WorkBudget budget) {
-        if (node.countItems() >= MIN_LOCAL_SEARCH_PATTERN_SIZE * hosts.size()
+        if ((stays == null && node.countItems() >= MIN_LOCAL_SEARCH_PATTERN_SIZE * hosts.size())
                 || budget.getRemaining() < MIN_LP_WORK_PER_TYPE * node.getTypeCount()) {
             runLocalSearch(budget);
             computeVolumePrices();
@@ -69,7 +76,7 @@ final class ShardSearch {
         WarmStart solution = solveLp(startPrices, budget.createSlice((long) (LP_BUDGET_SHARE * budget.getRemaining())));
         prices = solution.copyPrices();
         thresholds = solution.copyThresholds();
-        offerPlacement(PacedDive.findPlacement(node, solution, random, budget));
+        offerPlacement(PacedDive.findPlacement(node, solution, stays, random, budget));
         estimate = solution.computeObjective(node);
     }
 
@@ -87,6 +94,11 @@ final class ShardSearch {
     /** The overload search spreads the free room over all hosts. Once no host can be saved, a fill collects it in a few. */
     private void runLocalSearch(WorkBudget budget) {
         int lowerBound = computeVolumeBound();
+        if (stays != null) {
+            // A fill would move every item.
+            offerPlacement(LocalSearch.removeHosts(node, hosts, Math.max(1, lowerBound), random, budget));
+            return;
+        }
         LocalSearch.reduceHosts(node, hosts, lowerBound, random.nextLong(), budget)
                 .ifPresent(this::offerPlacement);
         if (!budget.isExhausted()) {
@@ -131,7 +143,7 @@ final class ShardSearch {
                         .withColumns(hosts.stream()
                                 .map(host -> new WarmStart.Column(host, 1))
                                 .toList());
-        ColumnGeneration lp = new ColumnGeneration(node, start, random);
+        ColumnGeneration lp = new ColumnGeneration(node, start, stays, random);
         lp.runIterations(isWarm ? WARM_STEP_SIZE : COLD_STEP_SIZE, isWarm ? WARM_ITERATION_COUNT : 0, budget);
         return lp.createSnapshot(COLUMNS_PER_TYPE);
     }
@@ -146,7 +158,9 @@ final class ShardSearch {
     }
 
     double computeWaste(Pattern host) {
-        return thresholds[host.getHostType()] - host.sumPrices(prices);
+        return thresholds[host.getHostType()]
+                - host.sumPrices(prices)
+                - (stays == null ? 0 : stays.computeNetBonus(host));
     }
 
     double getEstimate() {

@@ -9,6 +9,7 @@ import io.roundpack.model.Placement;
 import io.roundpack.packing.hints.PricedPlacementRecord;
 import io.roundpack.packing.hints.ShardInput;
 import io.roundpack.packing.hints.ShardOutput;
+import io.roundpack.packing.lp.StayRows;
 import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.node.RootTypes;
 import io.roundpack.packing.node.SeededRandom;
@@ -43,12 +44,15 @@ public final class ShardTask {
 
     /** Implements {@link io.roundpack.search.StandaloneFunction} for a serialized {@link ShardInput}. */
     public static ByteString runTask(ByteString input, long seed, WorkBudget budget) {
-        return new ShardTask(PackingRecords.parseMessage(ShardInput.parser(), input))
-                .solveShard(new SeededRandom(seed), budget)
+        return solveShard(PackingRecords.parseMessage(ShardInput.parser(), input), new SeededRandom(seed), budget)
                 .toByteString();
     }
 
-    private ShardOutput solveShard(SeededRandom random, WorkBudget budget) {
+    static ShardOutput solveShard(ShardInput input, SeededRandom random, WorkBudget budget) {
+        return new ShardTask(input).computeOutput(random, budget);
+    }
+
+    private ShardOutput computeOutput(SeededRandom random, WorkBudget budget) {
         budget.charge(WORK_PER_DEMAND * instance.getItemCount() * instance.getDimensionCount());
         Result result = PinnedShard.isSuitable(input) && random.nextDouble() < PINNED_TASK_SHARE
                 ? searchPinnedShard(random, budget)
@@ -70,8 +74,10 @@ public final class ShardTask {
     }
 
     private Result searchPlacement(SeededRandom random, WorkBudget budget) {
-        RootTypes types = new RootTypes(instance);
-        ShardSearch search = new ShardSearch(types.getNode(), decodePatterns(types), random);
+        RootTypes types = RootTypes.separateOrigins(instance, input.getProblem().getCurrentHostsList());
+        StayRows stays =
+                input.getHostPrice() > 0 ? StayRows.create(input.getProblem(), types, 1 / input.getHostPrice()) : null;
+        ShardSearch search = new ShardSearch(types.getNode(), decodePatterns(types), stays, random);
         search.searchPlacement(decodePrices(types), budget);
         return new Result(encodeHosts(types, search), search.getEstimate());
     }

@@ -1,7 +1,6 @@
 package io.roundpack.packing.region;
 
 import com.google.protobuf.ByteString;
-import io.roundpack.model.HostSupply;
 import io.roundpack.model.Instance;
 import io.roundpack.model.PackingRecords;
 import io.roundpack.packing.hints.SearchHints;
@@ -43,6 +42,21 @@ public final class ShardTasks implements TaskKind {
     /** That takes over ten minutes, unless the shards are so easy that their tasks end early. */
     private static final int MAX_IDLE_ROUND_COUNT = 100;
 
+    /** In moves: what the first round pays for a host, and the most that any pays. See journal/stay-bonus.md. */
+    private static final double FIRST_HOST_PRICE = 250;
+
+    private static final double MAX_HOST_PRICE = 2000;
+
+    /** That of the price of a host in one round, and in one that has stalled. */
+    private static final double PRICE_GROWTH = 1.15;
+
+    private static final double STALLED_PRICE_GROWTH = 1.5;
+
+    /** With more items on a host, or fewer item types, the shards are far faster without a bonus, and few moves are easy to find later. */
+    private static final double MAX_STAYING_PATTERN_SIZE = 12;
+
+    private static final int MIN_STAYING_TYPE_COUNT = 1000;
+
     private final ProblemRecord record;
     private final Instance instance;
     private final RootTypes rootTypes;
@@ -80,8 +94,10 @@ public final class ShardTasks implements TaskKind {
         List<SortedMap<Integer, HostQuotas.Quota>> quotas =
                 HostQuotas.divideHosts(instance.getHostSupply(), hosts, shards);
         boolean mayPinItems = mayPinItems(context.root(), record);
+        double hostPrice = selectHostPrice(context.state(), context.hints());
         for (int index = 0; index < shards.size(); index++) {
-            ByteString input = ShardInputs.createInput(record, instance, shards.get(index), quotas.get(index))
+            ByteString input = ShardInputs.createInput(
+                            record, instance, shards.get(index), quotas.get(index), hostPrice)
                     .setIndex(index)
                     .setMayPinItems(mayPinItems)
                     .setRoundWork(round.getBudget())
@@ -146,9 +162,31 @@ public final class ShardTasks implements TaskKind {
         return WarmStart.createFromPlacement(root, patterns, prices);
     }
 
-    /** Returns the placement of the hints, which has prices, unless the incumbent is better. */
+    /** Returns the moves that the round pays for a host, or 0 if it ignores the current hosts. */
+    private double selectHostPrice(SearchState state, SearchHints hints) {
+        if (hints.getRegion().hasPlacement()) {
+            return hints.getRegion().getHostPrice();
+        }
+        PackingNode root = rootTypes.getNode();
+        double hostCount =
+                state.incumbent().objective() / instance.getHostSupply().getMeanCost();
+        boolean staysNear = record.getCurrentHostsCount() > 0
+                && PlanningContext.isRegion(root, record.getParameters())
+                && root.countItems() < MAX_STAYING_PATTERN_SIZE * hostCount
+                && root.getTypeCount() >= MIN_STAYING_TYPE_COUNT
+                && !mayPinItems(root, record);
+        return staysNear ? FIRST_HOST_PRICE : 0;
+    }
+
+    /**
+     * Returns the placement of the hints, which has prices, unless the incumbent is better. A search that pays for moves starts
+     * from the current hosts instead, and keeps them until each has been in a shard.
+     */
     private List<PricedHost> selectPlacement(SearchState state, SearchHints hints) {
         List<PricedHost> hosts = PricedHost.fromRecord(hints.getRegion().getPlacement());
+        if (selectHostPrice(state, hints) > 0 && !hasSearchedAllHosts(hints)) {
+            return hosts.isEmpty() ? CurrentPlacement.repairHosts(record, rootTypes) : hosts;
+        }
         return hosts.isEmpty() || computeObjective(hosts) > state.incumbent().objective()
                 ? PricedHost.fromPlacement(PackingRecords.parseMessage(
                         PlacementRecord.parser(), state.incumbent().content()))
@@ -156,8 +194,7 @@ public final class ShardTasks implements TaskKind {
     }
 
     private int computeObjective(List<PricedHost> hosts) {
-        HostSupply supply = instance.getHostSupply();
-        return supply.computeObjective(PricedHost.countByType(hosts, supply.getTypeCount()));
+        return PricedHost.computeObjective(hosts, instance.getHostSupply());
     }
 
     /** Implements {@link io.roundpack.search.SearchProblem#mergeStandaloneOutputs}. */
@@ -177,9 +214,8 @@ public final class ShardTasks implements TaskKind {
         bestOutputs.values().forEach(output -> hosts.addAll(PricedHost.fromRecord(output.getPlacement())));
         BitSet replacedItems = new BitSet();
         hosts.forEach(host -> host.items().forEach(replacedItems::set));
-        selectPlacement(state, hints).stream()
-                .filter(host -> !replacedItems.get(host.items().get(0)))
-                .forEachOrdered(hosts::add);
+        List<PricedHost> start = selectPlacement(state, hints);
+        start.stream().filter(host -> !replacedItems.get(host.items().get(0))).forEachOrdered(hosts::add);
         Solution solution = new Solution(
                 computeObjective(hosts),
                 PricedHost.toPlacement(
@@ -187,14 +223,17 @@ public final class ShardTasks implements TaskKind {
                                 instance.getItemCount(),
                                 instance.getHostSupply().getTypeCount() > 1)
                         .toByteString());
+        boolean hasStalled =
+                computeObjective(start) - solution.objective() <= MAX_STALLED_GAIN_SHARE * solution.objective();
+        double hostPrice = selectHostPrice(state, hints);
+        if (hasSearchedAllHosts(hints)) {
+            hostPrice = Math.min(MAX_HOST_PRICE, hostPrice * (hasStalled ? STALLED_PRICE_GROWTH : PRICE_GROWTH));
+        }
         SearchHints next = hints.toBuilder()
                 .setStalledWork(hints.getStalledWork() + work)
                 .setRegion(hints.getRegion().toBuilder()
-                        .setStalledRoundCount(
-                                state.incumbent().objective() - solution.objective()
-                                                > MAX_STALLED_GAIN_SHARE * solution.objective()
-                                        ? 0
-                                        : hints.getRegion().getStalledRoundCount() + 1)
+                        .setStalledRoundCount(hasStalled ? hints.getRegion().getStalledRoundCount() + 1 : 0)
+                        .setHostPrice(hostPrice)
                         .setPlacement(PricedHost.toRecord(hosts))
                         .setElapsedWork(hints.getRegion().getElapsedWork()
                                 + bestOutputs.values().iterator().next().getRoundWork()))

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.ImmutableIntArray;
 import com.google.common.primitives.ImmutableLongArray;
+import io.roundpack.engine.CommittedRun;
 import io.roundpack.engine.RoundReport;
 import io.roundpack.engine.RunLimits;
 import io.roundpack.engine.RunOptions;
@@ -16,6 +17,8 @@ import io.roundpack.model.HostType;
 import io.roundpack.model.Instance;
 import io.roundpack.model.PackingRecords;
 import io.roundpack.packing.classes.ClassBoundTasks;
+import io.roundpack.packing.waste.WasteBoundTasks;
+import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.records.packing.SolverParameters;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.store.InMemoryRunStore;
@@ -66,6 +69,39 @@ class RegionSearchTest {
         assertThat(rounds.get(1).incumbentObjective()).isLessThan(rounds.get(0).incumbentObjective());
         assertThat(rounds.get(rounds.size() - 1).incumbentObjective())
                 .isLessThan(rounds.get(1).incumbentObjective());
+    }
+
+    /** The current hosts have four items each, and are far more than those of round 0. */
+    @Test
+    void incumbentStaysNearTheCurrentHostsAlthoughShardsAreLost() throws Exception {
+        Random random = new Random(1);
+        int itemCount = 1200;
+        long[][] demands = IntStream.range(0, itemCount)
+                .mapToObj(item -> random.longs(3, 50, 300).toArray())
+                .toArray(long[][]::new);
+        ProblemRecord.Builder problem =
+                PackingRecords.toRecord(new Instance(new long[] {CAPACITY, CAPACITY, CAPACITY}, demands)).toBuilder();
+        IntStream.range(0, itemCount).forEach(item -> problem.addCurrentHosts(item / 4));
+        InMemoryRunStore store = new InMemoryRunStore();
+
+        List<RoundReport> rounds = runRounds(
+                problem.setParameters(configureRegion(300)
+                        .addDisabledKinds(ClassBoundTasks.NAME)
+                        .addDisabledKinds(WasteBoundTasks.NAME)),
+                150_000_000,
+                store,
+                4,
+                new Faults(1, 0, 0.3, 0));
+
+        int[] hosts =
+                PackingRecords.toHosts(new CommittedRun(store).readIncumbent(4).content());
+        long pairCount = IntStream.range(0, itemCount / 2)
+                .filter(pair -> hosts[2 * pair] == hosts[2 * pair + 1])
+                .count();
+        assertThat(rounds.get(4).incumbentObjective()).isLessThan(rounds.get(0).incumbentObjective());
+        assertThat(pairCount)
+                .as("the pairs of one current host that still share a host")
+                .isGreaterThan(itemCount / 2 / 5);
     }
 
     @Test
@@ -192,16 +228,24 @@ class RegionSearchTest {
             int maxRound,
             Faults faults)
             throws Exception {
+        return runRounds(
+                PackingRecords.toRecord(instance).toBuilder().setParameters(parameters),
+                budget,
+                store,
+                maxRound,
+                faults);
+    }
+
+    private static List<RoundReport> runRounds(
+            ProblemRecord.Builder problem, long budget, InMemoryRunStore store, int maxRound, Faults faults)
+            throws Exception {
         SearchTaskFunction function = TaskCode.createTaskFunction();
         List<RoundReport> rounds = new ArrayList<>();
         new InProcessBackend(function, SLOT_COUNT, faults)
                 .createDriver(store)
                 .startRun(
                         new RunOptions(
-                                PackingRecords.toRecord(instance).toBuilder()
-                                        .setParameters(parameters)
-                                        .build()
-                                        .toByteString(),
+                                problem.build().toByteString(),
                                 1,
                                 SLOT_COUNT,
                                 PlanningOptions.DEFAULT.withBudgetRange(budget, budget)),
