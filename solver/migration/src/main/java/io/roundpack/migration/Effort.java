@@ -29,6 +29,13 @@ record Effort(int itemCount, boolean limitsMoves, boolean hasCosts) {
     /** A larger fleet is too slow for the searches on the whole of it. */
     private static final int MIN_REGION_ITEM_COUNT = 20_000;
 
+    private static final double MAX_REPACKED_PATTERN_SIZE = 12;
+    /** That of the first pass, which later ones double. A repack that succeeds at once uses less than half of it. */
+    private static final long REPACK_WORK_PER_ITEM = 1_250_000;
+
+    private static final long MIN_REPACK_WORK = 4_500_000_000L;
+    private static final long MAX_FLEET_REPAIR_WORK = 4_000_000_000L;
+
     private static final double MAX_LIMIT_GAP_SHARE = 0.003;
     private static final long BOX_WORK_PER_ITEM = 200_000;
     private static final long MAX_BOX_WORK = 2_000_000_000;
@@ -132,6 +139,11 @@ record Effort(int itemCount, boolean limitsMoves, boolean hasCosts) {
         return itemCount > MIN_REGION_ITEM_COUNT;
     }
 
+    /** Returns whether {@code hostCount} hosts have so few items each that the pattern LP packs them better than local search. */
+    boolean suitsPatternLp(double hostCount) {
+        return itemCount < MAX_REPACKED_PATTERN_SIZE * hostCount;
+    }
+
     /** Returns whether {@code hostCount} is within one host, which adds {@code hostStep}, or within a small share of {@code bound}. */
     boolean isNearLimitBound(int hostCount, int bound, int hostStep) {
         return hostCount - bound <= Math.max(hostStep, MAX_LIMIT_GAP_SHARE * bound);
@@ -193,6 +205,11 @@ record Effort(int itemCount, boolean limitsMoves, boolean hasCosts) {
             return MIN_WORK;
         } else if (task.getMethod() == MigrationTask.Method.BOXES || task.getMethod() == MigrationTask.Method.WINDOW) {
             return Longs.constrainToRange(BOX_WORK_PER_ITEM * itemCount, MIN_WORK, MAX_BOX_WORK);
+        } else if (task.getMethod() == MigrationTask.Method.REPACK) {
+            return Math.max(MIN_REPACK_WORK, REPACK_WORK_PER_ITEM * itemCount) * (task.getPartIndex() == 0 ? 1 : 2);
+        } else if (task.getMethod() == MigrationTask.Method.FLEET_REPAIR
+                || task.getMethod() == MigrationTask.Method.OVERLOAD_REPAIR) {
+            return Math.min(MAX_FLEET_REPAIR_WORK, BASE_WORK_PER_ITEM * itemCount) * (task.getPartIndex() == 0 ? 1 : 2);
         } else if (task.getMethod() == MigrationTask.Method.LIMIT_PRICES) {
             return LIMIT_PRICE_WORK_PER_ITEM * itemCount;
         } else if (task.getMethod() == MigrationTask.Method.LIMIT_PROOF) {

@@ -68,6 +68,11 @@ final class Findings {
         return plans.findPlan(hostCount).isPresent();
     }
 
+    /** Returns whether this task has found the best plan on at most {@code hostCount} hosts. */
+    boolean hasNewPlan(int hostCount) {
+        return !plans.findPlan(hostCount).equals(initialPlans.findPlan(hostCount));
+    }
+
     /** Returns the cost of the best plan on at most {@code hostCount} hosts, or the greatest int. */
     int computeCost(int hostCount) {
         return plans.findPlan(hostCount).map(PlanGoal::computeMoveCost).orElse(Integer.MAX_VALUE);

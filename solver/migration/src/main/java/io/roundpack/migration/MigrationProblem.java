@@ -107,6 +107,9 @@ public final class MigrationProblem implements MigrationPhase {
             TaskSelector selector = createSelector(parsed, state.incumbent(), 1);
             boolean hasMoveLimit = search.getRecord().hasMoveLimit();
             List<HeuristicTask> tasks = new ArrayList<>(toHeuristics(selector.selectPassTasks(hasMoveLimit), limits));
+            if (!hasMoveLimit) {
+                tasks.addAll(toHeuristics(selector.selectRepacks(Math.max(1, limits.slotCount() / 2)), limits));
+            }
             // Among few slots, the other tasks take a turn instead of a slot.
             int slotCount = limits.slotCount() - (limits.slotCount() >= MIN_SHARED_SLOT_COUNT ? tasks.size() : 0);
             tasks.addAll(search.planPass(

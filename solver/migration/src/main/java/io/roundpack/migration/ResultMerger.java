@@ -1,5 +1,6 @@
 package io.roundpack.migration;
 
+import com.google.common.primitives.Ints;
 import io.roundpack.migration.bound.ExactPricing;
 import io.roundpack.migration.bound.MoveBounds;
 import io.roundpack.migration.columns.RelaxationRecords;
@@ -33,6 +34,8 @@ final class ResultMerger {
     private static final long SHARD_ORDERING_WORK_PER_ITEM = 20_000;
     private static final int MAX_LIMIT_PASS_COUNT = 3;
     private static final double MIN_USED_LIMIT_SHARE = 0.93;
+    /** A plan that moves at most this many times the VMs of an incomplete draft ends the passes. */
+    private static final double MAX_OUTDONE_RATIO = 1.6;
     /** Further tasks add more size than quality to the warm start. */
     private static final int MAX_MERGED_RELAXATION_COUNT = 8;
 
@@ -115,6 +118,7 @@ final class ResultMerger {
             findings.ensurePlan(hostCount, new WorkBudget(ORDERING_BUDGET));
         }
         next.setShardSearch(record);
+        boolean isOutdone = isDraftOutdone(record, placement);
         if (record.hasMoveLimit()) {
             int correction = record.getIsFinished() ? computeLimitCorrection(record, placement) : 0;
             if (record.getIsFinished() && correction == 0) {
@@ -129,8 +133,12 @@ final class ResultMerger {
             next.setShardSearch(start.get()
                     .limitMoves(goal.estimateMoveLimit(findings.getPlans().selectPlan()))
                     .getRecord());
-        } else if (record.getIsFinished()) {
-            if (record.getIsRestarted()
+        } else if (record.getIsFinished() || isOutdone) {
+            if (isOutdone) {
+                next.setShardSearch(merged.finishSearch().getRecord());
+            }
+            if (isOutdone
+                    || record.getIsRestarted()
                     || passPlan.filter(plan -> plan.getHostCount() <= hostCount).isPresent()) {
                 boolean isBlocked = findings.getPlans().selectPlan().getHostCount() > hostCount
                         && findings.getPlans().selectPlan().getObstacle() == Obstacle.NO_OBSTACLE;
@@ -144,6 +152,22 @@ final class ResultMerger {
                 .clearCertificates()
                 .addAllCertificates(findings.getBounds().certificates())
                 .build();
+    }
+
+    /**
+     * Returns whether further passes would gain too little over the plan of a task on the whole fleet, or of a region's incumbent. Both stay near the
+     * current placement, and an incomplete draft adds many moves for its last items.
+     */
+    private boolean isDraftOutdone(ShardSearchRecord pass, int[] placement) {
+        boolean hasTightPlan = results.stream().anyMatch(MigrationResult::getIsTight);
+        return !pass.getIsComplete()
+                && pass.getWholePassCount() >= ShardSearch.MIN_WHOLE_PASS_COUNT
+                && (hasTightPlan || new Effort(findings.fleet).isRegion())
+                && findings.getPlans()
+                        .findPlan(pass.getHostCount())
+                        .filter(plan -> findings.fleet.countMovedVms(Ints.toArray(plan.getHostsList()))
+                                <= MAX_OUTDONE_RATIO * findings.fleet.countMovedVms(placement))
+                        .isPresent();
     }
 
     /** Prices that have not converged miss the limit. Returns the moves that a further pass adds to its aim, or 0 for no such pass. */

@@ -106,6 +106,14 @@ final class TaskRunner {
             case LIMIT_PRICES -> result.setRelaxation(RelaxationRecords.toRecord(computeLimitPrices(task, budget)));
             case LIMIT_PROOF -> proveLimitPart(task, budget);
             case WINDOW -> new WindowSearch(findings, minHostCount).searchPlans(budget);
+            case REPACK ->
+                result.setIsTight(new RepackSearch(findings)
+                        .searchPlan(model.get(), minHostCount, task.getMaxHostPrice(), budget));
+            case FLEET_REPAIR -> {
+                annealing.repairPlacements(List.of(minHostCount), budget);
+                result.setIsTight(findings.hasNewPlan(minHostCount));
+            }
+            case OVERLOAD_REPAIR -> result.setIsTight(new RepackSearch(findings).repairOverloads(minHostCount, budget));
             case INCUMBENT -> findings.ensurePlan(minHostCount, budget);
             case SHARD, UNRECOGNIZED ->
                 throw new IllegalArgumentException("The method of task (" + task + ") is unknown.");

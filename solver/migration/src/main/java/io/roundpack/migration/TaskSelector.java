@@ -2,6 +2,7 @@ package io.roundpack.migration;
 
 import static io.roundpack.migration.columns.Auction.CostFunction.TEMPORARY_HOST_COST;
 
+import com.google.common.collect.Lists;
 import com.google.common.math.IntMath;
 import com.google.common.primitives.Ints;
 import io.roundpack.migration.bound.MoveBounds;
@@ -43,6 +44,14 @@ final class TaskSelector {
     private static final int MAX_AUCTION_ITEM_COUNT = 20_000;
     /** The last pass of the shards, from 0, that a further proof joins. */
     private static final int LAST_SHARD_PROOF_PASS = 1;
+    /** In moves, the prices of a host for the repacks of the first pass and of the others. Few slots take the first ones. */
+    private static final List<Float> FIRST_REPACK_PRICES = List.of(400f, 120f, 1200f);
+
+    private static final List<Float> LATER_REPACK_PRICES = List.of(6000f, 1500f, 25_000f, 3000f);
+    /** Annealing moves fewer VMs, and the overload search fails less often. So later passes prefer that. */
+    private static final List<Method> REPAIR_METHODS = List.of(Method.FLEET_REPAIR, Method.OVERLOAD_REPAIR);
+
+    private static final int REPACK_PASS_COUNT = 3;
     /** Branching gains a move or two. */
     private static final int MAX_BRANCHING_GAP = 12;
 
@@ -282,6 +291,30 @@ final class TaskSelector {
             tasks.add(createTask(Method.LIMIT_PRICES, minHostCount));
         }
         return tasks;
+    }
+
+    /** Returns at most {@code slotCount} searches on the whole fleet for a pass of the shards. They reach host counts that its auctions miss. */
+    List<MigrationTask> selectRepacks(int slotCount) {
+        int pass = state.getShardSearch().getPassCount();
+        if (state.getShardSearch().getWholePassCount() >= REPACK_PASS_COUNT) {
+            return List.of();
+        }
+        double hostCount = minHostCount / fleet.getInstance().getHostSupply().getMeanCost();
+        List<MigrationTask.Builder> tasks = new ArrayList<>();
+        if (!effort.isRegion() && effort.suitsPatternLp(hostCount)) {
+            for (float price : pass == 0 ? FIRST_REPACK_PRICES : LATER_REPACK_PRICES) {
+                tasks.add(createTask(Method.REPACK, minHostCount).toBuilder().setMaxHostPrice(price));
+            }
+        }
+        if (pass > 0 || !effort.suitsPatternLp(hostCount)) {
+            for (Method method : pass == 0 ? REPAIR_METHODS : Lists.reverse(REPAIR_METHODS)) {
+                tasks.add(createTask(method, minHostCount).toBuilder());
+            }
+        }
+        return tasks.stream()
+                .limit(slotCount)
+                .map(task -> task.setPartIndex(pass).build())
+                .toList();
     }
 
     /** Returns the tasks of round 2 that raise the bound within the limit on moves, if the plan to deliver is far from it. */

@@ -118,6 +118,10 @@ public final class Fleet {
         return new Fleet(this, record, new HostTable(hosts, record.getHostsWithStoppedVmsList()), weights);
     }
 
+    public ProblemRecord getProblem() {
+        return problem;
+    }
+
     public Instance getInstance() {
         return instance;
     }

@@ -67,15 +67,32 @@ public final class PlanTrimmer {
 
     /** Returns a feasible placement that moves at most {@code maxMovedCount} VMs, or else the one with all emptied hosts. Each call goes on from the last. */
     public int[] trimPlacement(int maxMovedCount) {
-        while (movedCount > maxMovedCount && !candidates.isEmpty()) {
-            Candidate candidate = rateHost(candidates.remove().host);
-            if (!candidates.isEmpty() && candidate.savingsPerCost < candidates.element().savingsPerCost) {
-                candidates.add(candidate);
-            } else {
-                movedCount -= returnItems(candidate.host);
+        while (movedCount > maxMovedCount && canTrim()) {
+            movedCount -= returnItems(removeBestHost());
+        }
+        return assignment.copyHosts();
+    }
+
+    /** Returns a feasible placement that uses emptied hosts of at most {@code maxCost} again. */
+    public int[] restoreHosts(int maxCost) {
+        for (int freeCost = maxCost; freeCost > 0 && canTrim(); ) {
+            int host = removeBestHost();
+            if (fleet.getHosts().getCost(host) <= freeCost) {
+                freeCost -= fleet.getHosts().getCost(host);
+                movedCount -= returnItems(host);
             }
         }
         return assignment.copyHosts();
+    }
+
+    private int removeBestHost() {
+        while (true) {
+            Candidate candidate = rateHost(candidates.remove().host);
+            if (candidates.isEmpty() || candidate.savingsPerCost >= candidates.element().savingsPerCost) {
+                return candidate.host;
+            }
+            candidates.add(candidate);
+        }
     }
 
     private Candidate rateHost(int host) {

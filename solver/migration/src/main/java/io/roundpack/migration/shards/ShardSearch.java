@@ -54,7 +54,7 @@ public final class ShardSearch {
     /** No further pass gives a task more than this, or than the first pass has. */
     private static final long MAX_TASK_WORK = 10_000_000_000L;
     /** A complete draft is searched again until its passes have had this share of the work of one. */
-    private static final double MIN_WHOLE_PASS_COUNT = 0.3;
+    public static final double MIN_WHOLE_PASS_COUNT = 0.3;
 
     /** A pass that leaves more than this share of the unplaced size has stalled. */
     private static final double STALLED_SHARE = 0.75;
@@ -104,6 +104,17 @@ public final class ShardSearch {
                 writeDraft(
                         record.toBuilder().setIsFinished(false).setIsRestarted(true),
                         Drafts.fromPlacement(fleet, placement)));
+    }
+
+    /** Returns the search that has no further pass, because another one has a plan with few moves on its host count. */
+    public ShardSearch finishSearch() {
+        return new ShardSearch(
+                fleet,
+                record.toBuilder()
+                        .setIsFinished(true)
+                        .setIsComplete(true)
+                        .setIsRestarted(false)
+                        .build());
     }
 
     private static ShardSearchRecord writeDraft(ShardSearchRecord.Builder record, Draft draft) {

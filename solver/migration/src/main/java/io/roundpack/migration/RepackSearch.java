@@ -1,0 +1,96 @@
+package io.roundpack.migration;
+
+import com.google.common.primitives.Ints;
+import io.roundpack.migration.columns.Auction;
+import io.roundpack.migration.columns.Drafts;
+import io.roundpack.migration.columns.HostModel;
+import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.limit.PlanTrimmer;
+import io.roundpack.migration.search.BlockSearch;
+import io.roundpack.migration.search.HostMatcher;
+import io.roundpack.model.Placement;
+import io.roundpack.packing.local.LocalSearch;
+import io.roundpack.packing.node.Pattern;
+import io.roundpack.packing.node.RootTypes;
+import io.roundpack.packing.region.Repacker;
+import io.roundpack.search.WorkBudget;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
+/** The steps that apply the methods of the search for hosts to the current placement, and so reach host counts as low as that search. See journal/stay-bonus.md. */
+record RepackSearch(Findings findings) {
+    /** With fewer items on a host, an auction does not improve the placement of the LP. */
+    private static final double MIN_AUCTION_PATTERN_SIZE = 5;
+
+    private static final long AUCTION_WORK_PER_ITEM = 400_000;
+    private static final int AUCTION_ATTEMPT = 1;
+
+    /**
+     * Offers a plan on {@code hostCount} hosts, or on as few more as {@code budget} allows.
+     *
+     * @param hostPrice in moves
+     * @return whether it has reached {@code hostCount} with at most one host to spare. With more, auctions need fewer moves
+     */
+    boolean searchPlan(HostModel model, int hostCount, double hostPrice, WorkBudget budget) {
+        Fleet fleet = findings.fleet;
+        Placement placement = new Repacker(fleet.getProblem(), fleet.getInstance(), findings.random)
+                .findPlacement(hostCount, hostPrice, budget);
+        int[] hostByItem = matchHosts(placement);
+        int spareCount = hostCount - fleet.getHosts().countHosts(hostByItem);
+        hostByItem = new PlanTrimmer(fleet, hostByItem).restoreHosts(spareCount);
+        if (spareCount > 0
+                || (spareCount == 0 && fleet.getItemCount() >= MIN_AUCTION_PATTERN_SIZE * placement.getHostCount())) {
+            hostByItem = runAuction(
+                    model, hostByItem, hostCount, budget.createSlice(AUCTION_WORK_PER_ITEM * fleet.getItemCount()));
+        }
+        offerPlacement(hostByItem, budget);
+        return spareCount >= 0 && spareCount <= fleet.getHosts().getHostStep();
+    }
+
+    /** Makes the current placement feasible on {@code hostCount} hosts and then anneals it. Returns whether that has succeeded. */
+    boolean repairOverloads(int hostCount, WorkBudget budget) {
+        Fleet fleet = findings.fleet;
+        int[] hosts = findings.selectHosts(fleet, hostCount).listHosts();
+        RootTypes types = RootTypes.separateOrigins(fleet.getInstance(), Ints.asList(fleet.copyOrigins()));
+        List<Pattern> kept = types.groupItems(Drafts.keepItems(fleet, hosts).hostByItem);
+        List<Pattern> start = Arrays.stream(hosts)
+                .mapToObj(host -> (host < kept.size() ? kept.get(host) : Pattern.of())
+                        .withHostType(fleet.getHosts().getType(host)))
+                .toList();
+        Optional<List<Pattern>> repaired = LocalSearch.repairPlacement(types.getNode(), start, findings.random, budget);
+        repaired.ifPresent(patterns -> {
+            int[] hostByItem = matchHosts(new Placement(
+                    types.assignItems(patterns), host -> patterns.get(host).getHostType()));
+            BlockSearch.improvePlacement(
+                    fleet,
+                    hostByItem,
+                    fleet.getHosts().listActiveHosts(hostByItem),
+                    findings.computeBound(hostCount),
+                    findings.random,
+                    budget);
+            offerPlacement(hostByItem, budget);
+        });
+        return repaired.isPresent();
+    }
+
+    private int[] matchHosts(Placement placement) {
+        return HostMatcher.matchHosts(findings.fleet, HostMatcher.restorePins(findings.fleet, placement));
+    }
+
+    /** The searches may have used up the budget, so the order gets its work on top. */
+    private void offerPlacement(int[] hostByItem, WorkBudget budget) {
+        WorkBudget extra = new WorkBudget(Long.MAX_VALUE);
+        findings.offerPlacement(hostByItem, extra);
+        budget.charge(extra.getUsed());
+    }
+
+    private int[] runAuction(HostModel model, int[] hostByItem, int hostCount, WorkBudget budget) {
+        return new Auction(model, Drafts.fromPlacement(findings.fleet, hostByItem), findings.random, budget)
+                .findDraft(
+                        Auction.Pressure.forAttempt(AUCTION_ATTEMPT),
+                        findings.computeBound(hostCount),
+                        Auction.CostFunction.MOVED_VMS)
+                .hostByItem;
+    }
+}
