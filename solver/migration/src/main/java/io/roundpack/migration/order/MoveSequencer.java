@@ -280,7 +280,8 @@ final class MoveSequencer {
         while (sampledCount < count && sampleUnit(sampledCount)) {
             sampledCount++;
         }
-        return pendingUnits.subList(0, sampledCount);
+        // Staging may sample again, which would invalidate a view.
+        return List.copyOf(pendingUnits.subList(0, sampledCount));
     }
 
     /** Swaps a random one of the pending units from {@code start} on to that index, and returns whether there is one. */
