@@ -8,6 +8,7 @@ import io.roundpack.migration.fleet.Fleet;
 import io.roundpack.migration.fleet.HostTable;
 import io.roundpack.migration.fleet.RunningVm;
 import io.roundpack.migration.proto.HostSize;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -31,7 +32,9 @@ final class HostLoads {
     private final long[][] usableCapacities;
 
     private final long[][] loadLimits;
-    private final SetMultimap<Integer, RunningVm> groupedVms = LinkedHashMultimap.create();
+    /** By host, its VMs that are in a conflict group. Most tests of a large fleet end here, so it is no multimap. */
+    private final List<List<RunningVm>> groupedVms = new ArrayList<>();
+
     private final SetMultimap<Integer, RunningVm> loweredVms = LinkedHashMultimap.create();
     /** The low 63 bits of each load, indexed by {@code host * dimensionCount + dimension}. */
     private long[] loads = new long[0];
@@ -67,7 +70,7 @@ final class HostLoads {
     void addVm(RunningVm vm, int host) {
         addLoad(vm, host, 1);
         if (vm.groups.length > 0) {
-            groupedVms.put(host, vm);
+            groupedVms.get(host).add(vm);
         }
         if (vm.deficits.length > 0) {
             loweredVms.put(host, vm);
@@ -77,7 +80,7 @@ final class HostLoads {
     void removeVm(RunningVm vm, int host) {
         addLoad(vm, host, -1);
         if (vm.groups.length > 0) {
-            groupedVms.remove(host, vm);
+            groupedVms.get(host).remove(vm);
         }
         if (vm.deficits.length > 0) {
             loweredVms.remove(host, vm);
@@ -98,6 +101,9 @@ final class HostLoads {
         if (host * dimensionCount >= loads.length) {
             loads = Arrays.copyOf(loads, 2 * (host + 1) * dimensionCount);
             carries = Arrays.copyOf(carries, loads.length);
+            while (groupedVms.size() < 2 * (host + 1)) {
+                groupedVms.add(new ArrayList<>(0));
+            }
         }
     }
 
@@ -157,6 +163,9 @@ final class HostLoads {
     }
 
     private boolean hasConflict(RunningVm vm, int host) {
+        if (groupedVms.get(host).isEmpty()) {
+            return false;
+        }
         if (vm.index != markedVmIndex) {
             markedVmIndex = vm.index;
             markedGroups.clear();

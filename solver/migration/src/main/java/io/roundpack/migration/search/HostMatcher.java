@@ -52,6 +52,9 @@ public final class HostMatcher {
     /** By host type, its listed hosts. */
     private final int[][] hostsByType;
 
+    /** By host type, how many of the first of those are known to be closed. */
+    private final int[] closedCounts;
+
     private int nextNewHost;
 
     /** The best host for a pattern, which is a multiset of types. */
@@ -62,6 +65,7 @@ public final class HostMatcher {
         table = fleet.getHosts();
         table.streamKeepOnHosts().forEach(requiredHosts::set);
         optionalCounts = new int[table.getTypeCount()];
+        closedCounts = new int[optionalCounts.length];
         nextNewHost = table.getListedCount();
         hostsByType = Indexes.groupIndexes(
                 IntStream.range(0, nextNewHost)
@@ -233,10 +237,11 @@ public final class HostMatcher {
     }
 
     private int findOpenHost(int hostType) {
-        return Arrays.stream(hostsByType[hostType])
-                .filter(host -> !closedHosts.get(host))
-                .findFirst()
-                .orElseGet(() -> nextNewHost++);
+        int[] hosts = hostsByType[hostType];
+        while (closedCounts[hostType] < hosts.length && closedHosts.get(hosts[closedCounts[hostType]])) {
+            closedCounts[hostType]++;
+        }
+        return closedCounts[hostType] < hosts.length ? hosts[closedCounts[hostType]] : nextNewHost++;
     }
 
     /** Leaves the items of {@code host} there as far as {@code pattern} has their types, and removes those from it. */
