@@ -67,6 +67,9 @@ finishes there, so the bound is still that of round 0. A random sample of 15 nig
 One of them, `analytics-t3-rules-n1000`, had a gap of 0.13% but exited with status 5. In a second run its cheapest plan had 778 moves against a bound of 188, and a plan that cost 0.7% more had 471.
 The threshold of that status was left alone, because the plan is the barely repaired incumbent that the status exists for.
 
+For a while the command then delivered the cheapest plan that did not move most VMs (6b039c51). That broke the fifth promise, which is the best incumbent at the deadline, and was removed
+once the plan of an unfinished phase counted as executable at the deadline.
+
 Two measurements for the fewest hosts, with seed 31, 8 workers and four runs at a time:
 
 - `--suite distinct --vms 1000`, 60 s: all four nights were proven optimal and executable, in 3 to 43 s.

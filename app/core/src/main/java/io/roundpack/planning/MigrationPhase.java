@@ -45,7 +45,7 @@ public enum MigrationPhase {
     }
 
     /**
-     * Returns the rows to deliver instead of the plan of {@code moves}, best first. There are none unless that plan {@link #needsSearch}.
+     * Returns the alternatives to the plan of {@code moves}, best first. There are none unless that plan {@link #needsSearch}.
      */
     public List<TradeOff> listSearchedRows(MoveSummary moves, int vmCount) {
         Predicate<TradeOff> isSearched = row -> !needsSearch(row.moveCount() - row.lowerBound(), vmCount);

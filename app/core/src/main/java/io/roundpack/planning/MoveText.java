@@ -82,19 +82,11 @@ public final class MoveText {
 
     /** Says how to get the plan of {@code row} instead of {@code plan}, or why it was passed over. */
     public static String describeRow(MoveSummary.TradeOff row, Plan plan, MoveLimits limits) {
-        Workload workload = plan.getWorkload();
-        boolean mayNeedSearch = workload.getInstance().getHostSupply().hasCosts()
-                && MigrationPhase.INCOMPLETE.needsSearch(
-                        row.moveCount() - row.lowerBound(), workload.getVms().size());
-        return describeRow(row, plan.getObjective(), limits, mayNeedSearch);
+        return describeRow(row, plan.getObjective(), limits);
     }
 
-    /**
-     * Without an option on moves, a plan with a lower objective is passed over only if it lacks a host or storage, or if
-     * {@link MigrationPhase#listSearchedRows} replaces it, which requires {@code mayNeedSearch}.
-     */
-    static String describeRow(
-            MoveSummary.TradeOff row, int deliveredObjective, MoveLimits limits, boolean mayNeedSearch) {
+    /** Without an option on moves, a plan with a lower objective is passed over only if it lacks a host or storage. */
+    static String describeRow(MoveSummary.TradeOff row, int deliveredObjective, MoveLimits limits) {
         if (limits.schedule().window().isPresent()) {
             return row.objective() < deliveredObjective
                     ? describeOption(row, limits.policy()) + " without --window"
@@ -104,7 +96,7 @@ public final class MoveText {
                 || limits.policy().fewestMoves()
                 || limits.policy().powerOffPrice().isPresent();
         return row.objective() < deliveredObjective && !limitsMoves
-                ? (mayNeedSearch ? "needs more time, or " : "") + "lacks a host or storage"
+                ? "lacks a host or storage"
                 : describeOption(row, limits.policy());
     }
 

@@ -9,10 +9,8 @@ import io.roundpack.engine.RoundReport;
 import io.roundpack.engine.RunStop;
 import io.roundpack.engine.StopReason;
 import io.roundpack.migration.DeliveredPlan;
-import io.roundpack.migration.MoveSummary;
 import io.roundpack.migration.SitePlans;
 import io.roundpack.model.BadInputException;
-import io.roundpack.model.Outcome;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Workload;
 import io.roundpack.output.OutputDirectory;
@@ -196,28 +194,7 @@ public final class ResultBuilder {
                     current.get().getPlans(),
                     current.get().getHostCount());
         }
-        return preferSearchedPlan(round, checkPlan(round.round(), plans, OptionalInt.empty()));
-    }
-
-    /**
-     * A search for the lowest cost improves until its time ends, so the migration phase may not reach its last incumbent. Returns
-     * the cheapest executable plan that the phase did reach in that case, and otherwise {@code plan}.
-     */
-    private CheckedPlan preferSearchedPlan(RoundReport round, CheckedPlan plan) throws IOException {
-        Optional<MoveSummary> moves = plan.delivered().moves();
-        if (moves.isEmpty()
-                || !workload.getInstance().getHostSupply().hasCosts()
-                || (round.isOptimal() && round.refinement().getFinished())) {
-            return plan;
-        }
-        for (MoveSummary.TradeOff row : MigrationPhase.fromRounds(rounds)
-                .listSearchedRows(moves.get(), workload.getVms().size())) {
-            CheckedPlan searched = checkPlan(round.round(), plan.content(), OptionalInt.of(row.objective()));
-            if (searched.delivered().plan().getRelocationOutcome() == Outcome.EXECUTABLE) {
-                return searched;
-            }
-        }
-        return plan;
+        return checkPlan(round.round(), plans, OptionalInt.empty());
     }
 
     /**

@@ -24,8 +24,7 @@ class MoveTextTest {
     void noOptionIsAdvisedForAPlanThatTheHostsCannotExecute() {
         MoveSummary.TradeOff row = new MoveSummary.TradeOff(3, 5, 3, 1, false);
 
-        assertThat(MoveText.describeRow(row, 4, MoveLimits.DEFAULT, false)).isEqualTo("lacks a host or storage");
-        assertThat(MoveText.describeRow(row, 4, MoveLimits.DEFAULT, true)).startsWith("needs more time");
-        assertThat(MoveText.describeRow(row, 2, MoveLimits.DEFAULT, false)).isEqualTo("--max-moves 5");
+        assertThat(MoveText.describeRow(row, 4, MoveLimits.DEFAULT)).isEqualTo("lacks a host or storage");
+        assertThat(MoveText.describeRow(row, 2, MoveLimits.DEFAULT)).isEqualTo("--max-moves 5");
     }
 }

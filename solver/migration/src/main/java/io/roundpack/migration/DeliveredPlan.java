@@ -123,15 +123,13 @@ public record DeliveredPlan(Plan plan, Optional<MoveSummary> moves) {
         return fromContent(workload, stored, content, OptionalInt.empty());
     }
 
-    /** A run that shares its limits delivers the plan on {@code hostCount} hosts, which {@link SitePlans} has selected. So does one with costs. */
+    /** A run that shares its limits delivers the plan on {@code hostCount} hosts, which {@link SitePlans} has selected. */
     public static DeliveredPlan fromContent(
             Workload workload, ProblemRecord stored, ByteString content, OptionalInt hostCount) {
         ProblemRecord problem = completeRecord(workload, stored);
         MigrationRecord record = PackingRecords.parseMessage(MigrationRecord.parser(), problem.getMigration());
         PlanSet plans = new PlanSet(PackingRecords.parseMessage(MigrationState.parser(), content), record);
-        PlanRecord selected = hostCount.isPresent()
-                        && (record.getGoal().getSharesLimits()
-                                || workload.getInstance().getHostSupply().hasCosts())
+        PlanRecord selected = hostCount.isPresent() && record.getGoal().getSharesLimits()
                 ? plans.findPlan(hostCount.getAsInt()).orElseGet(plans::selectPlan)
                 : plans.selectPlan();
         return new DeliveredPlan(

@@ -3,19 +3,24 @@ package io.roundpack.system.exactness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roundpack.api.SolveOptions;
+import io.roundpack.engine.RoundReport;
 import io.roundpack.migration.MoveSummary;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.Objective;
 import io.roundpack.model.Outcome;
 import io.roundpack.model.ReadOptions;
+import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.RunResult;
+import io.roundpack.result.ResultBuilder;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -106,16 +111,7 @@ class CostObjectiveTest {
             for (int vm = 0; vm < VM_COUNT; vm++) {
                 vms.append("v%d,%d,h%d,%s\n".formatted(vm, demands[vm], origins[vm], vm == 0 && hasRules()));
             }
-            Path hostsFile = Files.writeString(Files.createTempFile(parent, "hosts", ".csv"), hosts);
-            return LocalRun.readInput(
-                    parent,
-                    vms.toString(),
-                    InputOptions.forHost(Map.of())
-                            .withReading(new ReadOptions.Builder()
-                                    .setHostsFile(hostsFile.toString())
-                                    .build())
-                            .withMinHosts(minHostCount)
-                            .withObjective(Objective.COST));
+            return readCostInput(parent, vms.toString(), hosts.toString(), minHostCount);
         }
     }
 
@@ -153,5 +149,64 @@ class CostObjectiveTest {
         }
 
         assertThat(fewestMovesCount).isGreaterThanOrEqualTo(seedCount - 2);
+    }
+
+    /** Three VMs fill each host of the cheapest placement exactly, so it shares little with the current one. */
+    @Test
+    void resultWithoutTimeForTheMovesHasTheCostOfTheIncumbent() throws Exception {
+        int fullHostCount = 40;
+        SplittableRandom random = new SplittableRandom(1);
+        List<int[]> demands = new ArrayList<>();
+        for (int host = 0; host < fullHostCount; host++) {
+            int[] cpu = random.ints(2, 280, 380).toArray();
+            int[] memory = random.ints(2, 280, 380).toArray();
+            demands.add(new int[] {cpu[0], memory[0]});
+            demands.add(new int[] {cpu[1], memory[1]});
+            demands.add(new int[] {1000 - cpu[0] - cpu[1], 1000 - memory[0] - memory[1]});
+        }
+        Collections.shuffle(demands, new Random(1));
+        // The current placement is a first fit.
+        int[][] loads = new int[demands.size()][2];
+        StringBuilder vms = new StringBuilder("name,cpu,memory,current_host\n");
+        for (int vm = 0; vm < demands.size(); vm++) {
+            int[] demand = demands.get(vm);
+            int host = 0;
+            while (loads[host][0] + demand[0] > 1000 || loads[host][1] + demand[1] > 1000) {
+                host++;
+            }
+            loads[host][0] += demand[0];
+            loads[host][1] += demand[1];
+            vms.append("v%d,%d,%d,h%d\n".formatted(vm, demand[0], demand[1], host));
+        }
+        StringBuilder hosts = new StringBuilder("name,cpu,memory,cost\n");
+        for (int host = 0; host < demands.size(); host++) {
+            hosts.append("h%d,1000,1000,%d\n".formatted(host, 100 + host / 100));
+        }
+        LocalRun run = readCostInput(parent, vms.toString(), hosts.toString(), 0);
+        run.solveRun(new SolveOptions().setMaxRounds(1).setWorkerCount(2));
+
+        try (OutputDirectory output = run.openDirectory()) {
+            List<RoundReport> rounds = output.getRoundLog().getReports();
+            for (int roundCount = 1; roundCount <= rounds.size(); roundCount++) {
+                RunResult result = ResultBuilder.previewResult(output, run.workload(), rounds.subList(0, roundCount));
+
+                assertThat(result.plan().getObjective())
+                        .as("objective after round %d", roundCount - 1)
+                        .isLessThanOrEqualTo(result.lastRound().incumbentObjective());
+            }
+        }
+    }
+
+    private static LocalRun readCostInput(Path parent, String vms, String hosts, int minHostCount) throws Exception {
+        Path hostsFile = Files.writeString(Files.createTempFile(parent, "hosts", ".csv"), hosts);
+        return LocalRun.readInput(
+                parent,
+                vms,
+                InputOptions.forHost(Map.of())
+                        .withReading(new ReadOptions.Builder()
+                                .setHostsFile(hostsFile.toString())
+                                .build())
+                        .withMinHosts(minHostCount)
+                        .withObjective(Objective.COST));
     }
 }
