@@ -71,7 +71,48 @@ The reserve before the deadline was lowered from 14.5 s to 9 s for this output, 
 On a cluster of one master and one slot, with the heap sampled every 20 s after a full collection, the leader had 110 MB live after the run and at most 246 MB during it. The worker had at most 303 MB. With the default heaps of a machine
 of 128 GiB, they had 1.1 and 1.3 GB resident.
 
+## The proof check before the last round
+
+Two of four runs on a cluster ended with both checks owed, 20 s before their deadline of 300 s. The check had 8 and 12 s. It began after the last round, and ended at the cutoff, which leaves the whole output its time, although
+the plan's check, which is half of that output, had run beside it.
+
+| Option | Verdict |
+|---|---|
+| A longer reserve | It takes the time from the moves, and no estimate of a tree's check is trusted |
+| The check may use the time of the plan's check | Kept. It adds 7 s at 100,000 VMs and 0.1 s at 1,000 |
+| Jobs on the workers as soon as a tree closes | They would compete with the run's own rounds, and each needs two machines |
+| Up to four threads of the command, from the commit of each bound on | Kept from 5,000 VMs on. The moves follow the last bound, so the final check usually has no task left |
+
+The early check gives no verdict. A task that fails or is cancelled remains for the final check, which reuses a result only for the same certificate and the same rules.
+
+## Many groups, and short deadlines
+
+20,000 VMs in 100 groups each have two million memberships. Each of five instances sorted them, and the reader linked each in a multimap and gave it a list. CPU seconds of single profiles on a busy machine, before:
+the sorts 1.7, the multimap and its spelling check 1.0, the merger's lists 0.5, the verifier's counts 0.8. The first three are now counting passes or lists, and the last runs beside round 0.
+
+Seconds until `result.json` with `--deadline 15s --workers 3`, in three alternating runs on 32 cores. The first two inputs ran at the same time.
+
+| Input | Before | After |
+|---|---|---|
+| 20,000 VMs, 50 resources, 100 groups each | 20.7, 16.1, 15.7 | 14.7, 16.0, 14.3 |
+| 100,000 VMs of `analytics` | 28.4, 22.0, 22.2 | 24.0, 24.5, 22.0 |
+| 5,000 clusters of 4 VMs | 52, 37, 67 | 28, 53, 54 |
+
+So only the first has gained, and all three can still miss that deadline.
+
+- At 100,000 VMs, round 0 is committed after 9 s. The other 13 s order, replay and write a plan of 80,000 moves that nobody may execute. The repaired current placement would be cheap, but has a sixth more hosts than the incumbent.
+- We guessed that cold code was most of the reader's time. A third read in one process still takes 3.3 s of CPU against 7.6 s, and allocates 2 GB.
+- Each cluster has 23 files and directories and 34 fsyncs, so that case measures the file system. It needs one store and one transaction for all clusters.
+- The three decodings of the problem before round 0 stay on one thread, because a leader charges a run with the memory that its own thread allocates.
+
+## Steps that exceeded their budget
+
+| Step | Change | Result |
+|---|---|---|
+| The 207 ancestors of a count tree's node, with dense groups | Those beyond the budget only apply their branchings | 1.77 to 0.14 s of work |
+| The class bound with 500 VMs on each host, whose first task had not ended after 50 s | It does not run above 64 | |
+| The order of moves with dense groups | Mark all VMs that conflict with one, once it has been tested on many hosts | 351 to 222 ms of work units, but only 1.37 to 1.23 s of CPU. Not kept: it mostly changed the accounting |
+
 ## What stands in the way
 
-A result in 30 s is out of reach: round 1 starts after 8.5 s, the end takes 8 s, and the first round on cold workers takes 10 s for 3 s of work. That is 17 times the limit above for the start. The next designs are the reader on columns, and
-a proof check that starts when a tree closes instead of after the last round.
+A result in 30 s is out of reach: round 1 starts after 8.5 s, the end takes 8 s, and the first round on cold workers takes 10 s for 3 s of work. That is 17 times the limit above for the start. The next design is the reader on columns.
