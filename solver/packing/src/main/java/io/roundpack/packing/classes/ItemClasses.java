@@ -5,10 +5,13 @@ import com.google.common.primitives.Ints;
 import io.roundpack.model.HostSupply;
 import io.roundpack.model.Instance;
 import io.roundpack.packing.bound.CertificateTrees;
+import io.roundpack.packing.lp.WarmStart;
 import io.roundpack.packing.node.PackingNode;
+import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.node.RootTypes;
 import io.roundpack.records.packing.BoundCertificate;
 import io.roundpack.search.WorkBudget;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -112,6 +115,28 @@ public final class ItemClasses {
 
     int getClassCount() {
         return node.getTypeCount();
+    }
+
+    /**
+     * Returns {@code solution} with one type for each item. A column occurs once for each of its hosts that has at least {@code
+     * minValue}, and the occurrences of a class take its items in turn.
+     */
+    public WarmStart expandSolution(WarmStart solution, double minValue) {
+        int[][] itemsByClass = groupItems(classByItem);
+        int[] usedCounts = new int[itemsByClass.length];
+        List<WarmStart.Column> columns = new ArrayList<>();
+        for (WarmStart.Column column : solution.getColumns()) {
+            for (double value = column.value(); value >= minValue; value--) {
+                int[] items = Arrays.stream(column.pattern().toArray())
+                        .map(type -> itemsByClass[type][usedCounts[type]++ % itemsByClass[type].length])
+                        .toArray();
+                columns.add(new WarmStart.Column(Pattern.of(items), Math.min(1, value)));
+            }
+        }
+        double[] prices = solution.copyPrices();
+        return new WarmStart(
+                columns,
+                Arrays.stream(classByItem).mapToDouble(type -> prices[type]).toArray());
     }
 
     /** Returns {@link #classByItem} as records hold it. */

@@ -1,11 +1,14 @@
 package io.roundpack.packing.region;
 
+import com.google.common.collect.Lists;
 import io.roundpack.model.HostSupply;
 import io.roundpack.model.Instance;
+import io.roundpack.packing.lp.WarmStart;
 import io.roundpack.packing.node.SeededRandom;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -22,6 +25,9 @@ final class HostPartitioner {
 
     /** The variances are estimated from about this many hosts. */
     private static final int VARIANCE_SAMPLE_SIZE = 256;
+
+    /** The most that one group of linked hosts takes of a shard. */
+    private static final double MAX_GROUP_SHARE = 0.8;
 
     private record KeyedHost(PricedHost host, double key) {}
 
@@ -78,6 +84,11 @@ final class HostPartitioner {
      * that have one similar item, so that this item has as many close substitutes as in the whole instance.
      */
     List<List<PricedHost>> clusterHosts(List<PricedHost> hosts, int shardCount) {
+        return clusterHosts(hosts, shardCount, Optional.empty());
+    }
+
+    /** As {@link #clusterHosts(List, int)}, but the hosts that {@link HostLinker} joins by {@code solution} have one such item. */
+    List<List<PricedHost>> clusterHosts(List<PricedHost> hosts, int shardCount, Optional<WarmStart> solution) {
         List<PricedHost> sorted = sortByWaste(hosts);
         List<List<PricedHost>> shards = new ArrayList<>();
         int count = Math.min(shardCount, hosts.size());
@@ -91,10 +102,9 @@ final class HostPartitioner {
         }
         if (shards.size() < count) {
             List<List<PricedHost>> clusters = new ArrayList<>();
+            int maxGroupItemCount = (int) (MAX_GROUP_SHARE * PricedHost.countItems(hosts) / count);
             splitHosts(
-                    sorted.subList(start, sorted.size()).stream()
-                            .map(host -> new AnchoredHost(host, selectAnchor(host)))
-                            .toList(),
+                    anchorHosts(sorted.subList(start, sorted.size()), solution, maxGroupItemCount),
                     count - shards.size(),
                     clusters);
             int[] order = IntStream.range(0, clusters.size()).toArray();
@@ -128,6 +138,20 @@ final class HostPartitioner {
             remainingCount -= hosts.get(size++).items().length();
         }
         return size;
+    }
+
+    /** The hosts of a group are adjacent, and stay so in every stable sort by their anchor. */
+    private List<AnchoredHost> anchorHosts(
+            List<PricedHost> hosts, Optional<WarmStart> solution, int maxGroupItemCount) {
+        List<List<PricedHost>> groups = solution.isPresent()
+                ? HostLinker.groupHosts(hosts, solution.get(), maxGroupItemCount, random)
+                : Lists.partition(hosts, 1);
+        List<AnchoredHost> anchored = new ArrayList<>();
+        for (List<PricedHost> group : groups) {
+            int anchor = selectAnchor(group.get(group.size() == 1 ? 0 : random.nextInt(group.size())));
+            group.forEach(host -> anchored.add(new AnchoredHost(host, anchor)));
+        }
+        return anchored;
     }
 
     /** Draws an item, more likely one of a high price. */

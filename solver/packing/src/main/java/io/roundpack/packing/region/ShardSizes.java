@@ -71,6 +71,11 @@ final class ShardSizes {
                 itemCount, slotCount, budget, context.parameters().getMinShardItemCount(), selectGrowth(context));
     }
 
+    /** Further seeds of a shard gain next to nothing, and the round waits for the slowest of them. See journal/shards.md. */
+    static int countTasks(PlanningContext context, int shardCount, int slotCount) {
+        return Math.max(shardCount, context.limitSlots(slotCount, MAX_SHARD_COUNT));
+    }
+
     static int countShards(int itemCount, int slotCount, long budget, int minShardItemCount, int growth) {
         int maxCount = Math.max(1, itemCount / Math.max(1, minShardItemCount));
         int minCount = IntMath.divide(itemCount, MAX_SHARD_ITEM_COUNT, RoundingMode.CEILING);

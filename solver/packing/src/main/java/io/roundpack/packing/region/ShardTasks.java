@@ -25,9 +25,11 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import java.util.function.Function;
 
 /** The driver's side of the search on shards: it partitions the placement for each round, and merges the new shards. */
 public final class ShardTasks implements TaskKind {
@@ -60,12 +62,27 @@ public final class ShardTasks implements TaskKind {
     private final ProblemRecord record;
     private final Instance instance;
     private final RootTypes rootTypes;
+    private final Function<SearchHints, Optional<WarmStart>> regionLp;
 
     /** {@code instance} and {@code rootTypes} are those of {@code record}. */
     public ShardTasks(ProblemRecord record, Instance instance, RootTypes rootTypes) {
+        this(record, instance, rootTypes, hints -> Optional.empty());
+    }
+
+    private ShardTasks(
+            ProblemRecord record,
+            Instance instance,
+            RootTypes rootTypes,
+            Function<SearchHints, Optional<WarmStart>> regionLp) {
         this.rootTypes = rootTypes;
         this.record = record;
         this.instance = instance;
+        this.regionLp = regionLp;
+    }
+
+    /** Returns these tasks with partitions that follow the columns of {@code newLp}, whose types are the items. */
+    public ShardTasks withRegionLp(Function<SearchHints, Optional<WarmStart>> newLp) {
+        return new ShardTasks(record, instance, rootTypes, newLp);
     }
 
     @Override
@@ -88,9 +105,10 @@ public final class ShardTasks implements TaskKind {
         HostPartitioner partitioner =
                 new HostPartitioner(instance, new SeededRandom(context.limits().round()));
         List<List<PricedHost>> shards = unpriced.isEmpty()
-                ? partitioner.clusterHosts(hosts, shardCount)
+                ? partitioner.clusterHosts(hosts, shardCount, regionLp.apply(context.hints()))
                 : partitioner.stratifyHosts(unpriced, shardCount);
         shards = shards.subList(0, Math.min(slotCount, shards.size()));
+        int taskCount = ShardSizes.countTasks(context, shards.size(), slotCount);
         List<SortedMap<Integer, HostQuotas.Quota>> quotas =
                 HostQuotas.divideHosts(instance.getHostSupply(), hosts, shards);
         boolean mayPinItems = mayPinItems(context.root(), record);
@@ -103,7 +121,7 @@ public final class ShardTasks implements TaskKind {
                     .setRoundWork(round.getBudget())
                     .build()
                     .toByteString();
-            for (int slot = index; slot < slotCount; slot += shards.size()) {
+            for (int slot = index; slot < taskCount; slot += shards.size()) {
                 round.addStandaloneTask(HeuristicTask.createStandalone(NAME, input, round.getBudget()));
             }
         }

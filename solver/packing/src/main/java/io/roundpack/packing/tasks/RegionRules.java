@@ -30,7 +30,7 @@ public final class RegionRules {
                             context -> !awaitsShards(context) && ClassBoundTasks.hasWork(context),
                             context -> wasteBound.hasWork(context) ? 0.25 : 0.5),
                     new Rule(new RootTreeTasks(), PlanningContext::hasOpenRootTree, 0.5),
-                    new Rule(shards, context -> true, 1));
+                    new Rule(shards.withRegionLp(wasteBound::findItemSolution), context -> true, 1));
         }
         if (!PlanningContext.usesShards(root, parameters)) {
             return Escalation.RULES;

@@ -8,6 +8,7 @@ import io.roundpack.packing.classes.ItemClasses;
 import io.roundpack.packing.hints.ClassRepairRecord;
 import io.roundpack.packing.hints.DividedRepairRecord;
 import io.roundpack.packing.hints.RootProof;
+import io.roundpack.packing.hints.SearchHints;
 import io.roundpack.packing.hints.TaskInput;
 import io.roundpack.packing.hints.TaskSummary;
 import io.roundpack.packing.hints.WasteBoundInput;
@@ -38,6 +39,9 @@ public final class WasteBoundTasks implements TaskKind {
 
     private static final int COLUMNS_PER_OUTLIER = 12;
 
+    /** The solution averages those of up to eight tasks, so this admits a column that only one of them uses. */
+    private static final double MIN_GUIDING_VALUE = 0.05;
+
     /** 0 if the hosts differ in size or cost. The driver plans the first round without the classes. */
     private final Supplier<Integer> rootOutlierCount;
 
@@ -62,6 +66,17 @@ public final class WasteBoundTasks implements TaskKind {
     /** Returns whether further tasks may raise the bound. */
     public boolean hasWork(PlanningContext context) {
         return createPlan(context).hasWork();
+    }
+
+    /** Returns the LP's solution over the items, once the hints have one. */
+    public Optional<WarmStart> findItemSolution(SearchHints hints) {
+        return hints.getWasteBound().hasLp()
+                ? Optional.of(classes.get()
+                        .expandSolution(
+                                WarmStartRecords.toWarmStart(
+                                        hints.getWasteBound().getLp().getWarmStart()),
+                                MIN_GUIDING_VALUE))
+                : Optional.empty();
     }
 
     private WasteBoundPlan createPlan(PlanningContext context) {
