@@ -96,6 +96,7 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [Independent check of the promises](promise-check.md)
 - [Mutating the conditions that a bound rests on](mutation-tests.md)
 - [Simulating two drivers on one thread](fault-simulation.md)
+- [The duration of the test suite](test-suite-duration.md)
 
 ## Rounds
 

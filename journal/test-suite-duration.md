@@ -1,0 +1,42 @@
+# The duration of the test suite
+
+`.ci/run` took 26 minutes on 32 cores, and its limit is 25. The system tests took 14.4 of them. They ran in one JVM, six at a time, and the
+classes without `@Execution` ran one after another. The launcher's build and the nights on OpenStack followed the last test.
+
+Each figure below is one run on an idle machine with 32 cores, unless it says otherwise. No test's input, limit or seed changed.
+
+| Part | Before | After | Change |
+|---|---|---|---|
+| System tests | 14.4 min | 6.4 min | Seven JVMs with two threads each |
+| Tests of the other modules, without compiling | Not measured apart | 4.2 min | Seven modules at a time instead of four |
+| Nights on OpenStack, after its start | About 1.8 min, on a busy machine | None on the critical path | They run beside the tests |
+| Compiling with the linters, and downloads | | 2.3 min, partly beside the tests | None |
+
+With the launcher's build of about a minute, the parts add up to 14 minutes.
+
+## The limit
+
+The system tests use 8,900 CPU seconds, which is 4.7 minutes of 32 cores, and the other modules 1,500. So the present schedule is within a factor
+of 1.4 of the limit, and only less work would gain more. The longest classes are `SlurmRunTest` (178 s) and `ExactnessTest` (135 s).
+
+## Options
+
+- **Three threads in each JVM** used about 27 cores and had finished 90 of 117 classes when it was stopped after 330 s. That is no faster than two
+  threads, which leave more slack to the tests that depend on time. I had expected these tests to wait more than they compute.
+- **More threads in one JVM** was not tried. The tests share the process's CPU permits and `BackgroundFailures`, and each `@Isolated` class stops all others.
+- **Tests of all modules at once** was not built. Maven starts a module only after the tests of its dependencies, and the chain through `packing`
+  and `migration` is three of those 4.2 minutes. A second invocation could avoid that, but needs the modules in a local repository.
+
+The launcher now builds first, because the nights use it. `.ci/run` then deletes the classes, since the linters see only what is compiled.
+
+## Two cores
+
+`run-tests` derives both counts from `nproc`, and two cores get one JVM with one thread. Under `taskset` with two cores of a machine whose load
+was above 50, the tests of the modules passed in 19 minutes. The system tests ran in several such shards, for more than an hour in all. One failed:
+`ExpiredCutoffTest` let the client's own round 0 race with that of the cluster. A delay of the former reproduced it on any machine.
+
+## Processes that outlive a run
+
+An interrupted run once left Glance running. It makes itself the leader of a new process group, so it misses a signal to the script's group, and
+a trap does not run after SIGKILL. Each service now has a parent-death signal (`setpriv --pdeathsig`). After SIGKILL to the caller of `run-nights`,
+or to `start-cloud`, no port was open 2 s later.
