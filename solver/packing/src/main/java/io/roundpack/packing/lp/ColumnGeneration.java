@@ -1,5 +1,7 @@
 package io.roundpack.packing.lp;
 
+import java.util.Arrays;
+import static java.util.Objects.requireNonNull;
 import static io.roundpack.model.HostSupply.UNLIMITED_TYPE;
 
 import io.roundpack.packing.node.PackingNode;
@@ -240,6 +242,41 @@ public final class ColumnGeneration {
     /** Returns the highest dual value that the last pricing pass found, as if every threshold were 1. */
     public double getMaxDualValue() {
         return maxDualValue;
+    }
+
+    /**
+     * Adds {@code changes} to the prices that have a limit. Each other price falls by what its columns have gained on average, so
+     * that the solution stays nearly optimal.
+     */
+    public void shiftLimitedPrices(double[] changes) {
+        PriceLimits limits = requireNonNull(master.priceLimits);
+        for (int column = 0; column < columns.size(); column++) {
+            double change = 0;
+            int unlimitedCount = 0;
+            for (int entry = columns.offsets[column]; entry < columns.offsets[column + 1]; entry++) {
+                boolean hasLimit = limits.hasLimit(columns.entries[entry]);
+                change += hasLimit ? changes[columns.entries[entry]] : 0;
+                unlimitedCount += hasLimit ? 0 : 1;
+            }
+            for (int entry = columns.offsets[column]; entry < columns.offsets[column + 1]; entry++) {
+                int type = columns.entries[entry];
+                if (!limits.hasLimit(type)) {
+                    prices[type] -= columns.values[column] * change / unlimitedCount / node.getCount(type);
+                }
+            }
+        }
+        Arrays.setAll(prices, type -> Math.max(0, prices[type] + (limits.hasLimit(type) ? changes[type] : 0)));
+    }
+
+    /** Returns how many copies of each type the solution holds. */
+    public double[] computeCoverage() {
+        double[] coverage = new double[prices.length];
+        for (int column = 0; column < columns.size(); column++) {
+            for (int entry = columns.offsets[column]; entry < columns.offsets[column + 1]; entry++) {
+                coverage[columns.entries[entry]] += columns.values[column];
+            }
+        }
+        return coverage;
     }
 
     public double[] copyPrices() {

@@ -29,7 +29,12 @@ public final class PriceExcess {
                         .mapToDouble(type -> node.getRelativeDemand(type, dimension))
                         .toArray())
                 .toArray(double[][]::new);
-        double[] excesses = prices.clone();
+        return subtractFit(demands, fitCoefficients(node, demands, prices, budget), prices);
+    }
+
+    /** Returns the non-negative coefficient of each row of {@code demands} in that fit. The rows are indexed by type. */
+    public static double[] fitCoefficients(PackingNode node, double[][] demands, double[] prices, WorkBudget budget) {
+        double[] excesses = prices;
         double[] coefficients = new double[demands.length];
         double[] weights = new double[prices.length];
         for (int iteration = 0; iteration < ITERATION_COUNT; iteration++) {
@@ -37,14 +42,19 @@ public final class PriceExcess {
                 weights[type] = node.getCount(type) / Math.max(MIN_ERROR, Math.abs(excesses[type]));
             }
             improveFit(demands, prices, weights, coefficients);
-            for (int type = 0; type < prices.length; type++) {
-                excesses[type] = prices[type];
-                for (int row = 0; row < demands.length; row++) {
-                    excesses[type] -= coefficients[row] * demands[row][type];
-                }
-            }
+            excesses = subtractFit(demands, coefficients, prices);
         }
         budget.charge(WORK_PER_TYPE * prices.length);
+        return coefficients;
+    }
+
+    private static double[] subtractFit(double[][] demands, double[] coefficients, double[] prices) {
+        double[] excesses = prices.clone();
+        for (int type = 0; type < prices.length; type++) {
+            for (int row = 0; row < demands.length; row++) {
+                excesses[type] -= coefficients[row] * demands[row][type];
+            }
+        }
         return excesses;
     }
 

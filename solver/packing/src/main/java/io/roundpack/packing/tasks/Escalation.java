@@ -15,6 +15,7 @@ import java.util.function.Predicate;
  * kind starts once those have failed. Only this class reads one kind's history to plan another. See docs/design/solver.md.
  */
 public final class Escalation {
+    private static final TaskKind OUTLIER_PROVER = new OutlierProverTasks();
     private static final TaskKind COUNT_PROVER = new CountProverTasks();
     private static final TaskKind PRICING_PROVER = new PricingProverTasks();
     private static final TaskKind REPAIR = new RepairTasks();
@@ -33,6 +34,7 @@ public final class Escalation {
      * the root tree concludes after all that propose one.
      */
     public static final List<Rule> RULES = List.of(
+            new Rule(OUTLIER_PROVER, requireIdenticalHosts(Escalation::needsOutlierProver), 1),
             new Rule(COUNT_PROVER, Escalation::needsCountProver, 1),
             new Rule(COUNT_PROVER, requireIdenticalHosts(CountProverTasks::mayReplaceTree), 1),
             new Rule(PRICING_PROVER, requireIdenticalHosts(Escalation::needsPricingProver), 1),
@@ -111,6 +113,15 @@ public final class Escalation {
                 || (context.getPhase() == Phase.SEARCH
                         && context.mayPromiseBound(CountProverTasks.selectMinBound(context)));
         return hasWork && isPromising;
+    }
+
+    private static boolean needsOutlierProver(PlanningContext context) {
+        return context.getPhase() == Phase.SEARCH
+                && context.needsProposal()
+                && context.mayImproveBound()
+                && (context.hints().getCountProver().getHasUnfinishedTree()
+                        || context.hints().getSearchRoundCount() > 0)
+                && OutlierProverTasks.isPromising(context);
     }
 
     private static boolean needsPricingProver(PlanningContext context) {

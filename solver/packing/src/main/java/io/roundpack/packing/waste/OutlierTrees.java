@@ -1,5 +1,7 @@
 package io.roundpack.packing.waste;
 
+import java.util.stream.IntStream;
+import com.google.common.collect.Lists;
 import static io.roundpack.packing.pricing.PriceVector.HOST_DUAL_VALUE;
 
 import com.google.common.collect.ImmutableList;
@@ -53,6 +55,12 @@ final class OutlierTrees {
      */
     static DividedRepairRecord draftRepair(
             Outliers outliers, WarmStart solution, double discountPerWork, WorkBudget budget) {
+        return draftRepair(outliers, solution, PriceArgument.getDefaultInstance(), discountPerWork, budget);
+    }
+
+    /** Likewise, and the tree also branches on the weighted rows of {@code unitRows}. */
+    static DividedRepairRecord draftRepair(
+            Outliers outliers, WarmStart solution, PriceArgument unitRows, double discountPerWork, WorkBudget budget) {
         PackingNode root = outliers.node;
         double[] lpPrices = solution.copyPrices();
         double minGain = discountPerWork * SUBTREE_WORK_PER_TYPE * root.getTypeCount();
@@ -79,6 +87,7 @@ final class OutlierTrees {
                 .forEach(tree::addOrder);
         addLeadingRows(tree).forEach(node -> repair.addOpenNodes(DividedRepair.encodeNode(0, node)));
         addOtherTypes(prices, tree, budget);
+        addUnitRows(unitRows, root.getTypeCount(), tree);
         return repair.build();
     }
 
@@ -138,6 +147,19 @@ final class OutlierTrees {
                         .setEnd(leadingCount + row.getEnd()));
     }
 
+    private static void addUnitRows(PriceArgument unitRows, int typeCount, PriceArgument.Builder tree) {
+        for (CountRow row : unitRows.getCountBranching().getRowsList()) {
+            int[] weights = new int[typeCount];
+            for (int index = 0; index < row.getWeightsCount(); index++) {
+                weights[unitRows.getOrder(row.getStart() + index)] = row.getWeights(index);
+            }
+            tree.getCountBranchingBuilder()
+                    .addRowsBuilder()
+                    .setEnd(tree.getOrderCount())
+                    .addAllWeights(Lists.transform(tree.getOrderList(), type -> weights[type]));
+        }
+    }
+
     /** Returns the certificate of the prices of {@code repair}, if its bound is above {@code lowerBound}. It is true once no node is open. */
     static Optional<BoundCertificate> createCertificate(
             PackingNode root, DividedRepairRecord repair, int lowerBound, int maxBound) {
@@ -174,6 +196,10 @@ final class OutlierTrees {
                         .map(row -> CountRow.newBuilder()
                                 .setStart(newPositions[row.getStart()])
                                 .setEnd(newPositions[row.getEnd()])
+                                .addAllWeights(IntStream.range(0, row.getWeightsCount())
+                                        .filter(index -> prices.getPrice(tree.getOrder(row.getStart() + index)) > 0)
+                                        .mapToObj(row::getWeights)
+                                        .toList())
                                 .build())
                         .filter(row -> row.getStart() < row.getEnd())
                         .toList()));

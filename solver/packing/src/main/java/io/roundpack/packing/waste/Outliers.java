@@ -1,5 +1,6 @@
 package io.roundpack.packing.waste;
 
+import java.util.function.IntPredicate;
 import com.google.common.primitives.Doubles;
 import io.roundpack.packing.node.PackingNode;
 import java.util.Arrays;
@@ -26,14 +27,25 @@ final class Outliers {
     /** By tight dimension, and then by descending demand in it. So the types of a range fit beside about the same items. */
     final int[] types;
 
+    private final double[] volumePrices;
     private final BitSet members = new BitSet();
 
+    /** Takes the volume prices from the binding dimension alone. */
     Outliers(PackingNode node) {
+        this(node, listDemands(node, findBindingDimension(node)), type -> false);
+    }
+
+    /**
+     * @param volumePrices by type; no pattern is worth more than a host at these prices
+     * @param isIncluded accepts the types that are outliers whatever room they leave
+     */
+    Outliers(PackingNode node, double[] volumePrices, IntPredicate isIncluded) {
         this.node = node;
-        double[] volumes = node.computeVolumes();
-        bindingDimension = Doubles.indexOf(volumes, Doubles.max(volumes));
+        this.volumePrices = volumePrices;
+        bindingDimension = findBindingDimension(node);
         types = IntStream.range(0, node.getTypeCount())
-                .filter(type -> computeRoomRatio(type) >= MIN_ROOM_RATIO)
+                .filter(type -> node.getCount(type) > 0)
+                .filter(type -> computeRoomRatio(type) >= MIN_ROOM_RATIO || isIncluded.test(type))
                 .boxed()
                 .sorted(Comparator.comparingDouble(type -> -computeRoomRatio(type)))
                 .limit(MAX_TYPE_COUNT)
@@ -42,6 +54,30 @@ final class Outliers {
                 .mapToInt(Integer::intValue)
                 .toArray();
         Arrays.stream(types).forEach(members::set);
+    }
+
+    private Outliers(Outliers source, double[] volumePrices) {
+        node = source.node;
+        bindingDimension = source.bindingDimension;
+        types = source.types;
+        members.or(source.members);
+        this.volumePrices = volumePrices;
+    }
+
+    /** Returns the same outliers with other volume prices. */
+    Outliers withVolumePrices(double[] newPrices) {
+        return new Outliers(this, newPrices);
+    }
+
+    private static int findBindingDimension(PackingNode node) {
+        double[] volumes = node.computeVolumes();
+        return Doubles.indexOf(volumes, Doubles.max(volumes));
+    }
+
+    private static double[] listDemands(PackingNode node, int dimension) {
+        return IntStream.range(0, node.getTypeCount())
+                .mapToDouble(type -> node.getRelativeDemand(type, dimension))
+                .toArray();
     }
 
     private int findTightDimension(int type) {
@@ -62,9 +98,8 @@ final class Outliers {
         return members.get(type);
     }
 
-    /** Returns the share of a host that {@code type} takes in the binding dimension. */
     double getVolumePrice(int type) {
-        return node.getRelativeDemand(type, bindingDimension);
+        return volumePrices[type];
     }
 
     /** With these limits, no pattern without an outlier is worth more than a host. */
