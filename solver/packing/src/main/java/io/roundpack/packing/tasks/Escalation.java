@@ -51,6 +51,7 @@ public final class Escalation {
                     ROOT_LP,
                     context -> isLateSearch(context) && needsBetterPrices(context),
                     Escalation::computeLpWeight),
+            new Rule(ROOT_LP, Escalation::needsPreciseEstimate, 0.3),
             new Rule(ROOT_LP, context -> needsRecombination(context) && !context.mayImproveBound(), 0.03),
             new Rule(ROOT_LP, Escalation::isLateSearch, 0.1),
             // In the early search, count provers improve the LP too, if the VMs have size classes.
@@ -145,6 +146,13 @@ public final class Escalation {
     /** Better prices have far smaller trees. */
     private static boolean needsBetterPrices(PlanningContext context) {
         return context.mayImproveBound() && context.hints().getCountProver().getHasUnfinishedTree();
+    }
+
+    /** The estimate of the first rounds is up to 0.07 too high at 200 VMs, so it may be next to an integer by error. */
+    private static boolean needsPreciseEstimate(PlanningContext context) {
+        return isLateSearch(context)
+                && context.hints().getSearchRoundCount() < 2 * EARLY_ROUND_COUNT
+                && PackingTreeTasks.usesStrongBranching(context);
     }
 
     /** The LP earns its slots by how far its last round moved it, relative to its excess over the bound. */

@@ -57,7 +57,7 @@ final class OutlierProverTasks implements TaskKind {
         OutlierProver prover = new OutlierProver(
                 lp, input.getOutlierProver().getMinBound(), task.incumbent.getHostCount(), task.random);
         prover.proveBound(budget).ifPresent(task::reportProposal);
-        Lists.reverse(prover.getViolatedPatterns()).forEach(task::addRootColumn);
+        Lists.reverse(lp.getViolatedPatterns()).forEach(task::addRootColumn);
         task.summary.getOutlierProverBuilder().setObjective(lp.getObjective());
     }
 

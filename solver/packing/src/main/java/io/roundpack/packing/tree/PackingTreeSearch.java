@@ -241,6 +241,19 @@ public final class PackingTreeSearch {
 
         private void visitWithStrongBranching(StrongNodeSolver solver, TreeNode node, WarmStart start) {
             int cutoff = incumbent.getHostCount();
+            OutlierNode outlierNode = new OutlierNode(node, start, solver.listKnownPatterns(node), random, budget);
+            Optional<BoundCertificate> certificate = outlierNode.proveCutoff(cutoff, budget);
+            solver.reportPatterns(node, outlierNode.getViolatedPatterns());
+            if (certificate.isPresent()) {
+                closeNode(node.getPath(), certificate.get());
+                return;
+            }
+            Optional<TypePair> outlierPair = outlierNode.selectPair(cutoff, budget);
+            System.err.printf("  node %d %.4f %s %.1f%n",node.getPath().size(),outlierNode.lp.getObjective(),outlierPair,budget.getUsed()/1e9);
+            if (outlierPair.isPresent()) {
+                pushChildren(node.getPath(), outlierPair.get());
+                return;
+            }
             NodeSolver.Outcome outcome = solver.solveNode(node, start, cutoff, budget);
             if (outcome instanceof NodeSolver.Proven proven) {
                 closeNode(node.getPath(), proven.certificate());

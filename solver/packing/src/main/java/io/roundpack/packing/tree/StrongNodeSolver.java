@@ -1,5 +1,8 @@
 package io.roundpack.packing.tree;
 
+import java.util.stream.Stream;
+import java.util.function.ToDoubleFunction;
+import com.google.common.collect.Lists;
 import io.roundpack.packing.bound.CertificateTrees;
 import io.roundpack.packing.bound.Proposal;
 import io.roundpack.packing.lp.ColumnGeneration;
@@ -70,8 +73,7 @@ final class StrongNodeSolver {
     NodeSolver.Outcome solveNode(TreeNode node, WarmStart start, int cutoff, WorkBudget budget) {
         PackingNode problem = node.getProblem();
         ColumnGeneration lp = createLp(node, start, budget);
-        WarmStart known = new WarmStart(List.of(), new double[rootTypeCount]).addPatterns(violatedPatterns);
-        node.adaptStart(known).getColumns().forEach(column -> lp.addColumn(column.pattern()));
+        listKnownPatterns(node).forEach(lp::addColumn);
         improveLp(lp, FIRST_STEP_SIZE, pricing.iterationCount, budget);
         Optional<BoundCertificate> certificate = Optional.empty();
         long passWork = pricing.passWorkPerType * problem.getTypeCount();
@@ -87,7 +89,7 @@ final class StrongNodeSolver {
                 WorkBudget treeBudget = new WorkBudget(TREE_WORK_RATIO * passWork);
                 certificate = attempt.proposal()
                         .map(Proposal::certificate)
-                        .filter(proposed -> isClosed(problem, proposed, lp, treeBudget));
+                        .filter(proposed -> isClosed(problem, proposed, lp::addViolatedPattern, treeBudget));
                 budget.charge(passBudget.getUsed() + treeBudget.getUsed());
             } else if (pass > 0) {
                 break;
@@ -97,39 +99,72 @@ final class StrongNodeSolver {
             }
             improveLp(lp, RESTART_STEP_SIZE, pricing.iterationCount, budget);
         }
-        lp.getViolatedPatterns().stream()
-                .map(node::expandComposites)
-                .filter(violatedPatterns::add)
-                .forEach(rootColumns);
+        reportPatterns(node, lp.getViolatedPatterns());
         return certificate.isPresent()
                 ? new NodeSolver.Proven(certificate.get())
                 : new NodeSolver.Unproven(
                         lp.createSnapshot(KEPT_COLUMNS_PER_TYPE).addPatterns(lp.getViolatedPatterns()));
     }
 
+    /** Returns the patterns that exact pricing has found in this task and that {@code node} admits, over its types. */
+    List<Pattern> listKnownPatterns(TreeNode node) {
+        WarmStart known = new WarmStart(List.of(), new double[rootTypeCount]).addPatterns(violatedPatterns);
+        return Lists.transform(node.adaptStart(known).getColumns(), WarmStart.Column::pattern);
+    }
+
+    /** Keeps the {@code patterns} that exact pricing found at {@code node} for the later nodes and for the root LP. */
+    void reportPatterns(TreeNode node, List<Pattern> patterns) {
+        patterns.stream().map(node::expandComposites).filter(violatedPatterns::add).forEach(rootColumns);
+    }
+
     /** The tree is searched anew from its certificate, so nothing that the repair did is trusted. */
-    private static boolean isClosed(
-            PackingNode problem, BoundCertificate certificate, ColumnGeneration lp, WorkBudget budget) {
+    static boolean isClosed(
+            PackingNode problem, BoundCertificate certificate, Consumer<Pattern> counterexamples, WorkBudget budget) {
         return CertificateTrees.createSearcher(problem, certificate)
-                                .search(CertificateTrees.getRootChildren(certificate), budget, lp::addViolatedPattern)
+                                .search(CertificateTrees.getRootChildren(certificate), budget, counterexamples)
                         instanceof BoundTreeResult.Searched searched
                 && searched.open().isEmpty();
     }
 
     /** Returns the fractional pair whose children raise the LP most, or nothing if {@code solution} has none. */
     Optional<TypePair> selectPair(TreeNode node, WarmStart solution, int cutoff, WorkBudget budget) {
-        double objective = solution.computeObjective(node.getProblem());
+        return selectPair(
+                node,
+                listCandidates(node, solution, budget),
+                solution.computeObjective(node.getProblem()),
+                cutoff,
+                0,
+                child -> {
+                    ColumnGeneration lp = createLp(child, solution, budget);
+                    improveLp(lp, FIRST_STEP_SIZE, (int) (TRIAL_SHARE * pricing.iterationCount), budget);
+                    return lp.getObjective();
+                });
+    }
+
+    /**
+     * Returns the candidate whose children raise the LP most.
+     *
+     * @param objective the LP value of {@code node}
+     * @param minMeanGain the geometric mean of the children's gains must be higher
+     * @param trial estimates the LP value of a child
+     */
+    static Optional<TypePair> selectPair(
+            TreeNode node,
+            List<TypePair> candidates,
+            double objective,
+            int cutoff,
+            double minMeanGain,
+            ToDoubleFunction<TreeNode> trial) {
         double maxGain = Math.max(AMPLE_SLACK / 2, cutoff - 1 + AMPLE_SLACK - objective);
         Optional<TypePair> best = Optional.empty();
-        double bestScore = 0;
-        for (TypePair pair : listCandidates(node, solution, budget)) {
+        double bestScore = minMeanGain * minMeanGain;
+        for (TypePair pair : candidates) {
             double score = 1;
             // Apart gains less, so it decides first whether the pair can still be the best.
             for (int childIndex : new int[] {TypePair.APART, TypePair.TOGETHER}) {
                 if (childIndex == TypePair.APART || score * maxGain > bestScore) {
-                    ColumnGeneration lp = createLp(node.followPath(List.of(pair.toStep(childIndex))), solution, budget);
-                    improveLp(lp, FIRST_STEP_SIZE, (int) (TRIAL_SHARE * pricing.iterationCount), budget);
-                    score *= Math.max(MIN_GAIN, Math.min(maxGain, lp.getObjective() - objective));
+                    double gain = trial.applyAsDouble(node.followPath(List.of(pair.toStep(childIndex)))) - objective;
+                    score *= Math.max(MIN_GAIN, Math.min(maxGain, gain));
                 } else {
                     score = 0;
                 }
@@ -148,14 +183,17 @@ final class StrongNodeSolver {
     /** A decision on a type with many substitutes gains nothing, so both prices must be far from linear. */
     private static List<TypePair> listCandidates(TreeNode node, WarmStart solution, WorkBudget budget) {
         double[] excesses = PriceExcess.computeExcesses(node.getProblem(), solution.copyPrices(), budget);
+        return rankPairs(solution, excesses).limit(MAX_CANDIDATE_COUNT).toList();
+    }
+
+    /** Returns the fractional pairs of {@code solution}, first those that are balanced and have {@code weights} of a high magnitude. */
+    static Stream<TypePair> rankPairs(WarmStart solution, double[] weights) {
         return BranchingRule.countSharedHosts(solution).entrySet().stream()
                 .filter(entry -> computeBalance(entry.getValue()) > BranchingRule.MIN_BALANCE)
                 .sorted(Comparator.comparingDouble(entry -> -computeBalance(entry.getValue())
-                        * Math.sqrt(Math.abs(excesses[entry.getKey().first()]
-                                * excesses[entry.getKey().second()]))))
-                .limit(MAX_CANDIDATE_COUNT)
-                .map(Map.Entry::getKey)
-                .toList();
+                        * Math.sqrt(Math.abs(weights[entry.getKey().first()]
+                                * weights[entry.getKey().second()]))))
+                .map(Map.Entry::getKey);
     }
 
     private static double computeBalance(double hostCount) {

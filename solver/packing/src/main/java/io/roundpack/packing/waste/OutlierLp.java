@@ -1,5 +1,6 @@
 package io.roundpack.packing.waste;
 
+import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.lp.ColumnGeneration;
 import io.roundpack.packing.lp.PriceExcess;
 import io.roundpack.packing.lp.WarmStart;
@@ -49,6 +50,11 @@ public final class OutlierLp {
     /** Returns the dual objective: an estimate of the LP value, not a bound. */
     public double getObjective() {
         return master.getObjective();
+    }
+
+    /** Returns the patterns that exact pricing has found, oldest first. */
+    public List<Pattern> getViolatedPatterns() {
+        return master.getViolatedPatterns();
     }
 
     public boolean isOutlier(int type) {

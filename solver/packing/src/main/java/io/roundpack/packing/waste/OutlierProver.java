@@ -30,6 +30,11 @@ public final class OutlierProver {
     /** The least factor by which the discount for a unit of work falls from one pass to the next. */
     private static final double MIN_DISCOUNT_FACTOR = 0.15;
 
+    /** A first pass aims one host lower for each this many hosts between the bound and the LP. */
+    private static final int SHORTFALL_DIVISOR = 5;
+
+    private static final long FIRST_PASS_WORK_PER_TYPE = 400_000;
+
     private final OutlierLp lp;
     private final int maxBound;
     private final SeededRandom random;
@@ -39,17 +44,16 @@ public final class OutlierProver {
     /** The share of the slack that a pass gives up to save a unit of work. */
     private double discountRate;
 
+    /** The work units after which a pass over all types stops. */
+    private long passWork;
+
     /** Creates a prover of the bounds from {@code minBound} to {@code maxBound}, which modifies {@code lp}. */
     public OutlierProver(OutlierLp lp, int minBound, int maxBound, SeededRandom random) {
         this.lp = lp;
         this.maxBound = maxBound;
         this.random = random;
         bound = Math.max(1, minBound - 1);
-    }
-
-    /** Returns the patterns that exact pricing has found, oldest first. */
-    public List<Pattern> getViolatedPatterns() {
-        return lp.master.getViolatedPatterns();
+        passWork = FIRST_PASS_WORK_PER_TYPE * lp.node.getTypeCount();
     }
 
     /** Returns the searched tree of the highest bound. It stops once the LP promises no higher one. */
@@ -76,14 +80,18 @@ public final class OutlierProver {
     /** With catalogue sizes, one branch on a count of units closes the nodes of many outliers. */
     private void repairAllTypes(WorkBudget budget) {
         CountProver prover = new CountProver(lp.node, bound, random);
-        // The trees of equal prices differ a hundredfold in size, so a pass leaves work for another.
-        prover.attemptProof(lp.master, selectTarget(), budget.createSlice(1 + budget.getRemaining() * 2 / 3));
+        // The trees of equal prices differ a hundredfold in size, so a long pass gives way to another.
+        if (!prover.attemptProof(lp.master, selectTarget(), budget.createSlice(passWork))) {
+            passWork += passWork / 2;
+        }
         prover.createProposal(budget).ifPresent(this::acceptProposal);
     }
 
     /** Searches a subtree for each outlier, and lowers its price where that costs less than the search. */
     private void repairOutliers(WorkBudget budget) {
-        double slack = lp.getObjective() - (selectTarget() - 1);
+        // Far above the bound, a short pass for a lower target comes first.
+        int shortfall = best.isEmpty() ? (selectTarget() - bound + 2) / SHORTFALL_DIVISOR : 0;
+        double slack = lp.getObjective() - (selectTarget() - shortfall - 1);
         WorkBudget pass = budget.createSlice(Long.MAX_VALUE);
         DividedRepairRecord draft = OutlierTrees.draftRepair(
                 lp.outliers, lp.createSnapshot(), lp.volumePrices.unitRows, slack * discountRate, pass);
@@ -97,7 +105,9 @@ public final class OutlierProver {
                 .mapToLong(type -> repair.getCut().getPrices(type) * lp.node.getCount(type))
                 .sum();
         double loss = lp.getObjective() - (double) total / HOST_DUAL_VALUE;
-        discountRate *= Math.max(MIN_DISCOUNT_FACTOR, slack / (2 * Math.max(slack, loss)));
+        if (loss > slack) {
+            discountRate *= Math.max(MIN_DISCOUNT_FACTOR, slack / (2 * loss));
+        }
     }
 
     private void acceptProposal(Proposal proposal) {
