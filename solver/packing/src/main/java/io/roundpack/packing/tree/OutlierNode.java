@@ -22,7 +22,7 @@ final class OutlierNode {
     private static final double FIRST_STEP_SIZE = 0.5;
     private static final int ITERATION_COUNT = 48;
     private static final long LP_WORK_PER_TYPE = 250_000;
-    private static final long PROOF_WORK_PER_TYPE = 3_000_000;
+    private static final long PROOF_WORK_PER_TYPE = 5_000_000;
 
     private static final double TRIAL_STEP_SIZE = 0.2;
     private static final int TRIAL_ITERATION_COUNT = 6;
@@ -41,7 +41,7 @@ final class OutlierNode {
     private final TreeNode node;
     private final SeededRandom random;
     private final double ancestorObjective;
-    final OutlierLp lp;
+    private final OutlierLp lp;
 
     /**
      * @param start the full LP of an ancestor
@@ -65,7 +65,7 @@ final class OutlierNode {
         PackingNode problem = node.getProblem();
         WorkBudget proofBudget = new WorkBudget(PROOF_WORK_PER_TYPE * problem.getTypeCount());
         WorkBudget treeBudget = new WorkBudget(PROOF_WORK_PER_TYPE * problem.getTypeCount());
-        Optional<BoundCertificate> certificate = new OutlierProver(lp, cutoff, cutoff, random)
+        Optional<BoundCertificate> certificate = new OutlierProver(lp, cutoff, cutoff)
                 .proveBound(proofBudget)
                 .map(Proposal::certificate)
                 .filter(proposed -> StrongNodeSolver.isClosed(problem, proposed, pattern -> {}, treeBudget));

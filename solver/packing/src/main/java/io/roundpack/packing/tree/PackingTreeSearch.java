@@ -249,7 +249,6 @@ public final class PackingTreeSearch {
                 return;
             }
             Optional<TypePair> outlierPair = outlierNode.selectPair(cutoff, budget);
-            System.err.printf("  node %d %.4f %s %.1f%n",node.getPath().size(),outlierNode.lp.getObjective(),outlierPair,budget.getUsed()/1e9);
             if (outlierPair.isPresent()) {
                 pushChildren(node.getPath(), outlierPair.get());
                 return;

@@ -1,14 +1,15 @@
 package io.roundpack.packing.waste;
 
-import java.util.stream.IntStream;
+import com.google.common.primitives.Longs;
+import io.roundpack.packing.pricing.PriceVector;
+import io.roundpack.packing.lp.WarmStart;
+import java.util.ArrayList;
 import static io.roundpack.packing.pricing.PriceVector.HOST_DUAL_VALUE;
 
-import io.roundpack.packing.bound.CountProver;
 import io.roundpack.packing.bound.DividedRepair;
 import io.roundpack.packing.bound.Proposal;
 import io.roundpack.packing.hints.DividedRepairRecord;
 import io.roundpack.packing.node.Pattern;
-import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
 import java.util.List;
 import java.util.Optional;
@@ -33,38 +34,26 @@ public final class OutlierProver {
     /** A first pass aims one host lower for each this many hosts between the bound and the LP. */
     private static final int SHORTFALL_DIVISOR = 5;
 
-    private static final long FIRST_PASS_WORK_PER_TYPE = 400_000;
-
     private final OutlierLp lp;
     private final int maxBound;
-    private final SeededRandom random;
     private Optional<Proposal> best = Optional.empty();
     private int bound;
 
     /** The share of the slack that a pass gives up to save a unit of work. */
     private double discountRate;
 
-    /** The work units after which a pass over all types stops. */
-    private long passWork;
-
     /** Creates a prover of the bounds from {@code minBound} to {@code maxBound}, which modifies {@code lp}. */
-    public OutlierProver(OutlierLp lp, int minBound, int maxBound, SeededRandom random) {
+    public OutlierProver(OutlierLp lp, int minBound, int maxBound) {
         this.lp = lp;
         this.maxBound = maxBound;
-        this.random = random;
         bound = Math.max(1, minBound - 1);
-        passWork = FIRST_PASS_WORK_PER_TYPE * lp.node.getTypeCount();
     }
 
     /** Returns the searched tree of the highest bound. It stops once the LP promises no higher one. */
     public Optional<Proposal> proveBound(WorkBudget budget) {
         discountRate = 1 / (FIRST_PASS_SHARE * Math.max(1, budget.getRemaining()));
         while (selectTarget() > bound && !budget.isExhausted()) {
-            if (lp.volumePrices.countsUnits()) {
-                repairAllTypes(budget);
-            } else {
-                repairOutliers(budget);
-            }
+            repairPrices(budget);
             if (selectTarget() > bound && !budget.isExhausted()) {
                 lp.improveSolution(
                         STEP_SIZE, ITERATION_COUNT, budget.createSlice((long) (LP_SHARE * budget.getRemaining())));
@@ -77,41 +66,33 @@ public final class OutlierProver {
         return Math.min(maxBound, (int) Math.ceil(lp.getObjective() - MIN_SLACK));
     }
 
-    /** With catalogue sizes, one branch on a count of units closes the nodes of many outliers. */
-    private void repairAllTypes(WorkBudget budget) {
-        CountProver prover = new CountProver(lp.node, bound, random);
-        // The trees of equal prices differ a hundredfold in size, so a long pass gives way to another.
-        if (!prover.attemptProof(lp.master, selectTarget(), budget.createSlice(passWork))) {
-            passWork += passWork / 2;
-        }
-        prover.createProposal(budget).ifPresent(this::acceptProposal);
-    }
-
     /** Searches a subtree for each outlier, and lowers its price where that costs less than the search. */
-    private void repairOutliers(WorkBudget budget) {
+    private void repairPrices(WorkBudget budget) {
         // Far above the bound, a short pass for a lower target comes first.
         int shortfall = best.isEmpty() ? (selectTarget() - bound + 2) / SHORTFALL_DIVISOR : 0;
         double slack = lp.getObjective() - (selectTarget() - shortfall - 1);
         WorkBudget pass = budget.createSlice(Long.MAX_VALUE);
-        DividedRepairRecord draft = OutlierTrees.draftRepair(
-                lp.outliers, lp.createSnapshot(), lp.volumePrices.unitRows, slack * discountRate, pass);
-        DividedRepairRecord repair =
-                new DividedRepair(lp.node, draft, 1, lp.master::addViolatedPattern).repairPart(0, pass);
+        WarmStart solution = lp.createSnapshot();
+        DividedRepairRecord draft =
+                OutlierTrees.draftRepair(lp.outliers, solution, lp.volumePrices.unitRows, slack * discountRate, pass);
+        List<Pattern> violatedPatterns = new ArrayList<>();
+        DividedRepairRecord repair = new DividedRepair(lp.node, draft, 1, violatedPatterns::add).repairPart(0, pass);
+        violatedPatterns.forEach(lp.master::addViolatedPattern);
         if (repair.getOpenNodesCount() == 0) {
-            OutlierTrees.createCertificate(lp.node, repair, bound, maxBound)
-                    .ifPresent(certificate -> acceptProposal(new Proposal(certificate, (double) pass.getUsed(), false)));
+            OutlierTrees.createCertificate(lp.node, repair, bound, maxBound).ifPresent(certificate -> {
+                best = Optional.of(new Proposal(certificate, (double) pass.getUsed(), false));
+                bound = certificate.getBound();
+            });
         }
-        long total = IntStream.range(0, lp.node.getTypeCount())
-                .mapToLong(type -> repair.getCut().getPrices(type) * lp.node.getCount(type))
-                .sum();
-        double loss = lp.getObjective() - (double) total / HOST_DUAL_VALUE;
-        if (loss > slack) {
-            discountRate *= Math.max(MIN_DISCOUNT_FACTOR, slack / (2 * loss));
+        // The next LP recovers most of what the violated patterns cost, but only a longer pass saves discounts.
+        PriceVector repaired = new PriceVector(lp.node, Longs.toArray(repair.getCut().getPricesList()));
+        double discount = lp.getObjective() - (double) repaired.computeTotal() / HOST_DUAL_VALUE;
+        double[] prices = solution.copyPrices();
+        for (Pattern pattern : violatedPatterns) {
+            discount -= pattern.sumPrices(prices) - 1;
         }
-    }
-
-    private void acceptProposal(Proposal proposal) {
-        best = Optional.of(proposal);
-        bound = proposal.certificate().getBound();
+        if (2 * discount > slack) {
+            discountRate *= Math.max(MIN_DISCOUNT_FACTOR, slack / (2 * discount));
+        }
     }
 }

@@ -149,15 +149,21 @@ final class OutlierTrees {
 
     private static void addUnitRows(PriceArgument unitRows, int typeCount, PriceArgument.Builder tree) {
         for (CountRow row : unitRows.getCountBranching().getRowsList()) {
-            int[] weights = new int[typeCount];
-            for (int index = 0; index < row.getWeightsCount(); index++) {
-                weights[unitRows.getOrder(row.getStart() + index)] = row.getWeights(index);
-            }
+            int[] weights = listWeights(unitRows, row, typeCount);
             tree.getCountBranchingBuilder()
                     .addRowsBuilder()
                     .setEnd(tree.getOrderCount())
                     .addAllWeights(Lists.transform(tree.getOrderList(), type -> weights[type]));
         }
+    }
+
+    /** Returns by type the weights of a weighted {@code row} of {@code tree}. */
+    static int[] listWeights(PriceArgument tree, CountRow row, int typeCount) {
+        int[] weights = new int[typeCount];
+        for (int index = 0; index < row.getWeightsCount(); index++) {
+            weights[tree.getOrder(row.getStart() + index)] = row.getWeights(index);
+        }
+        return weights;
     }
 
     /** Returns the certificate of the prices of {@code repair}, if its bound is above {@code lowerBound}. It is true once no node is open. */

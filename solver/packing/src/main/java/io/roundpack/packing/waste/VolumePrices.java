@@ -1,5 +1,6 @@
 package io.roundpack.packing.waste;
 
+import com.google.common.primitives.Doubles;
 import io.roundpack.packing.count.CountRepair;
 import io.roundpack.packing.lp.PriceExcess;
 import io.roundpack.packing.node.PackingNode;
@@ -20,8 +21,8 @@ import java.util.stream.IntStream;
 final class VolumePrices {
     private static final int MAX_DIMENSION_COUNT = 12;
 
-    /** A measure whose total is below this share of the highest one is left out. */
-    private static final double MIN_TOTAL_SHARE = 0.85;
+    /** A dimension whose total demand is below this share of the highest one is left out. */
+    private static final double MIN_VOLUME_SHARE = 0.85;
 
     /** A row whose cosine with a dimension is higher counts that dimension in units. */
     private static final double MIN_COSINE = 0.999;
@@ -31,7 +32,8 @@ final class VolumePrices {
 
     private static final double STEP_GROWTH = 1.7;
     private static final double MIN_COEFFICIENT_SUM = 1e-9;
-    private static final long SORT_WORK_PER_TYPE = 100;
+    private static final long ROW_WORK_PER_TYPE = 250;
+    private static final double ROUNDING_TOLERANCE = 1e-6;
 
     /** The order and the weighted rows that a count tree needs to confirm the prices. */
     final PriceArgument unitRows;
@@ -39,102 +41,95 @@ final class VolumePrices {
     /** By measure and type. */
     private final double[][] measures;
 
-    /** The first measures are dimensions. */
-    private final int dimensionCount;
-
     private final double[] coefficients;
     private final double[] lastChanges;
     private double stepFactor = 1;
 
-    /** Starts from the combination that is closest to {@code prices}, whose total must be positive. */
+    /** Starts from the combination that is closest to {@code prices}. {@code node} must have an item. */
     VolumePrices(PackingNode node, double[] prices, WorkBudget budget) {
-        double[] volumes = node.computeVolumes();
-        List<double[]> demands = IntStream.range(0, volumes.length)
-                .boxed()
-                .sorted(Comparator.comparingDouble(dimension -> -volumes[dimension]))
-                .limit(MAX_DIMENSION_COUNT)
-                .map(dimension -> IntStream.range(0, prices.length)
-                        .mapToDouble(type -> node.getCount(type) == 0 ? 0 : node.getRelativeDemand(type, dimension))
-                        .toArray())
-                .toList();
-        // With a positive price, each type has a weight in the rows.
-        double[] positivePrices = Arrays.stream(prices)
-                .map(price -> Math.max(price, 1.0 / PriceVector.HOST_DUAL_VALUE))
-                .toArray();
-        PriceArgument tree = CountRepair.createCertificate(PriceVector.roundPrices(node, positivePrices), 0, budget)
-                .getPrices();
         double[] counts = Arrays.stream(node.copyCounts()).asDoubleStream().toArray();
-        double minTotal = MIN_TOTAL_SHARE * computeProduct(demands.get(0), counts);
+        List<double[]> demands = listDemands(node);
         List<double[]> selected = new ArrayList<>(demands);
-        selected.removeIf(measure -> computeProduct(measure, counts) < minTotal);
-        dimensionCount = selected.size();
         // For each dimension, the measure that starts with its coefficient.
-        int[] tightestIndexes = IntStream.range(0, dimensionCount).toArray();
+        int[] tightestIndexes = IntStream.range(0, demands.size()).toArray();
+        PriceArgument tree = describeTree(node, prices, budget);
         PriceArgument.Builder rows = PriceArgument.newBuilder().addAllOrder(tree.getOrderList());
         for (CountRow row : tree.getCountBranching().getRowsList()) {
-            if (row.getWeightsCount() > 0) {
-                double[] measure = toMeasure(node, tree.getOrderList(), row, demands, budget);
-                int dimension = IntStream.range(0, dimensionCount)
-                        .boxed()
-                        .max(Comparator.comparingDouble(index -> computeCosine(demands.get(index), measure)))
-                        .orElseThrow();
-                if (computeProduct(measure, counts) > computeProduct(selected.get(tightestIndexes[dimension]), counts)) {
-                    if (computeCosine(demands.get(dimension), measure) > MIN_COSINE) {
-                        tightestIndexes[dimension] = selected.size();
-                    }
-                    selected.add(measure);
-                    rows.getCountBranchingBuilder().addRows(row);
-                }
+            if (row.getWeightsCount() == 0) {
+                continue;
             }
+            double[] units = Arrays.stream(OutlierTrees.listWeights(tree, row, counts.length))
+                    .asDoubleStream()
+                    .toArray();
+            double[] cosines = demands.stream()
+                    .mapToDouble(demand -> computeCosine(demand, units))
+                    .toArray();
+            int dimension = Doubles.indexOf(cosines, Doubles.max(cosines));
+            double maxUnitCount = Math.max(1, countMaxUnits(units, demands.get(dimension), counts));
+            Arrays.setAll(units, type -> units[type] / maxUnitCount);
+            if (computeProduct(units, counts) > computeProduct(selected.get(tightestIndexes[dimension]), counts)) {
+                tightestIndexes[dimension] = cosines[dimension] > MIN_COSINE ? selected.size() : tightestIndexes[dimension];
+                selected.add(units);
+                rows.getCountBranchingBuilder().addRows(row);
+            }
+            budget.charge(ROW_WORK_PER_TYPE * counts.length);
         }
         unitRows = rows.build();
         measures = selected.toArray(double[][]::new);
-        // Gradient ascent would take long to move a coefficient between two measures that are nearly equal.
-        double[] fit = PriceExcess.fitCoefficients(node, Arrays.copyOf(measures, dimensionCount), prices, budget);
         coefficients = new double[measures.length];
         lastChanges = new double[measures.length];
+        // Gradient ascent would take long to move a coefficient between two measures that are nearly equal.
+        double[] fit = PriceExcess.fitCoefficients(node, demands.toArray(double[][]::new), prices, budget);
         double sum = Math.max(MIN_COEFFICIENT_SUM, Arrays.stream(fit).reduce(0, Double::sum));
-        for (int dimension = 0; dimension < dimensionCount; dimension++) {
+        for (int dimension = 0; dimension < fit.length; dimension++) {
             coefficients[tightestIndexes[dimension]] = fit[dimension] / sum;
         }
         projectCoefficients();
     }
 
+    /** Returns the relative demands by type in each of the fullest dimensions. A type without copies has none. */
+    private static List<double[]> listDemands(PackingNode node) {
+        double[] volumes = node.computeVolumes();
+        double minVolume = MIN_VOLUME_SHARE * Doubles.max(volumes);
+        return IntStream.range(0, volumes.length)
+                .filter(dimension -> volumes[dimension] >= minVolume)
+                .boxed()
+                .sorted(Comparator.comparingDouble(dimension -> -volumes[dimension]))
+                .limit(MAX_DIMENSION_COUNT)
+                .map(dimension -> IntStream.range(0, node.getTypeCount())
+                        .mapToDouble(type -> node.getCount(type) == 0 ? 0 : node.getRelativeDemand(type, dimension))
+                        .toArray())
+                .toList();
+    }
+
+    /** Returns the order and the rows of a count tree over all types, also those with a price of 0. */
+    private static PriceArgument describeTree(PackingNode node, double[] prices, WorkBudget budget) {
+        double[] positivePrices = Arrays.stream(prices)
+                .map(price -> Math.max(price, 1.0 / PriceVector.HOST_DUAL_VALUE))
+                .toArray();
+        return CountRepair.createCertificate(PriceVector.roundPrices(node, positivePrices), 0, budget)
+                .getPrices();
+    }
+
+    /** Returns the most {@code units} of a fractional knapsack with {@code demands} and a capacity of 1, rounded down. */
+    private static double countMaxUnits(double[] units, double[] demands, double[] counts) {
+        double unitCount = 0;
+        double room = 1;
+        for (int type : IntStream.range(0, units.length)
+                .filter(type -> units[type] > 0)
+                .boxed()
+                .sorted(Comparator.comparingDouble(type -> demands[type] / units[type]))
+                .toList()) {
+            double copyCount = demands[type] == 0 ? counts[type] : Math.min(counts[type], room / demands[type]);
+            unitCount += copyCount * units[type];
+            room -= copyCount * demands[type];
+        }
+        return Math.floor(unitCount + ROUNDING_TOLERANCE);
+    }
+
     private static double computeCosine(double[] first, double[] second) {
         double normProduct = Math.sqrt(computeProduct(first, first) * computeProduct(second, second));
         return normProduct > 0 ? computeProduct(first, second) / normProduct : 0;
-    }
-
-    /** Divides the weights of {@code row} by the most units that the fractional knapsack of one dimension holds, rounded down. */
-    private static double[] toMeasure(
-            PackingNode node, List<Integer> order, CountRow row, List<double[]> demands, WorkBudget budget) {
-        double[] weights = new double[node.getTypeCount()];
-        for (int index = 0; index < row.getWeightsCount(); index++) {
-            weights[order.get(row.getStart() + index)] = row.getWeights(index);
-        }
-        double maxUnitCount = Double.POSITIVE_INFINITY;
-        for (double[] demand : demands) {
-            double unitCount = 0;
-            double room = 1;
-            for (int type : order.stream()
-                    .filter(type -> weights[type] > 0)
-                    .sorted(Comparator.comparingDouble(type -> demand[type] / weights[type]))
-                    .toList()) {
-                double copyCount =
-                        demand[type] == 0 ? node.getCount(type) : Math.min(node.getCount(type), room / demand[type]);
-                unitCount += copyCount * weights[type];
-                room -= copyCount * demand[type];
-            }
-            maxUnitCount = Math.min(maxUnitCount, Math.floor(unitCount + 1e-6));
-            budget.charge(SORT_WORK_PER_TYPE * weights.length);
-        }
-        double divisor = Math.max(1, maxUnitCount);
-        return Arrays.stream(weights).map(weight -> weight / divisor).toArray();
-    }
-
-    /** Returns whether most of the price of a host is for units. */
-    boolean countsUnits() {
-        return Arrays.stream(coefficients, dimensionCount, coefficients.length).reduce(0, Double::sum) > 0.5;
     }
 
     /** Returns the price of each type. */

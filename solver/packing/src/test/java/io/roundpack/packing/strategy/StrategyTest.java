@@ -51,7 +51,9 @@ class StrategyTest {
             only the placement is missing | 2 | 8 | 198 | phase: SEARCH root_lp {objective: 197.2 previous_objective: 197.3} | backtracking_dive local_search
             the LP has had one round | 2 | 8 | 198 | phase: SEARCH root_lp {objective: 197.2} | backtracking_dive count_prover local_search
             the LP still rises | 3 | 8 | 198 | phase: SEARCH root_lp {objective: 197.2 previous_objective: 196.9} | backtracking_dive count_prover local_search
-            count trees are too large | 3 | 32 | 190 | phase: SEARCH root_lp {objective: 199.5} count_prover {round_count: 2 has_unfinished_tree: true} | count_prover pricing_prover
+            count trees are too large | 3 | 32 | 190 | phase: SEARCH root_lp {objective: 199.5} count_prover {round_count: 2 has_unfinished_tree: true} | count_prover outlier_prover pricing_prover
+            the outliers promise the bound | 4 | 32 | 190 | phase: SEARCH root_lp {objective: 199.5} count_prover {round_count: 2 has_unfinished_tree: true} outlier_prover {round_count: 2 objective: 199.1} | count_prover outlier_prover pricing_prover
+            the outliers promise no higher bound | 4 | 32 | 199 | phase: SEARCH root_lp {objective: 199.5} count_prover {round_count: 2 has_unfinished_tree: true} outlier_prover {round_count: 2 objective: 198.9} | count_prover pricing_prover
             a tree would prove the incumbent | 2 | 400 | 190 | phase: PROOF proof {certificate {bound: 200} work: 1e7 open_round_count: 0} | bound_tree
             a count tree far exceeds its estimate | 5 | 8 | 190 | phase: PROOF proof {certificate {bound: 200 prices {count_branching {}}} work: 1e8 used_work: 1e9 open_round_count: 3} | bound_tree count_prover
             a short proof is under way | 5 | 32 | 195 | phase: SEARCH root_lp {objective: 197.2} proof {certificate {bound: 197} work: 1e10 repair {}} | repair

@@ -118,7 +118,7 @@ class OutlierTreesTest {
     }
 
     /** Searches the tree in many short steps. */
-    private static boolean isRefuted(PackingNode root, BoundCertificate certificate) {
+    static boolean isRefuted(PackingNode root, BoundCertificate certificate) {
         CountTree tree = new CountTree(root, certificate);
         Deque<Subtree> open = new ArrayDeque<>(List.of(CountTree.ROOT_CHILDREN));
         while (!open.isEmpty()) {
@@ -132,7 +132,7 @@ class OutlierTreesTest {
     }
 
     /** Enumerates the feasible patterns that extend the ascending {@code types}. */
-    private static long findMaxDualValue(PackingNode root, List<Long> prices, int[] types) {
+    static long findMaxDualValue(PackingNode root, List<Long> prices, int[] types) {
         long maxValue = IntStream.of(types).mapToLong(prices::get).sum();
         for (int type = types.length == 0 ? 0 : types[types.length - 1]; type < root.getTypeCount(); type++) {
             int[] extended = Arrays.copyOf(types, types.length + 1);
