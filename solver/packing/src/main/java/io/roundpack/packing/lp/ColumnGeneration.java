@@ -1,13 +1,13 @@
 package io.roundpack.packing.lp;
 
-import java.util.Arrays;
-import static java.util.Objects.requireNonNull;
 import static io.roundpack.model.HostSupply.UNLIMITED_TYPE;
+import static java.util.Objects.requireNonNull;
 
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;

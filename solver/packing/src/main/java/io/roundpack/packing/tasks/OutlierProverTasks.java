@@ -54,8 +54,8 @@ final class OutlierProverTasks implements TaskKind {
     public void runTask(TaskInput input, TaskContext task, WorkBudget budget) {
         OutlierLp lp = new OutlierLp(task.root, task.getRootStart(), task.random, budget);
         lp.improveSolution(STEP_SIZE, ITERATION_COUNT, budget.createSlice((long) (LP_SHARE * budget.getRemaining())));
-        OutlierProver prover = new OutlierProver(
-                lp, input.getOutlierProver().getMinBound(), task.incumbent.getHostCount());
+        OutlierProver prover =
+                new OutlierProver(lp, input.getOutlierProver().getMinBound(), task.incumbent.getHostCount());
         prover.proveBound(budget).ifPresent(task::reportProposal);
         Lists.reverse(lp.getViolatedPatterns()).forEach(task::addRootColumn);
         task.summary.getOutlierProverBuilder().setObjective(lp.getObjective());

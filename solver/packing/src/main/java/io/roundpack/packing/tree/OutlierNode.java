@@ -1,6 +1,5 @@
 package io.roundpack.packing.tree;
 
-import java.util.Arrays;
 import io.roundpack.packing.bound.Proposal;
 import io.roundpack.packing.lp.PriceExcess;
 import io.roundpack.packing.lp.WarmStart;
@@ -11,6 +10,7 @@ import io.roundpack.packing.waste.OutlierLp;
 import io.roundpack.packing.waste.OutlierProver;
 import io.roundpack.records.packing.BoundCertificate;
 import io.roundpack.search.WorkBudget;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
@@ -25,8 +25,8 @@ final class OutlierNode {
     private static final long PROOF_WORK_PER_TYPE = 5_000_000;
 
     private static final double TRIAL_STEP_SIZE = 0.2;
-    private static final int TRIAL_ITERATION_COUNT = 6;
-    private static final long TRIAL_WORK_PER_TYPE = 60_000;
+    private static final int TRIAL_ITERATION_COUNT = 24;
+    private static final long TRIAL_WORK_PER_TYPE = 45_000;
     private static final int MAX_CANDIDATE_COUNT = 10;
 
     /** In hosts. If this LP is further below the full one, the full one selects the pair. */

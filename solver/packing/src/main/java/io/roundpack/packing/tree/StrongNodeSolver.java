@@ -1,7 +1,5 @@
 package io.roundpack.packing.tree;
 
-import java.util.stream.Stream;
-import java.util.function.ToDoubleFunction;
 import com.google.common.collect.Lists;
 import io.roundpack.packing.bound.CertificateTrees;
 import io.roundpack.packing.bound.Proposal;
@@ -21,6 +19,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 
 /**
  * Solves nodes for identical hosts where the LP is next to an integer: the root's provers close a node, and strong branching
@@ -114,7 +114,10 @@ final class StrongNodeSolver {
 
     /** Keeps the {@code patterns} that exact pricing found at {@code node} for the later nodes and for the root LP. */
     void reportPatterns(TreeNode node, List<Pattern> patterns) {
-        patterns.stream().map(node::expandComposites).filter(violatedPatterns::add).forEach(rootColumns);
+        patterns.stream()
+                .map(node::expandComposites)
+                .filter(violatedPatterns::add)
+                .forEach(rootColumns);
     }
 
     /** The tree is searched anew from its certificate, so nothing that the repair did is trusted. */

@@ -1,10 +1,10 @@
 package io.roundpack.packing.waste;
 
-import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.lp.ColumnGeneration;
 import io.roundpack.packing.lp.PriceExcess;
 import io.roundpack.packing.lp.WarmStart;
 import io.roundpack.packing.node.PackingNode;
+import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
 import java.util.Arrays;

@@ -1,16 +1,16 @@
 package io.roundpack.packing.waste;
 
-import com.google.common.primitives.Longs;
-import io.roundpack.packing.pricing.PriceVector;
-import io.roundpack.packing.lp.WarmStart;
-import java.util.ArrayList;
 import static io.roundpack.packing.pricing.PriceVector.HOST_DUAL_VALUE;
 
+import com.google.common.primitives.Longs;
 import io.roundpack.packing.bound.DividedRepair;
 import io.roundpack.packing.bound.Proposal;
 import io.roundpack.packing.hints.DividedRepairRecord;
+import io.roundpack.packing.lp.WarmStart;
 import io.roundpack.packing.node.Pattern;
+import io.roundpack.packing.pricing.PriceVector;
 import io.roundpack.search.WorkBudget;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -85,7 +85,8 @@ public final class OutlierProver {
             });
         }
         // The next LP recovers most of what the violated patterns cost, but only a longer pass saves discounts.
-        PriceVector repaired = new PriceVector(lp.node, Longs.toArray(repair.getCut().getPricesList()));
+        PriceVector repaired =
+                new PriceVector(lp.node, Longs.toArray(repair.getCut().getPricesList()));
         double discount = lp.getObjective() - (double) repaired.computeTotal() / HOST_DUAL_VALUE;
         double[] prices = solution.copyPrices();
         for (Pattern pattern : violatedPatterns) {

@@ -1,10 +1,9 @@
 package io.roundpack.packing.waste;
 
-import java.util.stream.IntStream;
-import com.google.common.collect.Lists;
 import static io.roundpack.packing.pricing.PriceVector.HOST_DUAL_VALUE;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import io.roundpack.model.HostSupply;
 import io.roundpack.packing.bound.DividedRepair;
@@ -26,6 +25,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /** Builds the count trees whose leading positions are the outliers. One LP closes the node of the patterns without any. */
 final class OutlierTrees {

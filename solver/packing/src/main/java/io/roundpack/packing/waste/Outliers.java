@@ -1,11 +1,11 @@
 package io.roundpack.packing.waste;
 
-import java.util.function.IntPredicate;
 import com.google.common.primitives.Doubles;
 import io.roundpack.packing.node.PackingNode;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**

@@ -68,7 +68,8 @@ final class VolumePrices {
             double maxUnitCount = Math.max(1, countMaxUnits(units, demands.get(dimension), counts));
             Arrays.setAll(units, type -> units[type] / maxUnitCount);
             if (computeProduct(units, counts) > computeProduct(selected.get(tightestIndexes[dimension]), counts)) {
-                tightestIndexes[dimension] = cosines[dimension] > MIN_COSINE ? selected.size() : tightestIndexes[dimension];
+                tightestIndexes[dimension] =
+                        cosines[dimension] > MIN_COSINE ? selected.size() : tightestIndexes[dimension];
                 selected.add(units);
                 rows.getCountBranchingBuilder().addRows(row);
             }

@@ -17,6 +17,7 @@ import io.roundpack.packing.tasks.Escalation;
 import io.roundpack.records.packing.SolverParameters;
 import io.roundpack.search.BoundTree;
 import io.roundpack.search.FrontierSummary;
+import io.roundpack.search.HeuristicTask;
 import io.roundpack.search.RoundConclusion;
 import io.roundpack.search.RoundLimits;
 import io.roundpack.search.RoundRequest;
@@ -236,13 +237,11 @@ class StrategyTest {
                 count_prover {has_unfinished_tree: true round_count: %s failed_round_count: %s lacks_catalogue: %s}
                 """.formatted(roundCount, failedRoundCount, lacksCatalogue));
 
-        assertThat(request.heuristics().stream()
-                        .filter(task -> task.kind().equals("count_prover"))
-                        .count())
-                .isCloseTo(expectedTaskCount, within(1L));
-        assertThat(TaskInput.parseFrom(request.heuristics().get(0).input())
-                        .getCountProver()
-                        .getMaxRoundCount())
+        List<HeuristicTask> tasks = request.heuristics().stream()
+                .filter(task -> task.kind().equals("count_prover"))
+                .toList();
+        assertThat(tasks.size()).isCloseTo(expectedTaskCount, within(1));
+        assertThat(TaskInput.parseFrom(tasks.get(0).input()).getCountProver().getMaxRoundCount())
                 .isEqualTo(expectedMaxRoundCount);
     }
 

@@ -61,7 +61,8 @@ class OutlierProverTest {
             VolumePrices volumePrices =
                     new VolumePrices(root, random.doubles(root.getTypeCount()).toArray(), budget);
             for (int step = 0; step < seed % 4; step++) {
-                volumePrices.moveCoefficients(random.doubles(root.getTypeCount()).toArray(), 1, budget);
+                volumePrices.moveCoefficients(
+                        random.doubles(root.getTypeCount()).toArray(), 1, budget);
             }
 
             List<Long> prices = Arrays.stream(volumePrices.computePrices())
@@ -122,8 +123,8 @@ class OutlierProverTest {
             }
             demands[item] = item % 7 == 6 ? demands[item - 1] : demands[item];
         }
-        int[] group = random.ints(0, demands.length).limit(4).distinct().sorted().toArray();
-        return new RootTypes(new Instance(new long[] {CAPACITY, CAPACITY, CAPACITY}, demands, new int[][] {group}))
-                .getNode();
+        int[][] groups = new int[demands.length][];
+        Arrays.setAll(groups, item -> random.nextInt(8) == 0 ? new int[] {0} : new int[0]);
+        return new RootTypes(new Instance(new long[] {CAPACITY, CAPACITY, CAPACITY}, demands, groups)).getNode();
     }
 }

@@ -40,6 +40,8 @@ class TaskKindQualityTest {
         SPARSE,
         /** The same at about 8 VMs per host. */
         MEDIUM,
+        /** The same, and every fifteenth VM nearly fills one dimension. */
+        OUTLIERS,
         /** Five log-normal demands at about 25 VMs per host. */
         DENSE,
         /** Two triples in which any two VMs, and no VMs of different triples, share a host. The LP value is 3. */
@@ -51,6 +53,7 @@ class TaskKindQualityTest {
             # kind            | shape        | VMs | rounds | hosts | bound | other disabled kinds
             opening           | CATALOGUE    | 600 | 2      | 82 | 82 |
             count_prover      | CATALOGUE    | 600 | 3      | 82 | 82 | opening pricing_prover
+            outlier_prover    | OUTLIERS     | 300 | 3      | 0 | 0 |
             root_lp           | HEAVY_TAILED | 300 | 2      | 87 | 81 | opening count_prover local_search
             pricing_prover    | HEAVY_TAILED | 300 | 8      | 86 | 86 | opening count_prover pool_tree packing_tree
             repair            | HEAVY_TAILED | 268 | 4      | 78 | 77 |
@@ -132,7 +135,7 @@ class TaskKindQualityTest {
         int medianSize = switch (shape) {
             case CATALOGUE -> 6_000;
             case DENSE -> 3_400;
-            case MEDIUM -> 10_000;
+            case MEDIUM, OUTLIERS -> 10_000;
             case SPARSE -> 28_000;
             case HEAVY_TAILED, ODD_CYCLES -> 22_000;
         };
@@ -143,6 +146,9 @@ class TaskKindQualityTest {
             if (shape == Shape.CATALOGUE) {
                 row[0] = (long) ((3_400L << random.nextInt(4)) * (1 + 0.002 * random.nextGaussian()));
             }
+        }
+        for (int vm = 0; shape == Shape.OUTLIERS && vm < vmCount; vm += 15) {
+            demands[vm][vm % 2] = random.nextLong(90_000, CAPACITY);
         }
         return new Instance(capacities, demands);
     }
