@@ -22,11 +22,11 @@ final class OutlierProverTasks implements TaskKind {
     private static final double STEP_SIZE = 0.2;
     private static final double LP_SHARE = 0.4;
 
-    /** The root LP selects the outliers, so an early attempt may lack some and have too low a value. */
-    private static final int MIN_ROUND_COUNT = 2;
+    /** In hosts. The root LP selects the outliers, so the first attempt may lack some, and the second gain this much. */
+    private static final double MAX_SECOND_GAIN = 0.2;
 
     /** Later attempts run only in retry rounds. */
-    private static final int MAX_CONSECUTIVE_ROUND_COUNT = 5;
+    private static final int MAX_CONSECUTIVE_ROUND_COUNT = 4;
 
     private static final int MAX_ROUND_COUNT = 12;
 
@@ -35,12 +35,13 @@ final class OutlierProverTasks implements TaskKind {
         return "outlier_prover";
     }
 
-    /** Returns whether the last attempt's LP promised a higher bound, or there have been few attempts. */
+    /** Returns whether there has been no attempt, or the LP of the last one promised a higher bound. */
     static boolean isPromising(PlanningContext context) {
         OutlierProverRecord history = context.hints().getOutlierProver();
         int roundCount = history.getRoundCount();
-        return roundCount < MIN_ROUND_COUNT
-                || (history.getObjective() - OutlierProver.MIN_SLACK > context.getClaimedBound()
+        double objective = history.getObjective() + (roundCount == 1 ? MAX_SECOND_GAIN : 0);
+        return roundCount == 0
+                || (objective - OutlierProver.MIN_SLACK > context.getClaimedBound()
                         && roundCount < (context.isRetryRound() ? MAX_ROUND_COUNT : MAX_CONSECUTIVE_ROUND_COUNT));
     }
 

@@ -53,17 +53,17 @@ class TaskKindQualityTest {
             # kind            | shape        | VMs | rounds | hosts | bound | other disabled kinds
             opening           | CATALOGUE    | 600 | 2      | 82 | 82 |
             count_prover      | CATALOGUE    | 600 | 3      | 82 | 82 | opening pricing_prover
-            outlier_prover    | OUTLIERS     | 300 | 3      | 0 | 0 |
+            outlier_prover    | OUTLIERS     | 300 | 3      | 52 | 52 |
             root_lp           | HEAVY_TAILED | 300 | 2      | 87 | 81 | opening count_prover local_search
-            pricing_prover    | HEAVY_TAILED | 300 | 8      | 86 | 86 | opening count_prover pool_tree packing_tree
+            pricing_prover    | HEAVY_TAILED | 300 | 8      | 86 | 86 | opening count_prover outlier_prover pool_tree packing_tree
             repair            | HEAVY_TAILED | 268 | 4      | 78 | 77 |
-            root_tree         | HEAVY_TAILED | 300 | 6      | 87 | 86 | opening count_prover local_search backtracking_dive recombination
+            root_tree         | HEAVY_TAILED | 300 | 6      | 87 | 86 | opening count_prover outlier_prover local_search backtracking_dive recombination
             pool_tree         | SPARSE       | 316 | 5      | 122 | 122 |
             packing_tree      | ODD_CYCLES   | 6   | 4      | 4 | 4 |
             local_search      | MEDIUM       | 600 | 2      | 75 | 75 | opening root_lp count_prover
-            backtracking_dive | HEAVY_TAILED | 300 | 3      | 86 | 81 | pricing_prover local_search root_lp packing_tree
+            backtracking_dive | HEAVY_TAILED | 300 | 3      | 86 | 81 | pricing_prover outlier_prover local_search root_lp packing_tree
             staged_dive       | MEDIUM       | 524 | 5      | 62 | 62 | backtracking_dive local_search pricing_prover count_prover
-            recombination     | HEAVY_TAILED | 300 | 5      | 86 | 81 | pricing_prover pool_tree local_search backtracking_dive root_lp packing_tree
+            recombination     | HEAVY_TAILED | 300 | 5      | 86 | 81 | pricing_prover outlier_prover pool_tree local_search backtracking_dive root_lp packing_tree
             """)
     void theKindNarrowsTheGap(
             String kind,
