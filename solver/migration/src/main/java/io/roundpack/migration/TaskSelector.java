@@ -268,8 +268,9 @@ final class TaskSelector {
         int partCount = state.getRelaxation().getHostCount() == hostCount
                 ? effort.countProofParts(state.getRelaxation().getPassWork(), round)
                 : 0;
-        return partCount > 1
-                ? createParts(createTask(Method.PROOF, hostCount).toBuilder(), partCount)
+        // After a whole round of adjustments, a further one gains less than the round that it may lose.
+        return partCount > 1 || (partCount == 1 && round > 2)
+                ? createParts(createTask(Method.PROOF, hostCount).toBuilder(), Math.max(2, partCount))
                 : List.of(createTask(Method.PRICING, hostCount));
     }
 
