@@ -10,6 +10,7 @@ import io.roundpack.migration.proto.HostState;
 import io.roundpack.migration.proto.MigrationRecord;
 import io.roundpack.migration.proto.MigrationState;
 import io.roundpack.migration.proto.MoveRecord;
+import io.roundpack.migration.proto.Obstacle;
 import io.roundpack.migration.proto.PlanRecord;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.records.packing.PlacementRecord;
@@ -147,6 +148,28 @@ class TightFleetTest {
             savedCount += firstCount > 0 && count == 0 ? 1 : 0;
         }
         assertThat(savedCount).isGreaterThan(100);
+    }
+
+    /** Without a budget, a deadlock samples 8 of the 24 VMs that wait, and then searches the others for one that a host has room for. */
+    @Test
+    void deadlockOnListedHostsFallsBackToAMissingHost() throws Exception {
+        long[][] demands = convertPercentages(
+                IntStream.range(0, 48).map(vm -> vm < 24 ? 90 : 1).toArray());
+        ProblemRecord record =
+                createRecord(demands, IntStream.range(0, 48).map(vm -> vm % 24).toArray());
+        MigrationRecord.Builder migration = MigrationRecord.parseFrom(record.getMigration()).toBuilder();
+        migration.getGoalBuilder().setExistingHostLimit(24);
+
+        PlanRecord plan = MoveOrder.createPlan(
+                new Fleet(record.toBuilder()
+                        .setMigration(migration.build().toByteString())
+                        .build()),
+                IntStream.range(0, 48).map(vm -> (vm + 1) % 24).toArray(),
+                new SeededRandom(1),
+                new WorkBudget(0));
+
+        assertThat(plan.getObstacle()).isEqualTo(Obstacle.MISSING_HOST);
+        assertThat(plan.getMovesCount()).isEqualTo(49);
     }
 
     /** Returns the plan after replaying it. A VM occupies both of its hosts until its step ends. */
