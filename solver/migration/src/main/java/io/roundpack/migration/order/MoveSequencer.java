@@ -41,6 +41,8 @@ final class MoveSequencer {
 
     /** The hosts that are tried first for a staged unit, both of the final ones and of those that end empty. */
     private static final int SAMPLED_HOST_COUNT = 256;
+    /** These temporary hosts are always tried. */
+    private static final int NEWEST_HOST_COUNT = 16;
     /** All pairs of 10,000 units and 2,000 hosts. Beyond that, a search through all units would miss any deadline. */
     private static final long MAX_EXHAUSTIVE_CHECK_COUNT = 20_000_000;
     /** What leaving a whole host's volume staged costs, in completed moves. */
@@ -74,6 +76,9 @@ final class MoveSequencer {
 
     /** These receive no arrival for now. The last one is released first. */
     private List<Integer> delayedHosts = List.of();
+
+    /** Whether an attempt to stage a unit uses headroom. A fleet without any needs only one attempt. */
+    private final boolean[] headroomOptions;
 
     private int nextNewHost;
     private long exhaustiveCheckCount;
@@ -109,6 +114,10 @@ final class MoveSequencer {
         this.random = random;
         loads = HostLoads.createCurrentLoads(fleet);
         reservedLoads = new HostLoads(fleet);
+        headroomOptions =
+                IntStream.rangeClosed(0, fleet.getHosts().getListedCount()).anyMatch(loads::hasHeadroom)
+                        ? new boolean[] {false, true}
+                        : new boolean[] {false};
         Map<Integer, Unit> units = new LinkedHashMap<>();
         for (RunningVm vm : fleet.getVms()) {
             reservedLoads.addVm(vm, hostByItem[vm.item]);
@@ -406,7 +415,7 @@ final class MoveSequencer {
     private boolean tryStaging(List<Candidate> candidates, Iterable<Integer> hosts, Deque<Integer> changedHosts) {
         for (Candidate candidate : candidates) {
             WorkBudget.checkInterrupt();
-            for (boolean usesHeadroom : new boolean[] {false, true}) {
+            for (boolean usesHeadroom : headroomOptions) {
                 for (int host : hosts) {
                     if (canStage(candidate.unit(), host, usesHeadroom)) {
                         moveToStagingHost(candidate.unit(), host, usesHeadroom, changedHosts);
@@ -418,12 +427,14 @@ final class MoveSequencer {
         return false;
     }
 
-    /** Returns some of the final hosts, some of those that end empty, and the temporary ones. */
+    /** Returns some of the final hosts, of those that end empty, and of the temporary ones, whose newest have the most room. */
     private Iterable<Integer> sampleStagingHosts() {
+        int firstNewIndex = Math.max(permanentHostCount, stagingHosts.size() - NEWEST_HOST_COUNT);
         return Iterables.concat(
                 sampleHosts(0, finalHostCount),
                 sampleHosts(finalHostCount, permanentHostCount),
-                stagingHosts.subList(permanentHostCount, stagingHosts.size()));
+                sampleHosts(permanentHostCount, firstNewIndex),
+                stagingHosts.subList(firstNewIndex, stagingHosts.size()));
     }
 
     private List<Integer> sampleHosts(int start, int end) {
