@@ -208,6 +208,7 @@ record Effort(int itemCount, boolean limitsMoves, boolean hasCosts) {
         } else if (task.getMethod() == MigrationTask.Method.REPACK) {
             return Math.max(MIN_REPACK_WORK, REPACK_WORK_PER_ITEM * itemCount) * (task.getPartIndex() == 0 ? 1 : 2);
         } else if (task.getMethod() == MigrationTask.Method.FLEET_REPAIR
+                || task.getMethod() == MigrationTask.Method.REDUCTION
                 || task.getMethod() == MigrationTask.Method.OVERLOAD_REPAIR) {
             return Math.min(MAX_FLEET_REPAIR_WORK, BASE_WORK_PER_ITEM * itemCount) * (task.getPartIndex() == 0 ? 1 : 2);
         } else if (task.getMethod() == MigrationTask.Method.LIMIT_PRICES) {

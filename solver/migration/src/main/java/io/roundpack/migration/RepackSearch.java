@@ -5,7 +5,9 @@ import io.roundpack.migration.columns.Auction;
 import io.roundpack.migration.columns.Drafts;
 import io.roundpack.migration.columns.HostModel;
 import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.fleet.HostTable;
 import io.roundpack.migration.limit.PlanTrimmer;
+import io.roundpack.migration.proto.PlanRecord;
 import io.roundpack.migration.search.BlockSearch;
 import io.roundpack.migration.search.HostMatcher;
 import io.roundpack.model.Placement;
@@ -46,6 +48,27 @@ record RepackSearch(Findings findings) {
         }
         offerPlacement(hostByItem, budget);
         return spareCount >= 0 && spareCount <= fleet.getHosts().getHostStep();
+    }
+
+    /** Lowers the best plan above {@code hostCount} hosts, if there is one. Returns whether it has reached that count. */
+    boolean reducePlan(int hostCount, double hostPrice, WorkBudget budget) {
+        Fleet fleet = findings.fleet;
+        HostTable table = fleet.getHosts();
+        Optional<PlanRecord> plan = findings.getPlans().plans().stream()
+                .filter(other -> other.getHostCount() > hostCount)
+                .findFirst();
+        if (plan.isEmpty()) {
+            return false;
+        }
+        Placement reduced = new Repacker(fleet.getProblem(), fleet.getInstance(), findings.random)
+                .reducePlacement(
+                        new Placement(Ints.toArray(plan.get().getHostsList()), table::getType),
+                        hostCount,
+                        hostPrice,
+                        budget);
+        int[] hostByItem = new PlanTrimmer(fleet, matchHosts(reduced)).restoreHosts(0);
+        offerPlacement(hostByItem, budget);
+        return table.countHosts(hostByItem) <= hostCount;
     }
 
     /** Makes the current placement feasible on {@code hostCount} hosts and then anneals it. Returns whether that has succeeded. */

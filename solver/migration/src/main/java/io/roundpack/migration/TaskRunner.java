@@ -114,6 +114,8 @@ final class TaskRunner {
                 result.setIsTight(findings.hasNewPlan(minHostCount));
             }
             case OVERLOAD_REPAIR -> result.setIsTight(new RepackSearch(findings).repairOverloads(minHostCount, budget));
+            case REDUCTION ->
+                result.setIsTight(new RepackSearch(findings).reducePlan(minHostCount, task.getMaxHostPrice(), budget));
             case INCUMBENT -> findings.ensurePlan(minHostCount, budget);
             case SHARD, UNRECOGNIZED ->
                 throw new IllegalArgumentException("The method of task (" + task + ") is unknown.");

@@ -48,6 +48,7 @@ final class TaskSelector {
     private static final List<Float> FIRST_REPACK_PRICES = List.of(400f, 120f, 1200f);
 
     private static final List<Float> LATER_REPACK_PRICES = List.of(6000f, 1500f, 25_000f, 3000f);
+    private static final List<Float> REDUCTION_PRICES = List.of(500f, 5000f);
     /** Annealing moves fewer VMs, and the overload search fails less often. So later passes prefer that. */
     private static final List<Method> REPAIR_METHODS = List.of(Method.FLEET_REPAIR, Method.OVERLOAD_REPAIR);
 
@@ -305,6 +306,14 @@ final class TaskSelector {
         if (!effort.isRegion() && effort.suitsPatternLp(hostCount)) {
             for (float price : pass == 0 ? FIRST_REPACK_PRICES : LATER_REPACK_PRICES) {
                 tasks.add(createTask(Method.REPACK, minHostCount).toBuilder().setMaxHostPrice(price));
+            }
+        }
+        if (pass > 0 && effort.suitsPatternLp(hostCount)) {
+            for (int index = 0; index < REDUCTION_PRICES.size(); index++) {
+                tasks.add(
+                        Math.min(tasks.size(), 2 * index + 1),
+                        createTask(Method.REDUCTION, minHostCount).toBuilder()
+                                .setMaxHostPrice(REDUCTION_PRICES.get(index)));
             }
         }
         if (pass > 0 || !effort.suitsPatternLp(hostCount)) {

@@ -32,6 +32,13 @@ public final class Repacker {
     private static final long MIN_SHARD_WORK = 200_000_000;
     private static final double PRICE_GROWTH = 2;
 
+    /** The shards that reduce a given placement grow slowly, since each keeps what the last has gained. */
+    private static final int FIRST_REDUCED_ITEM_COUNT = 400;
+
+    private static final int MAX_REDUCED_ITEM_COUNT = 3000;
+    private static final double REDUCED_GROWTH = 1.3;
+    private static final long SORT_WORK_PER_HOST = 600;
+
     private final ProblemRecord record;
     private final Instance instance;
     private final SeededRandom random;
@@ -62,8 +69,30 @@ public final class Repacker {
             hostPrice *= PRICE_GROWTH;
         } while (computeObjective(hosts) > objective
                 && budget.getRemaining() >= Math.max(work / 2, MIN_WORK_PER_ITEM * itemCount));
+        return toPlacement(hosts);
+    }
+
+    /**
+     * Lowers the feasible {@code start} towards {@code objective}, and leaves most of its hosts as they are. Each shard has the most
+     * wasteful hosts, and leaves their waste on one, which the next shard has again.
+     */
+    public Placement reducePlacement(Placement start, int objective, double hostPrice, WorkBudget budget) {
+        HostPartitioner partitioner = new HostPartitioner(instance, random);
+        RootTypes types = new RootTypes(instance);
+        List<PricedHost> hosts =
+                ShardTask.priceByVolume(types, PricedHost.fromPlacement(PackingRecords.toRecord(start)));
+        double itemCount = FIRST_REDUCED_ITEM_COUNT;
+        while (computeObjective(hosts) > objective && budget.getRemaining() >= MIN_WORK_PER_ITEM * itemCount) {
+            hosts = solveWastefulHosts(partitioner.sortByWaste(hosts), (int) itemCount, hostPrice, budget);
+            budget.charge(SORT_WORK_PER_HOST * hosts.size());
+            itemCount = Math.min(MAX_REDUCED_ITEM_COUNT, REDUCED_GROWTH * itemCount);
+        }
+        return toPlacement(hosts);
+    }
+
+    private Placement toPlacement(List<PricedHost> hosts) {
         return PackingRecords.toPlacement(PricedHost.toPlacement(
-                        hosts, itemCount, instance.getHostSupply().getTypeCount() > 1)
+                        hosts, instance.getItemCount(), instance.getHostSupply().getTypeCount() > 1)
                 .toByteString());
     }
 
@@ -77,15 +106,7 @@ public final class Repacker {
         while (computeObjective(hosts) > objective
                 && itemCount <= MAX_SHARD_SHARE * instance.getItemCount()
                 && budget.getRemaining() >= MIN_WORK_PER_ITEM * itemCount) {
-            int hostCount = 0;
-            for (int count = 0; count < itemCount; hostCount++) {
-                count += hosts.get(hostCount).items().length();
-            }
-            List<PricedHost> next = solveShard(
-                    hosts,
-                    hostCount,
-                    hostPrice,
-                    budget.createSlice(Math.max(MIN_SHARD_WORK, WORK_PER_ITEM * itemCount)));
+            List<PricedHost> next = solveWastefulHosts(hosts, itemCount, hostPrice, budget);
             if (computeObjective(next) < computeObjective(hosts)) {
                 hosts = partitioner.sortByWaste(next);
             } else {
@@ -94,6 +115,17 @@ public final class Repacker {
             }
         }
         return hosts;
+    }
+
+    /** As {@link #solveShard}, for the first hosts that have {@code itemCount} items together. */
+    private List<PricedHost> solveWastefulHosts(
+            List<PricedHost> hosts, int itemCount, double hostPrice, WorkBudget budget) {
+        int hostCount = 0;
+        for (int count = 0; count < itemCount && hostCount < hosts.size(); hostCount++) {
+            count += hosts.get(hostCount).items().length();
+        }
+        return solveShard(
+                hosts, hostCount, hostPrice, budget.createSlice(Math.max(MIN_SHARD_WORK, WORK_PER_ITEM * itemCount)));
     }
 
     private int computeObjective(List<PricedHost> hosts) {

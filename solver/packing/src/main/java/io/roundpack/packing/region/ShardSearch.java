@@ -117,7 +117,7 @@ final class ShardSearch {
                 : bound;
     }
 
-    private void computeVolumePrices() {
+    void computeVolumePrices() {
         double[] volumes = node.computeVolumes();
         double maxVolume = Math.max(Double.MIN_NORMAL, Doubles.max(volumes));
         double[] weights = Arrays.stream(volumes)

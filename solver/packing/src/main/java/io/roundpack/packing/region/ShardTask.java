@@ -1,5 +1,6 @@
 package io.roundpack.packing.region;
 
+import com.google.common.collect.Streams;
 import com.google.common.primitives.ImmutableIntArray;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
@@ -50,6 +51,27 @@ public final class ShardTask {
 
     static ShardOutput solveShard(ShardInput input, SeededRandom random, WorkBudget budget) {
         return new ShardTask(input).computeOutput(random, budget);
+    }
+
+    /** Returns {@code hosts}, which hold all items of {@code types}, with the waste that they have by volume. */
+    static List<PricedHost> priceByVolume(RootTypes types, List<PricedHost> hosts) {
+        List<Pattern> patterns = hosts.stream()
+                .map(host -> Pattern.of(
+                                host.items().stream().map(types::getType).toArray())
+                        .withHostType(host.type()))
+                .toList();
+        ShardSearch search = new ShardSearch(types.getNode(), patterns, null, new SeededRandom(0));
+        search.computeVolumePrices();
+        return Streams.zip(
+                        hosts.stream(),
+                        patterns.stream(),
+                        (host, pattern) -> new PricedHost(
+                                host.type(),
+                                host.items(),
+                                ImmutableIntArray.copyOf(host.items().stream()
+                                        .map(item -> PricedHost.encodePrice(search.getPrice(types.getType(item))))),
+                                PricedHost.encodePrice(search.computeWaste(pattern))))
+                .toList();
     }
 
     private ShardOutput computeOutput(SeededRandom random, WorkBudget budget) {
