@@ -36,6 +36,8 @@ final class ResultMerger {
     private static final double MIN_USED_LIMIT_SHARE = 0.93;
     /** A plan that moves at most this many times the VMs of an incomplete draft ends the passes. */
     private static final double MAX_OUTDONE_RATIO = 1.6;
+    /** With many items on a host, a draft is completed with few moves. */
+    private static final double MAX_DENSE_OUTDONE_RATIO = 1.1;
     /** Further tasks add more size than quality to the warm start. */
     private static final int MAX_MERGED_RELAXATION_COUNT = 8;
 
@@ -160,13 +162,18 @@ final class ResultMerger {
      */
     private boolean isDraftOutdone(ShardSearchRecord pass, int[] placement) {
         boolean hasTightPlan = results.stream().anyMatch(MigrationResult::getIsTight);
+        Effort effort = new Effort(findings.fleet);
+        double maxRatio = effort.suitsPatternLp(pass.getHostCount()
+                        / findings.fleet.getInstance().getHostSupply().getMeanCost())
+                ? MAX_OUTDONE_RATIO
+                : MAX_DENSE_OUTDONE_RATIO;
         return !pass.getIsComplete()
                 && pass.getWholePassCount() >= ShardSearch.MIN_WHOLE_PASS_COUNT
-                && (hasTightPlan || new Effort(findings.fleet).isRegion())
+                && (hasTightPlan || effort.isRegion())
                 && findings.getPlans()
                         .findPlan(pass.getHostCount())
                         .filter(plan -> findings.fleet.countMovedVms(Ints.toArray(plan.getHostsList()))
-                                <= MAX_OUTDONE_RATIO * findings.fleet.countMovedVms(placement))
+                                <= maxRatio * findings.fleet.countMovedVms(placement))
                         .isPresent();
     }
 

@@ -20,7 +20,7 @@ import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.search.WorkBudget;
 import java.util.List;
 
-/** Builds round 0: the better of first fit and the repaired current placement, and the best bound that needs no search. */
+/** Builds round 0: the better of first fit and the repaired current placement, or only that for a region, and the best bound that needs no search. */
 final class InitialStates {
     private InitialStates() {}
 
@@ -36,7 +36,11 @@ final class InitialStates {
         }
         Incumbent best =
                 new Incumbent(root.getHosts().getSupply(), CurrentPlacement.repairPatterns(record, rootTypes), 0);
-        best.offer(fresh);
+        // First fit would move nearly every item, and a run that ends early would need many seconds to order those
+        // moves.
+        if (!ShardTasks.staysNear(root, record, root.getHosts().computeObjective(fresh))) {
+            best.offer(fresh);
+        }
         return best.getHosts();
     }
 

@@ -185,15 +185,19 @@ public final class ShardTasks implements TaskKind {
         if (hints.getRegion().hasPlacement()) {
             return hints.getRegion().getHostPrice();
         }
-        PackingNode root = rootTypes.getNode();
-        double hostCount =
-                state.incumbent().objective() / instance.getHostSupply().getMeanCost();
-        boolean staysNear = record.getCurrentHostsCount() > 0
-                && PlanningContext.isRegion(root, record.getParameters())
-                && root.countItems() < MAX_STAYING_PATTERN_SIZE * hostCount
+        return staysNear(rootTypes.getNode(), record, state.incumbent().objective()) ? FIRST_HOST_PRICE : 0;
+    }
+
+    /** Returns whether the shards of {@code problem}, which has a placement with {@code objective}, will stay near its current hosts. */
+    public static boolean staysNear(PackingNode root, ProblemRecord problem, int objective) {
+        return problem.getCurrentHostsCount() > 0
+                && PlanningContext.isRegion(root, problem.getParameters())
+                && root.countItems()
+                        < MAX_STAYING_PATTERN_SIZE
+                                * objective
+                                / root.getHosts().getSupply().getMeanCost()
                 && root.getTypeCount() >= MIN_STAYING_TYPE_COUNT
-                && !mayPinItems(root, record);
-        return staysNear ? FIRST_HOST_PRICE : 0;
+                && !mayPinItems(root, problem);
     }
 
     /**

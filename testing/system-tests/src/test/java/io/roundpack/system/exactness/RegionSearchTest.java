@@ -71,7 +71,7 @@ class RegionSearchTest {
                 .isLessThan(rounds.get(1).incumbentObjective());
     }
 
-    /** The current hosts have four items each, and are far more than those of round 0. */
+    /** The current hosts have four items each. First fit needs far fewer, but would move nearly every item. */
     @Test
     void incumbentStaysNearTheCurrentHostsAlthoughShardsAreLost() throws Exception {
         Random random = new Random(1);
@@ -98,6 +98,7 @@ class RegionSearchTest {
         long pairCount = IntStream.range(0, itemCount / 2)
                 .filter(pair -> hosts[2 * pair] == hosts[2 * pair + 1])
                 .count();
+        assertThat(rounds.get(0).incumbentObjective()).isBetween(itemCount / 4, itemCount / 4 + 5);
         assertThat(rounds.get(4).incumbentObjective()).isLessThan(rounds.get(0).incumbentObjective());
         assertThat(pairCount)
                 .as("the pairs of one current host that still share a host")
