@@ -66,7 +66,8 @@ record RepackSearch(Findings findings) {
                         hostCount,
                         hostPrice,
                         budget);
-        int[] hostByItem = new PlanTrimmer(fleet, matchHosts(reduced)).restoreHosts(0);
+        int[] matched = matchHosts(reduced);
+        int[] hostByItem = new PlanTrimmer(fleet, matched).restoreHosts(hostCount - table.countHosts(matched));
         offerPlacement(hostByItem, budget);
         return table.countHosts(hostByItem) <= hostCount;
     }

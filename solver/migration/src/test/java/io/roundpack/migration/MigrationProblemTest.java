@@ -96,7 +96,7 @@ class MigrationProblemTest {
     }
 
     /** Every sixth VM avoids two others, and the first is pinned. */
-    private static ProblemRecord createFleet(int vmCount, int hostCount, int maxDemand) {
+    static ProblemRecord createFleet(int vmCount, int hostCount, int maxDemand) {
         SeededRandom random = new SeededRandom(1);
         List<Long> capacities = Collections.nCopies(DIMENSION_COUNT, CAPACITY);
         ProblemRecord.Builder problem = ProblemRecord.newBuilder().addAllCapacities(capacities);
