@@ -63,6 +63,8 @@ hardly ever hold two VMs of one origin. Stopping the search for hosts early woul
 So **the state has a plan on the incumbent's count from the first pass on**, and the passes' plans are rows of the table until one reaches it. That is a real loss in moves on such nights: twice as many, for 0.05% to 0.5% of the hosts.
 In a region one task of the first pass orders that plan. Its first version took 36 s for 80,000 moves and missed a deadline, because waiting VMs filled the one range of emptied hosts that was sampled. With random ranges it takes 7 s.
 
+[stay-bonus.md](stay-bonus.md) later removed that loss.
+
 ## Effort
 
 At a midnight of 2,000 nights, the 60 with 3,000 or 10,000 VMs spent 33,000 worker-seconds on their moves. Each of up to 32 parts of up to three proofs repeated the prices, while all trees of a night with seven or more VMs on a host
@@ -82,5 +84,4 @@ Six nights take 11 to 19 s with a complete phase. The count trees added nothing 
 ## Not built
 
 - Prices that pass from one pass to the next. Each auction starts cold, which takes about a tenth of its work.
-- Starting the search for hosts from the first pass, with a bonus for VMs that stay. It is the only design in sight that keeps the incumbent itself near the current placement.
 - Higher prices for the trees of dense nights. The bound grows about linearly with the mean price: 179, 275 and 607 at 0.7, 1.5 and 4 on `vps-resident`, for 8 to 15 s. But the parts' short pricing does not follow: at 2.5 times the price, three nights proved 176, 379 and 211 instead of 190, 289 and 219, for twice the work.

@@ -8,7 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
+import io.roundpack.migration.bound.MoveBounds;
+import io.roundpack.migration.columns.Drafts;
+import io.roundpack.migration.columns.HostModel;
 import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.fleet.MoveBound;
 import io.roundpack.migration.fleet.RunningVm;
 import io.roundpack.migration.order.MoveOrder;
 import io.roundpack.migration.order.MoveSearch;
@@ -84,6 +88,39 @@ class SmallFleetPlanTest {
         }
         assertThat(blockedCount).as("the plans that need a missing host").isLessThanOrEqualTo(caseCount / 100);
         assertThat(caseCount).isGreaterThan(FLEET_COUNT / 2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void searchesOnTheWholeFleetMeetEveryRule(boolean hasTypes) {
+        int[] successCounts = new int[3];
+        for (int seed = 0; seed < FLEET_COUNT; seed++) {
+            SmallFleet small = new SmallFleet(new SeededRandom(seed), hasTypes);
+            int hostCount = Ints.lastIndexOf(small.computeMinMoveCounts(), INFEASIBLE) + 1;
+            Fleet fleet = new Fleet(small.record);
+            for (int method = 0; method < successCounts.length && hostCount < MAX_HOST_COUNT; method++) {
+                Findings findings = new Findings(
+                        new PlanSet(MigrationState.getDefaultInstance(), fleet.getRecord()),
+                        new MoveBounds(fleet, new MoveBound(fleet), List.of()),
+                        small.findPlacement(hostCount),
+                        new SeededRandom(seed));
+                RepackSearch search = new RepackSearch(findings);
+                WorkBudget budget = new WorkBudget(TASK_BUDGET);
+                switch (method) {
+                    case 0 -> search.searchPlan(new HostModel(fleet), hostCount, 100, budget);
+                    case 1 -> search.repairOverloads(hostCount, budget);
+                    default -> {
+                        findings.orderMoves(Drafts.completeDraft(fleet, Drafts.keepAllItems(fleet)), budget);
+                        search.reducePlan(hostCount, 100, new WorkBudget(100 * TASK_BUDGET));
+                    }
+                }
+                findings.getPlans().plans().forEach(plan -> checkPlan(small, fleet, plan));
+                successCounts[method] += findings.hasPlan(hostCount) ? 1 : 0;
+            }
+        }
+        assertThat(Ints.min(successCounts))
+                .as("the least of %s", Ints.asList(successCounts))
+                .isGreaterThan(FLEET_COUNT / 2);
     }
 
     @Test

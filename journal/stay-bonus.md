@@ -1,0 +1,84 @@
+# The last hosts without moving every VM: a bonus for staying
+
+**Problem.** The search for hosts ignored the current placement, and the auctions of [move-shards.md](move-shards.md) ended 0.05% to 0.5% above its host count. The delivered plan was then the incumbent, which moved 74% to 90% of
+100,000 VMs. Two steady nights of `database-replicas` with 10,000 VMs had 8,098 and 8,867 moves, where two more hosts needed 1,659.
+
+All figures are single runs. "Work" is in work units, as seconds. Unless a table says "through the command", it counts the moved VMs without those that wait on a third host, and its nights were used for tuning.
+
+## Why the auctions miss
+
+An auction holds whole patterns, and its errors grow with its prices. Each of its shards also rounds to whole hosts and spreads that slack over all of them. The pattern LP has fractional solutions, and its dive leaves the slack on the
+last host. So the design gives that LP the objective *hosts + moves / price*, instead of making the auction tighter.
+
+A column claims the current host on which most of its VMs run, and a row for each such host allows one claim. Without the rows, a host of seven VMs would be split into four and three, with a bonus for both. The walk of the pricer accepts losses of 0.05
+hosts, and a move is worth 0.001. It would therefore forget every staying VM within three steps, so it keeps their number within one of its start.
+
+| One LP and dive with 1 ms for each VM: hosts, moves | No bonus | Price 100 | 300 | 1,000 | 3,000 |
+|---|---|---|---|---|---|
+| Steady `analytics`, 3,000 VMs | 662; 2,255 | 665; 892 | 662; 1,269 | 662; 1,556 | 662; 1,774 |
+| Steady `cloud-noise`, 3,000 | 434; 2,464 | 436; 425 | 435; 627 | 434; 801 | 434; 1,129 |
+| Steady `database-replicas`, 3,000 | 705; 1,883 | 705; 377 | 705; 395 | 705; 425 | 705; 416 |
+| The same, 10,000 | 2,391; 6,160 | | 2,391; 1,160 | 2,390; 1,209 | 2,390; 1,216 |
+
+**The wrong guess** was that tight patterns need all their VMs free, so that the last hosts cost most VMs by nature. The pricer is limited by its work, not by the patterns that exist, and the bonus costs it no host.
+
+| Change, on five nights of 3,000 VMs at a price of 300 | Effect by itself | Kept |
+|---|---|---|
+| The bonus down to the last 30 items of the dive, instead of 150 | 12 to 83 fewer moves, on equal hosts | Yes |
+| 0.4 or 3 ms for each VM | Moves within the noise of the seeds. More work only helps to reach a count | 0.5 ms |
+| A price that starts 4 or 15 times lower and rises within the LP | Nothing, and up to 170 more moves | No |
+| The shares of the walk's moves, its tolerance, and the step sizes of the rows, the LP and the dive, each both ways | Within the noise | No change |
+| An auction from the result | Nothing with four VMs on a host in three of four runs. With seven to ten, up to half the moves | From five on |
+
+## Two places for the bonus
+
+**After the search for hosts**, one task repacks the whole fleet. That cannot cost a host. But it takes 25 s at 25,000 VMs, and ended at 3,723 hosts on `cloud-noise` where ten seconds of shards had 3,721. A second search does not catch up with a long first one.
+
+**In the search for hosts**, the incumbent is near the current placement by construction. The fear was a ratchet: a VM whose origin is in another shard never returns, so each round could only add moves. It does not happen, since
+a shard has enough VMs that move anyway.
+
+| 25,000 VMs, 8 slots, no bounds: hosts, moves | No bonus | Price 300 | 1,000 | From 200, a fifth more in each round |
+|---|---|---|---|---|
+| `analytics` after 2 s | 5,391; 19,748 | 5,398; 12,977 | 5,394; 14,651 | 5,400; 12,482 |
+| After 16 s | 5,371; 19,767 | 5,374; 13,061 | 5,372; 14,805 | 5,373; 13,506 |
+| `database-replicas` after 16 s | 5,867; 19,343 | 5,866; 9,241 | 5,866; 9,307 | 5,866; 9,157 |
+| `cloud-noise` after 11 s | 3,721; 21,387 | 3,725; 9,017 | 3,722; 11,729 | |
+
+So regions have the bonus in their search for hosts, with a price that rises from 250 to 2,000. Smaller fleets keep their search, whose prices start a proof, and repack afterwards. The limit of 2,000 is a trade: on `analytics` and `cloud-noise` a price
+of 1,000 cost one host, and saved 5,000 and 9,700 moves.
+
+## Closing the last host on a subset
+
+The first guess for the whole problem was to hand only the most wasteful hosts to the packer. That works where waste is concentrated, and not otherwise.
+
+| Start | Subsets | Result |
+|---|---|---|
+| A dive that ends one host too high, on three nights | Up to half the VMs, at rising prices, with or without keeping equal results | None of 12 runs gained the host. A dive that ends within about 0.1 hosts of the count does, with 150 or 300 items |
+| The same | All VMs again, from their prices and at twice the price | Two of the three nights at once, and the third in a later step |
+| An auction's plan on `dedicated-catalog` with 25,000 VMs: 3,008 hosts, 4,057 moves | 400 to 2,500 items, each keeping what the last gained | 3,007 hosts with 4,344 moves after 5 s, where the incumbent has 14,675 |
+
+Two `analytics` nights of 3,000 VMs have an LP within 0.05 hosts of their optimum. Their dives lose less than 0.1 hosts, but they need prices of several thousand, and then move 1,900 VMs. Later passes therefore start at up to 25,000.
+
+## Many VMs on a host
+
+Here the pattern LP packs worse than local search. But the passes had never tried the whole fleet, and the old methods do well on it. These are two instances of ROADEF 2012, whose hosts all differ.
+
+| Method | `b_04`: 20,000 VMs on 390 hosts | `b_08`: 50,000 on 82 |
+|---|---|---|
+| The incumbent | 20,206 | 46,589 |
+| Auctions on shards | 5,197 on 391 hosts | 9,166 on 84 |
+| Annealing the whole fleet, on the incumbent's host types | 4,145 after 6 s | 8,824 after 10 s |
+| The overload search from the current placement | 6,377 after 3.3 s | 9,271 after 0.1 s |
+| The same from the auctions' plan | 6,095 after 1.1 s | |
+| The same, with its own choice of host types | Failed | |
+
+## Ordering a region
+
+First fit on 100,000 VMs of `analytics`, with few spare hosts, needs 1,600 temporary hosts, and a run without a round of moves had to order that whatever its timeout. On a busy machine it took 20 CPU-seconds. Sampling the temporary hosts, and skipping
+the second attempt where no host has headroom, left 13. Arrays instead of a multimap gained about 1.5 of those 7. No order can be skipped, so a region that stays near its current hosts now has them as its round 0, and first fit is never its incumbent.
+
+## Not built
+
+- A walk from the incumbent at a constant host count. An incumbent has no slack, and the VMs of one current host are in different shards.
+- The bonus in pinned shards, and weights for affinity groups, which count as one VM.
+- A penalty for cycles of moves. On tight nights, a tenth of the rows are VMs that wait on a third host.
