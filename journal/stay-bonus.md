@@ -24,11 +24,11 @@ hosts, and a move is worth 0.001. It would therefore forget every staying VM wit
 
 | Change, on five nights of 3,000 VMs at a price of 300 | Effect by itself | Kept |
 |---|---|---|
-| The bonus down to the last 30 items of the dive, instead of 150 | 12 to 83 fewer moves, on equal hosts | Yes |
+| The bonus down to the last 30 items of the dive, instead of 150 | 10 to 83 fewer moves, on equal hosts | Yes |
 | 0.4 or 3 ms for each VM | Moves within the noise of the seeds. More work only helps to reach a count | 0.5 ms |
 | A price that starts 4 or 15 times lower and rises within the LP | Nothing, and up to 170 more moves | No |
 | The shares of the walk's moves, its tolerance, and the step sizes of the rows, the LP and the dive, each both ways | Within the noise | No change |
-| An auction from the result | Nothing with four VMs on a host in three of four runs. With seven to ten, up to half the moves | From five on |
+| An auction from the result | Nothing with four VMs on a host in five of six runs. With seven to ten, up to half the moves | From five on |
 
 ## Two places for the bonus
 
@@ -53,11 +53,11 @@ The first guess for the whole problem was to hand only the most wasteful hosts t
 
 | Start | Subsets | Result |
 |---|---|---|
-| A dive that ends one host too high, on three nights | Up to half the VMs, at rising prices, with or without keeping equal results | None of 12 runs gained the host. A dive that ends within about 0.1 hosts of the count does, with 150 or 300 items |
-| The same | All VMs again, from their prices and at twice the price | Two of the three nights at once, and the third in a later step |
+| A dive that ends one host too high, on three nights | Up to half the VMs, at rising prices, with or without keeping equal results | None of nine runs gained the host. A dive that ends within about 0.1 hosts of the count does, with 150 or 300 items |
+| The same | All VMs again, from their prices and at twice the price | All three, from a first price of 300 |
 | An auction's plan on `dedicated-catalog` with 25,000 VMs: 3,008 hosts, 4,057 moves | 400 to 2,500 items, each keeping what the last gained | 3,007 hosts with 4,344 moves after 5 s, where the incumbent has 14,675 |
 
-Two `analytics` nights of 3,000 VMs have an LP within 0.05 hosts of their optimum. Their dives lose less than 0.1 hosts, but they need prices of several thousand, and then move 1,900 VMs. Later passes therefore start at up to 25,000.
+Two `analytics` nights of 3,000 VMs have an LP within 0.05 hosts of their optimum at a price of 1,000. Their dives lose less than 0.1 hosts, but they need prices of several thousand, and then move 1,900 VMs. Later passes therefore start at up to 25,000.
 
 ## Many VMs on a host
 
@@ -75,7 +75,7 @@ Here the pattern LP packs worse than local search. But the passes had never trie
 ## Ordering a region
 
 First fit on 100,000 VMs of `analytics`, with few spare hosts, needs 1,600 temporary hosts, and a run without a round of moves had to order that whatever its timeout. On a busy machine it took 20 CPU-seconds. Sampling the temporary hosts, and skipping
-the second attempt where no host has headroom, left 13. Arrays instead of a multimap gained about 1.5 of those 7. No order can be skipped, so a region that stays near its current hosts now has them as its round 0, and first fit is never its incumbent.
+the second attempt where no host has headroom, left 13. Lists instead of a multimap, with a cursor in the matching, gained 1.5 of those 7. No order can be skipped, so a region that stays near its current hosts now has them as its round 0, and first fit is never its incumbent.
 
 ## Not built
 

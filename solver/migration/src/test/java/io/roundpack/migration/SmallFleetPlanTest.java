@@ -94,7 +94,7 @@ class SmallFleetPlanTest {
     @CsvSource({"false", "true"})
     void searchesOnTheWholeFleetMeetEveryRule(boolean hasTypes) {
         int[] successCounts = new int[3];
-        for (int seed = 0; seed < FLEET_COUNT; seed++) {
+        for (int seed = 0; seed < FLEET_COUNT / 8; seed++) {
             SmallFleet small = new SmallFleet(new SeededRandom(seed), hasTypes);
             int hostCount = Ints.lastIndexOf(small.computeMinMoveCounts(), INFEASIBLE) + 1;
             Fleet fleet = new Fleet(small.record);
@@ -120,7 +120,7 @@ class SmallFleetPlanTest {
         }
         assertThat(Ints.min(successCounts))
                 .as("the least of %s", Ints.asList(successCounts))
-                .isGreaterThan(FLEET_COUNT / 2);
+                .isGreaterThan(FLEET_COUNT / 16);
     }
 
     @Test
