@@ -46,6 +46,8 @@ final class Annealer {
     /** The weights need about this many sweeps to adapt, so a small budget shortens the sweeps. */
     private static final int MIN_SWEEP_COUNT = 300;
 
+    /** In a larger block, updating the entries of a bin misses the processor's caches. */
+    private static final int MAX_CACHED_ENTRY_COUNT = 12_000;
     /** Adapting the weights takes at most the inverse of this part of the work. With fewer sweeps, they adapt faster. */
     private static final int MIN_SWEEP_WORK_FACTOR = 3;
 
@@ -320,7 +322,10 @@ final class Annealer {
             subsetExchange.invalidateBin(bin);
             subsetExchange.invalidateBin(otherBin);
         }
-        unchargedWork += 100 + 4L * block.dimensionCount * (block.countMembers(bin) + block.countMembers(otherBin));
+        unchargedWork += 100
+                + (block.entryCount > MAX_CACHED_ENTRY_COUNT ? 12L : 4L)
+                        * block.dimensionCount
+                        * (block.countMembers(bin) + block.countMembers(otherBin));
         recordState();
     }
 
