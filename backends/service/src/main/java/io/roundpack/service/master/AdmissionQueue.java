@@ -33,7 +33,7 @@ final class AdmissionQueue<T> {
     /** So this many of them count as one new run, and a backlog of them keeps no small run from the scheduler. */
     private static final int LARGE_RUNS_PER_NEW_RUN = 4;
     /** Keeps the loads of a backlog from delaying the steps of the runs that have begun. */
-    private static final int MAX_LOADING_COUNT = 64;
+    private static final int MAX_LOADING_COUNT = 128;
 
     /** A run that is still queued this long before its deadline is ended with its committed rounds. */
     private static final long MIN_EXPIRY_LEAD_NANOS = Duration.ofSeconds(1).toNanos();

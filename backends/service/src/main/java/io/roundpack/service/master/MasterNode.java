@@ -40,7 +40,7 @@ import java.util.concurrent.TimeUnit;
 /** One master. A single port serves clients, workers and the other masters. */
 public final class MasterNode implements Closeable {
     /** Most of them wait for commits, which the store writes in groups. */
-    private static final int DRIVER_THREAD_COUNT = 128;
+    private static final int DRIVER_THREAD_COUNT = 256;
 
     private static final long ANNOUNCEMENT_INTERVAL_MILLIS = 200;
 
