@@ -5,6 +5,7 @@ import com.google.common.primitives.ImmutableLongArray;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.roundpack.records.packing.FailureRulesRecord;
@@ -186,9 +187,14 @@ public final class PackingRecords {
         return Ints.toArray(parseMessage(PlacementRecord.parser(), placement).getHostsList());
     }
 
+    /** The message's fields of the type {@code bytes} share the memory of {@code bytes}. */
     public static <T> T parseMessage(Parser<T> parser, ByteString bytes) {
+        CodedInputStream input = bytes.newCodedInput();
+        input.enableAliasing(true);
         try {
-            return parser.parseFrom(bytes);
+            T message = parser.parseFrom(input);
+            input.checkLastTagWas(0);
+            return message;
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalArgumentException("A packing payload of " + bytes.size() + " bytes is malformed.", e);
         }

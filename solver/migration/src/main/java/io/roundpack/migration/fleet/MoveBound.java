@@ -42,6 +42,7 @@ public final class MoveBound {
             totalCosts[index + 1] = totalCosts[index] + sources.get(index).cost;
         }
         splitUnitMoveCount = groupVms(fleet.getVms(), vm -> vm.unit).stream()
+                .filter(unit -> unit.size() > 1)
                 .mapToInt(unit -> unit.size()
                         - groupVms(unit, vm -> vm.host).stream()
                                 .mapToInt(List::size)
