@@ -106,7 +106,7 @@ public final class BoundCheck implements AutoCloseable {
     private FutureTask<Optional<Duration>> planMoveProof(AuditedRun run) throws IOException {
         ByteString refinement =
                 run.readRefinement(run.manifests().get(run.manifests().size() - 1));
-        try {
+        try (ProofPermit unused = ProofPermit.acquireForDecoding(run, budget.wallTime())) {
             return planProof(run.selectMoveClaims(
                     workload.hasCurrentHosts() ? new MoveBoundCheck(workload, refinement).listClaims() : List.of()));
         } catch (VerificationException e) {

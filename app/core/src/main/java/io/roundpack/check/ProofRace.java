@@ -1,12 +1,10 @@
 package io.roundpack.check;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.base.Throwables;
+import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
-import io.grpc.Deadline;
-import io.roundpack.service.client.DeadlineSemaphore;
 import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.ledger.ProofChecker.ProofCounts;
 import io.roundpack.verifier.proto.ProofTask;
@@ -35,19 +33,15 @@ final class ProofRace {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ProofRace.class);
     /** Most checks end within this time, and so need no job. */
-    private static final Duration JOB_DELAY = Duration.ofMillis(100);
+    private static final Duration MIN_JOB_DELAY = Duration.ofMillis(100);
 
     /** The checks of this process. They share its cores, so each takes longer without being larger. */
     private static final AtomicInteger RUNNING_COUNT = new AtomicInteger();
 
-    /** Leaves half of the cores to the other steps of a busy client, and to the compiler. See journal/client-path.md. */
-    private static final DeadlineSemaphore PERMITS =
-            new DeadlineSemaphore(Math.max(1, Runtime.getRuntime().availableProcessors() / 2));
+    /** A job would take longer to upload recorded trees than this process needs to check them. */
+    private static final long JOB_DELAY_NANOS_PER_BYTE = 250;
 
-    /** A check's work grows with the square of its items. So does its longest wait for a permit: 5 s at 1,000 items. */
-    private static final double WAIT_MILLIS_PER_SQUARED_ITEM = 0.005;
-
-    private static final int TIME_LIMIT_DIVISOR = 4;
+    private static final Duration MAX_JOB_DELAY = Duration.ofSeconds(1);
 
     private ProofRace() {}
 
@@ -65,7 +59,7 @@ final class ProofRace {
         try {
             CompletionService<ProofCounts> checks = new ExecutorCompletionService<>(executor);
             Future<ProofCounts> firstThread = checks.submit(() -> checkWithPermit(tasks, ownTasks, jobTimeLimit));
-            if (checks.poll(JOB_DELAY.toNanos() * runningCount, NANOSECONDS) != null) {
+            if (checks.poll(computeJobDelayNanos(tasks) * runningCount, NANOSECONDS) != null) {
                 return awaitCounts(firstThread);
             }
             Future<ProofCounts> jobs = checks.submit(() -> tasks.checkInJobs(runner, jobTimeLimit));
@@ -89,17 +83,17 @@ final class ProofRace {
         }
     }
 
-    /** Smaller checks get their permits first. One that has waited for its time goes ahead without. */
+    private static long computeJobDelayNanos(ProofTasks tasks) {
+        return Longs.constrainToRange(
+                JOB_DELAY_NANOS_PER_BYTE * ProofPermit.getRefinementBytes(tasks.getRun()),
+                MIN_JOB_DELAY.toNanos(),
+                MAX_JOB_DELAY.toNanos());
+    }
+
     private static ProofCounts checkWithPermit(ProofTasks tasks, Iterator<ProofTask> ownTasks, Duration timeLimit)
             throws InterruptedException {
-        double waitMillis = WAIT_MILLIS_PER_SQUARED_ITEM * Math.pow(tasks.getItemCount(), 2);
-        Deadline dueTime =
-                Deadline.after(Math.min((long) waitMillis, timeLimit.toMillis() / TIME_LIMIT_DIVISOR), MILLISECONDS);
-        boolean hasPermit = PERMITS.tryAcquire(1, dueTime, () -> dueTime);
-        try {
+        try (ProofPermit unused = ProofPermit.acquireForCheck(tasks.getRun(), timeLimit)) {
             return tasks.checkInProcess(ownTasks, 1);
-        } finally {
-            PERMITS.release(hasPermit ? 1 : 0);
         }
     }
 

@@ -90,8 +90,8 @@ public final class ProofTasks {
         return ProofRace.checkTasks(this, threadCount, runner, timeLimit);
     }
 
-    int getItemCount() {
-        return run.rules().getInstance().getItemCount();
+    AuditedRun getRun() {
+        return run;
     }
 
     Iterator<ProofTask> iterateTasks() {
