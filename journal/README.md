@@ -130,6 +130,7 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [Short runs beside an open night](short-runs-first.md)
 - [The order of runs](run-order.md)
 - [A night's path through the client](client-path.md)
+- [The leader in a burst of new runs](leader-burst.md)
 
 ## Storage
 

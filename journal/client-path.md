@@ -59,3 +59,22 @@ The compiler. A library cannot choose its JVM's options, and the benchmark keeps
 
 Next are the proofs of the bounds on moves. If a worker stored its steps, the client would save the search, and the compilation of the count trees.
 That was not built. Nor was writing round 0 together with round 1, which saves four fsyncs when the client is behind.
+
+## Recorded trees in a burst
+
+Once workers recorded the steps, the proofs of 184 nights took 3 s of the client's CPU time instead of 70 when the nights were spread over minutes. In a burst they took 15 s instead of 310, and decoding the records 8 s more: threads that run the same code
+before it is optimized write to the same profile counters. The decoding ran without a permit, and a check ranked by its items, although a night of 200 VMs can have a record of megabytes.
+Both steps now take a `ProofPermit` that also ranks by the size of the record. The run's threads and the checks then took 29 s instead of 36, in one run each on a busy machine.
+
+## A short deadline in a cold process
+
+The fault check found results of 3 s deadlines up to 1.9 s late. A new JVM that solves one night of 1,000 VMs through the API reproduces that, at a load average of about 55 on 32 cores.
+
+| Change, in order | Result on disk, against the earlier build in alternating runs |
+|---|---|
+| The connection and the warm-up of the writers start before the definition is built | 2.5 to 3.5 s against 2.9 to 4.4 s |
+| The wait for the leader leaves three times the time that the definition took | 2.6 to 4.1 s against 2.9 to 4.3 s: no gain by itself |
+| The leader's monitor opens its channels outside its lock, and a fallback plan without time takes 0.1 s instead of 0.5 | 2.5 to 3.003 s against 2.8 to 4.2 s. One of six was late instead of five |
+
+We had taken the delay for the cost of cold code alone. A wall-clock profile showed the run's own thread blocked for 1.2 s in `isConnecting`, which "makes no call": the monitor held its lock while it loaded the TLS library.
+The cold path still needs about 1.2 s of one core, so a 3 s deadline can be missed where a thread gets less than half of one.

@@ -91,3 +91,9 @@ We replayed the logged jobs of that midnight and of the region on the simulated 
 
 We had expected earlier duplicates to shorten the region's rounds, which last twice their median task. They gain 4% at most, because the machine that is slowest in a round is mostly not
 the one that was slow before, and a duplicate that starts when the first slot is free ends at 1.4 times the median at best. Only several tasks for each slot remove that wait.
+
+## Workers of unknown speed
+
+The next midnight still discarded 1,600 worker-seconds in its first rounds. Of the duplicates that started within 0.3 s of their originals, 1,163 of 1,427 had the original on a worker with samples for less than 8 s of work units, and
+436 on one with none, which counts as 1.5 times the median. Such an attempt now gets a duplicate only once it is overdue at the median speed, or as a backup in the tail of a wide job.
+With the stragglers above, the p99 round changes from 14.9 to 14.8 s with one task for each slot, and from 21.8 to 22.2 s with two.
