@@ -80,6 +80,27 @@ the planner was not built: each group lengthens the steps, so the window would h
 Without a limit on the total, the order by hosts is a trade-off. In an event simulation with the estimate's own constants, one cluster's plan of 713 s for a window of 720 s took
 740 s in the file's order and 811 s by hosts. At 450 s they had freed 0 and 11 of 25 hosts, and at the window's end 24 and 22. Six other plans ended within their windows in both orders.
 
+## Keeping the steps
+
+The order by hosts overran far more than that suggested. `TimedExecution` runs the real dispatcher in simulated time. At exactly the estimated speeds, only 11 of 22 plans ended as `all`. With
+`--max-total-parallel-moves 4`, a plan of 1,225 s did not fit into 1,800 s, because the moves of one host after another leave slots idle.
+
+If each host runs its moves in the order of the steps, a move shares its links only with moves of its own step. By induction, it then starts and ends no later than planned. With a limit on the total, no move
+may also overtake a waiting one of an earlier step. `StepGate` enforces that while the open steps fit into the window with less slack than the longest possible move. With more slack, any move may start, since the steps
+still fit after it. Once the steps are 20 s late, the order by hosts returns.
+
+The table has the plans of the estates of seeds 21 and 22, for `--window 10m`, for 12 minutes with `--tolerate-failures 1`, and for 30 minutes with four moves at once. No further plan was allowed.
+
+| Complete plans of 22, and freed hosts, if copies take | The estimate | 10% longer | 40% longer |
+|---|---|---|---|
+| By hosts, as before | 11, 211 | 10, 203 | 3, 119 |
+| The gate for every plan | 22, 241 | 10, 203 | 3, 114 |
+| The gate unless the order by hosts is faster (kept) | 22, 241 | 12, 217 | 5, 120 |
+
+We expected the gate alone to do. But where the order by hosts is faster than the steps, the gate gives that lead away: with copies 10% slower, one plan freed 0 hosts instead of 12. So `StartOrderSimulation` runs the
+order by hosts once, and the gate stays open if it takes at most 95% of the estimate. That case rests on the simulation, and not on the induction. With copies 40% slower, five plans free one to two hosts fewer than before.
+The estimate still omits the relocations of stopped VMs and the time to power a host on.
+
 ## Affinity groups
 
 A further plan would join a group whose member has failed, but only if the window, `--max-moves` and the solver allow one. So `apply` does it by itself.

@@ -84,7 +84,7 @@ No row wins everywhere, so a plan above its window tries the first, third and fo
 On the unused seeds 21 and 22, the totals rose from 26 and 30 to 33 and 38 at 10 minutes, and from 44 and 44 to 49 and 51 at 12 minutes with `--tolerate-failures 1`. No cluster got worse.
 
 The estimate now has less slack. `apply` awaits no step and pairs moves freely, so with exactly the estimated speeds, 4 of those 14 plans would exceed their windows by 3% to 9%. They would end as `part`, with
-19, 20, 12 and 23 hosts freed, where the earlier plans free 19, 18, 12 and 21. The next design is to let `apply` follow the plan's start times for as long as it keeps up with them.
+19, 20, 12 and 23 hosts freed, where the earlier plans free 19, 18, 12 and 21. `apply` therefore [keeps the order of the steps](apply.md#keeping-the-steps) where it must.
 
 ## The order of a region's incumbent
 

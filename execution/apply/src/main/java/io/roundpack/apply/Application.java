@@ -23,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -62,7 +63,7 @@ public final class Application implements Closeable {
         startTime = events.isEmpty() ? Instant.now() : events.get(0).time();
         Replanner replanner = new Replanner(getStateDirectory().resolve("plans"), options);
         ClusterExecution.Context context =
-                new ClusterExecution.Context(options, results.usesIds(), driver.controlsPower());
+                new ClusterExecution.Context(options, results.usesIds(), driver.controlsPower(), InstantSource.system());
         for (VerifiedResult result : results.executableResults()) {
             String name = ClusterExecution.getClusterName(result);
             clusters.add(new ClusterExecution(

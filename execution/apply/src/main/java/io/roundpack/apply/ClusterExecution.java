@@ -21,6 +21,7 @@ import io.roundpack.result.VerifiedResult;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -48,7 +49,7 @@ final class ClusterExecution {
     }
 
     /** What all clusters share. */
-    record Context(ApplyOptions options, boolean usesIds, boolean controlsPower) {}
+    record Context(ApplyOptions options, boolean usesIds, boolean controlsPower, InstantSource clock) {}
 
     final String name;
     final VerifiedResult bound;
@@ -115,7 +116,7 @@ final class ClusterExecution {
     }
 
     private void startWindow(Duration window) {
-        Instant time = Instant.now();
+        Instant time = context.clock.instant();
         addEvent(new ApplyEvent(
                 time,
                 name,
@@ -146,7 +147,7 @@ final class ClusterExecution {
     }
 
     private MoveQueue createQueue(Plan newPlan) {
-        MoveQueue newQueue = new MoveQueue(newPlan, getLimits().schedule(), context.usesIds);
+        MoveQueue newQueue = new MoveQueue(newPlan, getLimits(), context.usesIds);
         newQueue.listUndoneMoves()
                 .forEach(move -> estimatesByVm.merge(move.action().vmId(), move.estimate(), Comparators::max));
         return newQueue;
@@ -165,7 +166,7 @@ final class ClusterExecution {
     }
 
     Optional<Duration> getRemainingTime() {
-        return history.windowEnd.map(end -> Duration.between(Instant.now(), end));
+        return history.windowEnd.map(end -> Duration.between(context.clock.instant(), end));
     }
 
     /** Returns the moves that count against --max-moves: those that may have happened, and those that still will. */
@@ -246,7 +247,7 @@ final class ClusterExecution {
         do {
             eventCount = newEvents.size();
             moves = new MoveDispatcher(newState, history, queue, getLimits(), this::addActionEvent);
-            moves.dispatchMoves(isStopping, getRemainingTime());
+            moves.dispatchMoves(isStopping, context.clock.instant());
             hosts = new HostDispatcher(newState, history, queue, plan, context.controlsPower, this::addActionEvent);
             hosts.dispatchChanges(isStopping);
             isIdle = attempts.isEmpty();
@@ -279,7 +280,7 @@ final class ClusterExecution {
 
     /** Starts the moves that the last inventory allows and that have got a slot since, and returns their number. */
     int startWaitingMoves() {
-        return dispatcher == null ? 0 : dispatcher.dispatchWaitingMoves(getRemainingTime());
+        return dispatcher == null ? 0 : dispatcher.dispatchWaitingMoves(context.clock.instant());
     }
 
     boolean hasWaitingMoves() {
@@ -373,7 +374,7 @@ final class ClusterExecution {
             queue = createQueue(plan);
             phase = Phase.EXECUTING;
             addEvent(new ApplyEvent(
-                    Instant.now(),
+                    context.clock.instant(),
                     name,
                     Kind.PLANNED,
                     replan.number(),
@@ -400,7 +401,8 @@ final class ClusterExecution {
 
     private void enableHost(String host) {
         HostChange change = new HostChange(HostChange.Kind.ENABLE, host);
-        if (!history.isAbandoned(change) && !isChanging(host)) {
+        // Until an inventory has matched the plan, this process may have the options of another platform.
+        if (state != null && !history.isAbandoned(change) && !isChanging(host)) {
             addActionEvent(Kind.STARTED, ApplyEvent.NO_INDEX, change, "");
         }
     }
@@ -493,7 +495,7 @@ final class ClusterExecution {
     }
 
     private void addActionEvent(Kind kind, int index, Action action, String detail) {
-        ApplyEvent event = new ApplyEvent(Instant.now(), name, kind, index, action, detail);
+        ApplyEvent event = new ApplyEvent(context.clock.instant(), name, kind, index, action, detail);
         addEvent(event);
         if (kind == Kind.STARTED) {
             addAttempt(event, /* isInherited= */ false);
@@ -501,7 +503,7 @@ final class ClusterExecution {
     }
 
     private void addEvent(Kind kind, String detail) {
-        addEvent(new ApplyEvent(Instant.now(), name, kind, ApplyEvent.NO_INDEX, null, detail));
+        addEvent(new ApplyEvent(context.clock.instant(), name, kind, ApplyEvent.NO_INDEX, null, detail));
     }
 
     private void addEvent(ApplyEvent event) {

@@ -8,6 +8,7 @@ import io.roundpack.apply.MoveQueue.State;
 import io.roundpack.drivers.Action.Migration;
 import io.roundpack.migration.MoveLimits;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 
 /** One pass over a queue for one inventory. It starts each move that may start, and skips those that never can. */
 final class MoveDispatcher {
@@ -47,29 +49,35 @@ final class MoveDispatcher {
      * Runs the pass. An affinity group that has moved in part is joined again whatever the arguments are.
      *
      * @param isStopping whether all other moves stay pending
-     * @param remainingTime that of the window
      */
-    void dispatchMoves(boolean isStopping, Optional<Duration> remainingTime) {
+    void dispatchMoves(boolean isStopping, Instant now) {
         // First, so that no check counts on the departure of a VM whose move is skipped.
         queue.getBatches().forEach(this::classifyBatch);
         repairGroups();
-        for (Batch batch : queue.getStartOrder()) {
-            if (!openBatches.contains(batch)) {
+        Optional<StepGate> gate = StepGate.createIfNeeded(queue, history, limits, now);
+        for (Batch batch : gate.isPresent() ? queue.getBatches() : queue.getStartOrder()) {
+            List<PlannedMove> moves = openBatches.contains(batch) ? listNextMoves(batch) : List.of();
+            if (moves.isEmpty()) {
                 continue;
             }
-            List<PlannedMove> moves = listNextMoves(batch);
             boolean hasBegun = hasMove(batch, State.COMPLETED);
-            if (moves.isEmpty()
-                    || (!hasBegun && (isStopping || batch.dependencies.stream().anyMatch(openBatches::contains)))) {
-                continue;
-            }
-            if (!hasBegun && exceedsWindow(moves, remainingTime)) {
+            if (!hasBegun
+                    && (isStopping
+                            || batch.dependencies.stream().anyMatch(openBatches::contains)
+                            || (gate.isPresent() && !gate.get().allowsStart(batch)))) {
+                gate.ifPresent(order -> order.addBatch(batch, /* isWaiting= */ true));
+            } else if (!hasBegun && exceedsWindow(moves, now)) {
                 obstacles.put(moves, WINDOW_OBSTACLE);
-            } else if (hasFreeSlots(moves)) {
-                startMoves(moves);
-            } else {
+            } else if (!hasFreeSlots(moves)) {
                 obstacles.put(moves, "Other migrations use the links of its hosts.");
                 waitingMoves.add(moves);
+                gate.ifPresent(order -> order.addBatch(batch, /* isWaiting= */ true));
+            } else {
+                startMoves(moves);
+                // A move that meets an obstacle delays no other.
+                if (hasMove(batch, State.RUNNING)) {
+                    gate.ifPresent(order -> order.addBatch(batch, /* isWaiting= */ false));
+                }
             }
         }
     }
@@ -100,12 +108,12 @@ final class MoveDispatcher {
     }
 
     /** Continues the pass with the moves that only lacked a slot, and returns how many have started. */
-    int dispatchWaitingMoves(Optional<Duration> remainingTime) {
+    int dispatchWaitingMoves(Instant now) {
         int runningCount = state.countRunningMoves();
         for (Iterator<List<PlannedMove>> iterator = waitingMoves.iterator();
-                iterator.hasNext() && state.countRunningMoves() < getTotalLimit(); ) {
+                iterator.hasNext() && state.countRunningMoves() < getTotalLimit(limits); ) {
             List<PlannedMove> moves = iterator.next();
-            if (hasFreeSlots(moves) && !exceedsWindow(moves, remainingTime)) {
+            if (hasFreeSlots(moves) && !exceedsWindow(moves, now)) {
                 iterator.remove();
                 startMoves(moves);
             }
@@ -131,7 +139,7 @@ final class MoveDispatcher {
         state.addRunningAction(move.action());
     }
 
-    private int getTotalLimit() {
+    private static int getTotalLimit(MoveLimits limits) {
         return limits.schedule().maxTotalParallelMoves().orElse(Integer.MAX_VALUE);
     }
 
@@ -219,19 +227,25 @@ final class MoveDispatcher {
         return batch.moves.stream().anyMatch(move -> queue.getState(move) == moveState);
     }
 
-    private static boolean exceedsWindow(List<PlannedMove> moves, Optional<Duration> remainingTime) {
-        return remainingTime.isPresent()
-                && moves.stream().anyMatch(move -> move.estimate().compareTo(remainingTime.get()) > 0);
+    private boolean exceedsWindow(List<PlannedMove> moves, Instant now) {
+        return history.windowEnd
+                .map(end -> Duration.between(now, end))
+                .filter(time -> moves.stream().anyMatch(move -> move.estimate().compareTo(time) > 0))
+                .isPresent();
     }
 
-    /** An affinity group may exceed a limit if it is alone under it. */
     private boolean hasFreeSlots(List<PlannedMove> moves) {
-        if (state.countRunningMoves() > 0 && state.countRunningMoves() > getTotalLimit() - moves.size()) {
+        return hasFreeSlots(moves, limits, state.countRunningMoves(), state::countRunningMoves);
+    }
+
+    /** An affinity group may exceed a limit if it is alone under it. The counts are those of the running moves. */
+    static boolean hasFreeSlots(List<PlannedMove> moves, MoveLimits limits, int totalCount, ToIntFunction<String> countsByHost) {
+        if (totalCount > 0 && totalCount > getTotalLimit(limits) - moves.size()) {
             return false;
         }
         for (PlannedMove move : moves) {
-            for (String host : List.of(move.action().fromHost(), move.action().toHost())) {
-                int runningCount = state.countRunningMoves(host);
+            for (String host : move.listHosts()) {
+                int runningCount = countsByHost.applyAsInt(host);
                 if (runningCount > 0 && runningCount + moves.size() > limits.maxParallelMoves()) {
                     return false;
                 }

@@ -1,10 +1,12 @@
 package io.roundpack.apply;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import io.roundpack.drivers.Action;
 import io.roundpack.drivers.Action.Migration;
+import io.roundpack.migration.MoveLimits;
 import io.roundpack.model.MoveDurations;
 import io.roundpack.model.MoveSchedule;
 import io.roundpack.model.Plan;
@@ -20,9 +22,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** The moves of one plan, their dependencies and their states. Only {@link #addEvent} changes a state. */
 final class MoveQueue {
+    /** The share of the plan's estimate. The rest allows for moves that end in another order than in the simulation. */
+    private static final double MAX_FAST_SHARE = 0.95;
+
     enum State {
         PENDING,
         RUNNING,
@@ -46,6 +52,12 @@ final class MoveQueue {
         final List<PlannedMove> moves = new ArrayList<>();
         /** All precede this batch in the queue. */
         final Set<Batch> dependencies = new LinkedHashSet<>();
+        /** That of the plan. The relocations of stopped VMs have {@link Integer#MAX_VALUE}. */
+        final int step;
+
+        private Batch(int step) {
+            this.step = step;
+        }
     }
 
     private final List<Batch> batches = new ArrayList<>();
@@ -54,24 +66,28 @@ final class MoveQueue {
     private final ListMultimap<String, PlannedMove> movesByVm = ArrayListMultimap.create();
     private final ListMultimap<String, PlannedMove> movesByHost = ArrayListMultimap.create();
     private final List<Batch> startOrder;
+    private final Supplier<List<MoveDurations.Copy<String>>> copies;
+    private final Supplier<Boolean> hasFastStartOrder;
     private final int moveCount;
     private final State[] states;
 
     private final Map<Integer, String> details = new HashMap<>();
     private int endedCount;
 
-    MoveQueue(Plan plan, ScheduleLimits limits, boolean usesIds) {
+    MoveQueue(Plan plan, MoveLimits moveLimits, boolean usesIds) {
+        ScheduleLimits limits = moveLimits.schedule();
+        MoveSchedule schedule = MoveSchedule.fromPlan(plan, limits);
         record GroupStep(String group, int step) {}
         Map<GroupStep, Batch> groupBatches = new HashMap<>();
         List<Vm> vms = plan.listMovingVms();
         for (MoveSchedule.ScheduledMove move :
-                MoveSchedule.fromPlan(plan, limits).moves()) {
+schedule.moves()) {
             Vm vm = vms.get(batchByMove.size());
             Plan.Migration migration = move.migration();
             Batch batch = vm.affinityGroup() == null
-                    ? addBatch()
+                    ? addBatch(migration.step())
                     : groupBatches.computeIfAbsent(
-                            new GroupStep(vm.affinityGroup(), migration.step()), key -> addBatch());
+                            new GroupStep(vm.affinityGroup(), migration.step()), key -> addBatch(key.step()));
             move.dependencies().forEach(index -> batch.dependencies.add(batchByMove.get(index)));
             addMove(
                     batch,
@@ -82,6 +98,9 @@ final class MoveQueue {
         }
         plan.listUnplannedActions().forEach(action -> addRelocation(action, usesIds));
         startOrder = limits.window().isPresent() ? StartOrder.sortBatches(batches, plan, usesIds) : batches;
+        copies = Suppliers.memoize(() -> MoveSchedule.listCopies(plan, limits));
+        hasFastStartOrder = Suppliers.memoize(() -> new StartOrderSimulation(this, moveLimits)
+                .endsWithin(MAX_FAST_SHARE * schedule.getDuration().toSeconds()));
         moveCount = batchByMove.size();
         states = new State[moveCount];
         Arrays.fill(states, State.PENDING);
@@ -92,7 +111,7 @@ final class MoveQueue {
         if (action.targetHost() == null) {
             return;
         }
-        Batch batch = addBatch();
+        Batch batch = addBatch(Integer.MAX_VALUE);
         for (String host : List.of(action.vm().host(), action.targetHost())) {
             movesByHost.get(host).stream()
                     .filter(move -> !move.isStopped())
@@ -108,8 +127,8 @@ final class MoveQueue {
                 /* isStopped= */ true);
     }
 
-    private Batch addBatch() {
-        batches.add(new Batch());
+    private Batch addBatch(int step) {
+        batches.add(new Batch(step));
         return batches.get(batches.size() - 1);
     }
 
@@ -144,6 +163,16 @@ final class MoveQueue {
     /** Returns the batches in the order in which they get free slots. A batch may precede its dependencies. */
     List<Batch> getStartOrder() {
         return startOrder;
+    }
+
+    /** Returns whether {@link #getStartOrder} ends clearly before the plan's steps at the estimated speeds. */
+    boolean hasFastStartOrder() {
+        return hasFastStartOrder.get();
+    }
+
+    /** {@code move} must be that of a running VM. */
+    MoveDurations.Copy<String> getCopy(PlannedMove move) {
+        return copies.get().get(move.index());
     }
 
     int countMoves() {

@@ -2,6 +2,7 @@ package io.roundpack.apply;
 
 import io.roundpack.drivers.Action.Migration;
 import java.time.Duration;
+import java.util.List;
 
 /**
  * One move of a plan, or of an {@link AffinityRepair}.
@@ -12,6 +13,10 @@ import java.time.Duration;
 record PlannedMove(int index, Migration action, Duration estimate, boolean isStopped) {
     static PlannedMove createRepair(Migration action) {
         return new PlannedMove(ApplyEvent.NO_INDEX, action, Duration.ZERO, /* isStopped= */ false);
+    }
+
+    List<String> listHosts() {
+        return List.of(action.fromHost(), action.toHost());
     }
 
     boolean isRepair() {

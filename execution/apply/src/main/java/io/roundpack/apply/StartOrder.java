@@ -11,7 +11,7 @@ import java.util.Map;
 
 /**
  * Ranks the moves of a plan with a window. To fit, such a plan may have the longest moves of all hosts first, so that it frees no
- * host if the moves are slower than estimated. That order only shortens the steps, which apply does not await.
+ * host if the moves are slower than estimated. This order applies whenever no {@link StepGate} does.
  */
 final class StartOrder {
     private StartOrder() {}

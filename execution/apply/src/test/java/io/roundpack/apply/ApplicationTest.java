@@ -257,7 +257,36 @@ class ApplicationTest {
     }
 
     @Test
-    void aPlanThatFillsItsWindowStillEmptiesOneHostAfterAnother() throws IOException, InterruptedException {
+    void aKilledApplyEnablesNoHostOfAPlatformWhoseInventoryIsRefused() throws IOException, InterruptedException {
+        solve();
+        killAfter(new HostChange(HostChange.Kind.DISABLE, "b"));
+        SimulatedPlatform other = new SimulatedPlatform();
+        List.of("a", "b", "c").forEach(other::addHost);
+        other.getHost("b").isEnabled = false;
+        other.addVm("stranger", "a", -1);
+
+        try (Application application = Application.open(run, other.connect(), options)) {
+            assertThat(listProblems(application.execute((event, endedCount, moveCount) -> {})))
+                    .contains("Host \"b\" may still be disabled.");
+        }
+        assertThat(other.calls).isEmpty();
+        assertThat(apply().getStatus()).isEqualTo(Status.ALL);
+    }
+
+    @Test
+    void newVmsWithTheNamesOfAgentsDoNotStopTheCluster() throws IOException, InterruptedException {
+        solve();
+        for (int index = 0; index < 3; index++) {
+            platform.addVm("sensor-" + index, List.of("a", "b", "c").get(index), 1);
+        }
+
+        assertThat(listProblems(apply())).isEmpty();
+        assertThat(platform.listHostsThatAreOff()).containsExactly("b", "c");
+        assertThat(platform.vms.values()).allMatch(vm -> vm.host.equals("a"));
+    }
+
+    @Test
+    void aPlanThatExceedsItsWindowEmptiesOneHostAfterAnother() throws IOException, InterruptedException {
         platform.getVm("base").memory = 1;
         platform.getVm("web").memory = 24;
         platform.getVm("db").memory = 25;
@@ -271,6 +300,7 @@ class ApplicationTest {
                         .subList(1, 3)
                         .toString())
                 .contains("web", "db");
+        options.setWindow(Duration.ofSeconds(900));
 
         assertThat(listStartedVms()).containsExactly("web", "cache", "db", "queue");
     }

@@ -1,11 +1,11 @@
 package io.roundpack.model;
 
+import com.google.common.collect.Streams;
 import com.google.common.primitives.ImmutableIntArray;
 import com.google.common.primitives.Longs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.ToIntFunction;
 
 /**
@@ -34,7 +34,7 @@ public record MoveSchedule(List<ScheduledMove> moves, boolean hasEstimate) {
     /** Derives the schedule of {@code plan}, whose moves must be ordered and valid. */
     public static MoveSchedule fromPlan(Plan plan, ScheduleLimits limits) {
         Workload workload = plan.getWorkload();
-        Optional<ToIntFunction<Vm>> sizes = MemoryResource.findSizeFunction(workload);
+        List<MoveDurations.Copy<String>> allCopies = listCopies(plan, limits);
         List<Plan.Migration> migrations = plan.listMigrations();
         List<Vm> vms = plan.listMovingVms();
         List<ImmutableIntArray> dependencies = MoveDependencies.listDependencies(workload, migrations, vms);
@@ -46,13 +46,7 @@ public record MoveSchedule(List<ScheduledMove> moves, boolean hasEstimate) {
             for (int index = moves.size();
                     index < migrations.size() && migrations.get(index).step() == step;
                     index++) {
-                Plan.Migration move = migrations.get(index);
-                copies.add(new MoveDurations.Copy<>(
-                        sizes.isPresent() ? sizes.get().applyAsInt(vms.get(index)) : 0,
-                        move.fromHost(),
-                        limits.getLinkSpeed(workload, move.fromHost()),
-                        move.toHost(),
-                        limits.getLinkSpeed(workload, move.toHost())));
+                copies.add(allCopies.get(index));
             }
             long[] durations = MoveDurations.computeSeconds(copies);
             for (long duration : durations) {
@@ -61,7 +55,19 @@ public record MoveSchedule(List<ScheduledMove> moves, boolean hasEstimate) {
             }
             startSeconds += Longs.max(durations);
         }
-        return new MoveSchedule(moves, sizes.isPresent());
+        return new MoveSchedule(moves, MemoryResource.findSizeFunction(workload).isPresent());
+    }
+
+    /** Returns the size and the link speeds of each of {@link Plan#listMigrations}. */
+    public static List<MoveDurations.Copy<String>> listCopies(Plan plan, ScheduleLimits limits) {
+        Workload workload = plan.getWorkload();
+        ToIntFunction<Vm> sizes = MemoryResource.findSizeFunction(workload).orElse(vm -> 0);
+        return Streams.zip(plan.listMigrations().stream(), plan.listMovingVms().stream(), (move, vm) -> new MoveDurations.Copy<>(
+                        sizes.applyAsInt(vm),
+                        move.fromHost(),
+                        limits.getLinkSpeed(workload, move.fromHost()),
+                        move.toHost(),
+                        limits.getLinkSpeed(workload, move.toHost()))).toList();
     }
 
     /** Returns the estimated time from the start of the first move to the end of the last. */
