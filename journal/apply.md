@@ -98,7 +98,7 @@ The table has the plans of the estates of seeds 21 and 22, for `--window 10m`, f
 | The gate unless the order by hosts is faster (kept) | 22, 241 | 12, 217 | 5, 120 |
 
 We expected the gate alone to do. But where the order by hosts is faster than the steps, the gate gives that lead away: with copies 10% slower, one plan freed 0 hosts instead of 12. So `StartOrderSimulation` runs the
-order by hosts once, and the gate stays open if it takes at most 95% of the estimate. That case rests on the simulation, and not on the induction. With copies 40% slower, five plans free one to two hosts fewer than before.
+order by hosts once, and the gate stays open if it takes at most 95% of the estimate. That case rests on the simulation, and not on the induction. With copies 40% slower, four plans free one or two hosts fewer than before.
 The estimate still omits the relocations of stopped VMs and the time to power a host on.
 
 ## Affinity groups

@@ -62,8 +62,8 @@ public final class Application implements Closeable {
         List<ApplyEvent> events = Journal.readEvents(getJournalFile());
         startTime = events.isEmpty() ? Instant.now() : events.get(0).time();
         Replanner replanner = new Replanner(getStateDirectory().resolve("plans"), options);
-        ClusterExecution.Context context =
-                new ClusterExecution.Context(options, results.usesIds(), driver.controlsPower(), InstantSource.system());
+        ClusterExecution.Context context = new ClusterExecution.Context(
+                options, results.usesIds(), driver.controlsPower(), InstantSource.system());
         for (VerifiedResult result : results.executableResults()) {
             String name = ClusterExecution.getClusterName(result);
             clusters.add(new ClusterExecution(

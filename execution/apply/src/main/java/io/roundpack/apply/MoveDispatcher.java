@@ -239,7 +239,8 @@ final class MoveDispatcher {
     }
 
     /** An affinity group may exceed a limit if it is alone under it. The counts are those of the running moves. */
-    static boolean hasFreeSlots(List<PlannedMove> moves, MoveLimits limits, int totalCount, ToIntFunction<String> countsByHost) {
+    static boolean hasFreeSlots(
+            List<PlannedMove> moves, MoveLimits limits, int totalCount, ToIntFunction<String> countsByHost) {
         if (totalCount > 0 && totalCount > getTotalLimit(limits) - moves.size()) {
             return false;
         }

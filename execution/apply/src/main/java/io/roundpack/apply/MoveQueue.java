@@ -80,8 +80,7 @@ final class MoveQueue {
         record GroupStep(String group, int step) {}
         Map<GroupStep, Batch> groupBatches = new HashMap<>();
         List<Vm> vms = plan.listMovingVms();
-        for (MoveSchedule.ScheduledMove move :
-schedule.moves()) {
+        for (MoveSchedule.ScheduledMove move : schedule.moves()) {
             Vm vm = vms.get(batchByMove.size());
             Plan.Migration migration = move.migration();
             Batch batch = vm.affinityGroup() == null

@@ -39,7 +39,9 @@ final class StartOrderSimulation {
     StartOrderSimulation(MoveQueue queue, MoveLimits limits) {
         this.queue = queue;
         this.limits = limits;
-        queue.getStartOrder().stream().filter(batch -> !batch.moves.get(0).isStopped()).forEach(pendingBatches::add);
+        queue.getStartOrder().stream()
+                .filter(batch -> !batch.moves.get(0).isStopped())
+                .forEach(pendingBatches::add);
     }
 
     /** Returns whether the last move ends within {@code maxSeconds}. Call it once. */
@@ -71,8 +73,11 @@ final class StartOrderSimulation {
     }
 
     private void advanceToNextEnd() {
-        long endSeconds = runningMoves.stream().mapToLong(this::computeEndSeconds).min().orElseThrow();
-        List<RunningMove> endedMoves = runningMoves.stream().filter(move -> computeEndSeconds(move) == endSeconds).toList();
+        long endSeconds =
+                runningMoves.stream().mapToLong(this::computeEndSeconds).min().orElseThrow();
+        List<RunningMove> endedMoves = runningMoves.stream()
+                .filter(move -> computeEndSeconds(move) == endSeconds)
+                .toList();
         for (RunningMove running : runningMoves) {
             running.remainingShare -= Math.max(0, endSeconds - Math.max(seconds, running.copyStartSeconds))
                     / Math.max(1.0, computeCopySeconds(running));
@@ -90,7 +95,8 @@ final class StartOrderSimulation {
     }
 
     private long computeEndSeconds(RunningMove running) {
-        return Math.max(seconds, running.copyStartSeconds) + Math.round(running.remainingShare * computeCopySeconds(running));
+        return Math.max(seconds, running.copyStartSeconds)
+                + Math.round(running.remainingShare * computeCopySeconds(running));
     }
 
     /** Returns the duration of the whole copy beside the running ones. */

@@ -31,7 +31,11 @@ final class StepGate {
     private StepGate(MoveQueue queue, MoveLimits limits) {
         hasTotalLimit = limits.schedule().maxTotalParallelMoves().isPresent();
         for (Batch batch : queue.getBatches()) {
-            addHosts(batch.step, batch.moves.stream().filter(move -> queue.getState(move) == State.RUNNING).toList());
+            addHosts(
+                    batch.step,
+                    batch.moves.stream()
+                            .filter(move -> queue.getState(move) == State.RUNNING)
+                            .toList());
         }
     }
 
@@ -48,8 +52,11 @@ final class StepGate {
         for (Batch batch : queue.getBatches()) {
             for (PlannedMove move : batch.moves) {
                 if (queue.getState(move).isOpen() && !move.isStopped()) {
-                    ApplyEvent start = queue.getState(move) == State.RUNNING ? history.startedActions.get(move.action()) : null;
-                    Duration remainingTime = start == null ? move.estimate() : move.estimate().minus(Duration.between(start.time(), now));
+                    ApplyEvent start =
+                            queue.getState(move) == State.RUNNING ? history.startedActions.get(move.action()) : null;
+                    Duration remainingTime = start == null
+                            ? move.estimate()
+                            : move.estimate().minus(Duration.between(start.time(), now));
                     secondsByStep.merge(batch.step, Math.max(0, remainingTime.toSeconds()), Math::max);
                     maxMoveSeconds = Math.max(maxMoveSeconds, move.estimate().toSeconds());
                 }

@@ -39,7 +39,10 @@ final class TimedExecution {
     private Instant time = Instant.EPOCH;
 
     ApplyResult.Cluster executePlan(
-            VerifiedResult result, ApplyOptions options, Platform realPlatform, Function<Migration, Copy<String>> copies)
+            VerifiedResult result,
+            ApplyOptions options,
+            Platform realPlatform,
+            Function<Migration, Copy<String>> copies)
             throws IOException, InterruptedException {
         boolean usesIds = result.result().plan().getWorkload().hasVmIds();
         Platform platform = new DryRunPlatform(realPlatform, usesIds);
@@ -53,7 +56,8 @@ final class TimedExecution {
             for (ApplyEvent event : cluster.takeEvents()) {
                 if (event.kind() == ApplyEvent.Kind.STARTED) {
                     Action action = requireNonNull(event.action());
-                    runningActions.add(new RunningAction(action, action instanceof Migration move ? copies.apply(move) : null));
+                    runningActions.add(
+                            new RunningAction(action, action instanceof Migration move ? copies.apply(move) : null));
                 }
             }
             Action action = awaitNextEnd();
@@ -69,10 +73,13 @@ final class TimedExecution {
     }
 
     private Action awaitNextEnd() {
-        RunningAction first = runningActions.stream().min(Comparator.comparingDouble(this::computeRemainingSeconds)).orElseThrow();
+        RunningAction first = runningActions.stream()
+                .min(Comparator.comparingDouble(this::computeRemainingSeconds))
+                .orElseThrow();
         double seconds = computeRemainingSeconds(first);
         for (RunningAction running : runningActions) {
-            running.remainingShare -= Math.max(0, seconds - running.setupSeconds) / Math.max(1, computeCopySeconds(running));
+            running.remainingShare -=
+                    Math.max(0, seconds - running.setupSeconds) / Math.max(1, computeCopySeconds(running));
             running.setupSeconds = Math.max(0, running.setupSeconds - seconds);
         }
         time = time.plusNanos((long) (1e9 * seconds));

@@ -45,7 +45,8 @@ class WindowFitTest {
                 .isEqualTo(Outcome.EXECUTABLE);
         BoundResults results = BoundResults.readResults(Nights.getRunDirectory(directory));
         VerifiedResult result = results.executableResults().get(0);
-        Duration estimate = MoveSchedule.fromPlan(result.result().plan(), limits).getDuration();
+        Duration estimate =
+                MoveSchedule.fromPlan(result.result().plan(), limits).getDuration();
 
         for (int slackSeconds : new int[] {0, 100, 1000, 2500}) {
             Duration window = estimate.plusSeconds(slackSeconds);
@@ -54,9 +55,16 @@ class WindowFitTest {
                     result,
                     new ApplyOptions().setWindow(window),
                     new DriverPlatform(platform.connect(), results.inventoryOptions(), directory, Duration.ZERO),
-                    move -> new MoveDurations.Copy<>(1024 * platform.getVm(move.vmId()).memory, move.fromHost(), LINK_SPEED, move.toHost(), LINK_SPEED));
+                    move -> new MoveDurations.Copy<>(
+                            1024 * platform.getVm(move.vmId()).memory,
+                            move.fromHost(),
+                            LINK_SPEED,
+                            move.toHost(),
+                            LINK_SPEED));
 
-            assertThat(cluster.problems()).as("problems with the window %s", window).isEmpty();
+            assertThat(cluster.problems())
+                    .as("problems with the window %s", window)
+                    .isEmpty();
             assertThat(cluster.poweredOffHosts()).isNotEmpty();
             assertThat(execution.getElapsedTime()).isLessThanOrEqualTo(window);
         }

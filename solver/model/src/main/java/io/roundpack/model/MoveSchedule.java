@@ -62,12 +62,16 @@ public record MoveSchedule(List<ScheduledMove> moves, boolean hasEstimate) {
     public static List<MoveDurations.Copy<String>> listCopies(Plan plan, ScheduleLimits limits) {
         Workload workload = plan.getWorkload();
         ToIntFunction<Vm> sizes = MemoryResource.findSizeFunction(workload).orElse(vm -> 0);
-        return Streams.zip(plan.listMigrations().stream(), plan.listMovingVms().stream(), (move, vm) -> new MoveDurations.Copy<>(
-                        sizes.applyAsInt(vm),
-                        move.fromHost(),
-                        limits.getLinkSpeed(workload, move.fromHost()),
-                        move.toHost(),
-                        limits.getLinkSpeed(workload, move.toHost()))).toList();
+        return Streams.zip(
+                        plan.listMigrations().stream(),
+                        plan.listMovingVms().stream(),
+                        (move, vm) -> new MoveDurations.Copy<>(
+                                sizes.applyAsInt(vm),
+                                move.fromHost(),
+                                limits.getLinkSpeed(workload, move.fromHost()),
+                                move.toHost(),
+                                limits.getLinkSpeed(workload, move.toHost())))
+                .toList();
     }
 
     /** Returns the estimated time from the start of the first move to the end of the last. */

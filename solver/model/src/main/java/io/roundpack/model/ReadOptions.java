@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param hostsIgnoredColumns the headers that are ignored in that file alone
  * @param schema the content of --schema, with the entries of the options that have no component here
  * @param isObservation whether the workload only describes a platform's state, and is not solved. Spread groups and restarts that
- *     no plan can provide then do not refuse it, and without {@code rvtools} a name alone makes no agent. It has no
- *     command-line option, and is not stored.
+ *     no plan can provide then do not refuse it, nor do names like those of agents. Without {@code rvtools}, a name alone makes no
+ *     agent. It has no command-line option, and is not stored.
  */
 public record ReadOptions(
         @Nullable String sheet,

@@ -119,15 +119,18 @@ public final class TableReader {
         checkPolicyNames(allRows, clusters);
         checkAffinityWithinClusters(nameCells, clusters.getRowClusters());
         checkUniformColumns(allRows, nameCells, clusters, unplannedRows);
-        new AgentNames(
-                        binding.findColumn(VmFields.NAME)
-                                .map(BoundColumn::header)
-                                .orElse(""),
-                        columns,
-                        rules,
-                        reading,
-                        errors)
-                .checkRows(nameCells, currentHosts, clusters.getRowClusters(), roles::isPinned);
+        // A platform's state is not planned, and its tenants choose the names.
+        if (!reading.isObservation()) {
+            new AgentNames(
+                            binding.findColumn(VmFields.NAME)
+                                    .map(BoundColumn::header)
+                                    .orElse(""),
+                            columns,
+                            rules,
+                            reading,
+                            errors)
+                    .checkRows(nameCells, currentHosts, clusters.getRowClusters(), roles::isPinned);
+        }
         ClusterCaptions.checkRows(allRows, clusters.getRowClusters(), reading, errors);
         List<UnplannedVm> unplannedVms = unplannedRows.readVms(columns);
         if (!errors.isEmpty() && reading.schema().clusters().isEmpty()) {
