@@ -459,3 +459,7 @@ A worker's time per work unit, relative to the median, at p1, p10, p90 and p99: 
 One loss has grown. The first rounds had 1,174 attempts without a used result, for 1,600 worker-seconds, where the first measurement had 350. Most are duplicates from the first 14 s, and half started within 0.1 s of their
 originals, so they rest on estimates of speed and not on a late attempt. The replay that chose the [rule for duplicates](stragglers.md#duplicates-on-a-saturated-cluster) has no cold code and showed none of this. Requiring
 that an attempt is overdue before any duplicate, unless its worker has several samples, is the next thing to try.
+
+## Third measurement
+
+The questions: what do the [order by size](leader-burst.md), the recorded proofs of moves and the new searches gain on a fresh seed, what do 1,000 machines add, and does the median reach 2 s with one worker core for two nights?
