@@ -116,3 +116,18 @@ So only the first has gained, and all three can still miss that deadline.
 ## What stands in the way
 
 A result in 30 s is out of reach: round 1 starts after 8.5 s, the end takes 8 s, and the first round on cold workers takes 10 s for 3 s of work. That is 17 times the limit above for the start. The next design is the reader on columns.
+
+## Six fresh nights
+
+Seed 4417 with 100,000 VMs, 10 workers and a deadline of 180 s, three runs at once on 32 cores, one run each. All are executable and pass `verify --full`. Both proof checks had passed 1.0 to 1.5 s after the last round.
+
+| Night | Hosts | Bound | Gap | Moves | Result after | Largest process |
+|---|---|---|---|---|---|---|
+| `dedicated-catalog` | 11,994 | 11,994 | 0 | 67,398 | 152 s | 2.0 GiB |
+| `cloud-noise` | 15,034 | 14,973 | 0.41% | 35,924 | 116 s | 1.6 GiB |
+| `analytics` | 21,276 | 21,236 | 0.19% | 48,660 | 127 s | 2.1 GiB |
+| `database-replicas` | 23,659 | 23,478 | 0.77% | 32,987 | 126 s | 2.2 GiB |
+| `cloud-noise` on four types | 11,651 | 11,592 | 0.51% | 40,361 | 123 s | 1.5 GiB |
+| `analytics` on four types | 17,220 | 17,211 | 0.05% | 23,991 | 129 s | 1.7 GiB |
+
+The search for hosts had only 81 to 85 s of each run. The reserve takes about 30 s, of which these outputs needed 5, because it must cover a run without a round for the moves.

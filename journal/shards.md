@@ -106,7 +106,7 @@ hosts. These are single runs with the class bound. Each passed its proof check, 
 ## Not built
 
 - One LP for the whole region, divided by columns. An item is in about four columns, so the parts overlap, and their solutions grow fourfold in each round.
-- Waste by the prices of the class bound, which are the same in all shards.
+- Waste or linked hosts by the LP of the class bound, whose columns fit only the rounded demands.
 - Thresholds of the whole region as the costs of a shard's host types. With costs, a shard now trades host types only within its quota.
 
 ## The largest shard
@@ -157,3 +157,64 @@ the placement cannot use more than about 60 workers for speed.
 
 With 8 workers, the bounds took three slots, and the other five got shards of 20,000 items with the work of 12,500. Four of those rounds gained nothing at all, while each round of twice the length gained 10 to 160 hosts. A region's rounds are now sized for 70% of its slots, and a shard above 5,000 items gets 0.5 ms for each. With 8 slots, `analytics` then has 20,989 hosts after 30 s of work, against 20,992 after 33 s without the second rule.
 With 6 workers and both bounds, only two slots had shards in round 1, and a short run ended 1,000 hosts higher than one pass would have. So with few workers, the bounds wait for that pass.
+
+## What 400 workers cannot do, and what a global LP can
+
+400 workers needed 140 s for the result of 8, and gained about two hosts in each late round. The figures here are single runs on the first VMs of seed 1, without current hosts, with 1.2 s of work for each shard of 2,500 items.
+
+**Further seeds gain nothing.** We had assumed that the best of ten dives is a host better, and that a better choice among equal results would make it so.
+
+| Tasks for each shard | `analytics`, 25,000, after rounds 3 to 6 | `cloud-noise`, 20,000, rounds 3 to 5 |
+|---|---|---|
+| 1 | 5,204; 5,201; 5,200; 5,198 | 2,936; 2,935; 2,933 |
+| 4, of which the lowest LP estimate wins a tie | 5,204; 5,201; 5,200; 5,199 | 2,936; 2,935; 2,933 |
+| 4, of which the most concentrated waste wins | 5,204; 5,201; 5,200; 5,198 | |
+
+On 400 workers they were nine tenths of the work, and the slowest of them took 1.4 to 2.2 times as long as the median. So a round now has at most 40 shard tasks, unless it has more shards. In early rounds the last task was
+usually one of the bounds', whose first task on a worker decodes the whole problem for about 2.5 s.
+
+**The loss sits on a fifth of the hosts.** Under the prices of the LP of all 50,000 VMs of `analytics`, the placement after round 5 wastes 20 hosts, and 16 of them on the hosts of [outliers](waste-bound.md). Their best partners are
+in other shards. The waste bound's LP knows those partners, and we tried two ways to use it after round 2.
+
+| Design | `analytics`, LP 10,449 | `database-replicas`, LP 11,616 |
+|---|---|---|
+| Clusters by similarity alone | 10,480; 10,474; 10,470 | 11,641; 11,636; 11,632 |
+| One dive of 2 s in that LP fixes all hosts of outliers, and the shards place the rest anew | 10,584; 10,517; 10,482 | 11,655; 11,633; 11,626 |
+| The same, with 2% of each limit on a price from the other dimensions | 10,468; 10,458 | |
+| The hosts of a column form a group of up to a quarter of a shard | 10,466; 10,457; 10,455 | |
+| Groups of up to 0.9 shards (chosen, at 0.8) | 10,461; 10,457; 10,454 | |
+
+The dive itself lost 0.1 hosts. Its first form left a rest that was tighter in two other dimensions than in the binding one, since nothing rewarded filling those. It stayed an experiment outside the tree: it needs a round of its own, a
+placement that is worse than the incumbent for a while, and it moves VMs without regard to their current hosts. The groups change only the partition. About half of the columns find no room in a group, and get it in a later round.
+
+With the real driver, 24 slots and 40,000 VMs, where the LP averages several tasks and starts cold:
+
+| Night | Partition | Round 2 | 3 | 4 | 6 |
+|---|---|---|---|---|---|
+| `analytics` | By similarity | 8,396 | 8,388 | 8,384 | 8,380 |
+| | With groups | 8,381 | 8,373 | 8,370 | 8,368 |
+| `database-replicas` | By similarity | 9,310 | | 9,298 | 9,296 |
+| | With groups | 9,300 | 9,291 | 9,287 | 9,287 |
+
+So round 2 now has the result of round 5 or 6 on `analytics`. That helps 8 workers as much as 400. What limits width is the length of one LP and one dive of 2,500 items, about 1 s of work, which no round can divide.
+
+## Many samples
+
+70,000 VMs with 48 samples on 6,000 hosts had 13.9 VMs on each host after first fit, just too few for the local search. Their first round gained 3 hosts of 666. The share of its hosts that one shard saves, for 0.4 to 0.5 ms of work for each item:
+
+| Items per host | Items | LP and dive | Local search |
+|---|---|---|---|
+| 16 | 2,500 | 12.8% | 15.1% |
+| 16 | 10,000 | 0.1% | 13.4% |
+| 8 | 2,500 | 8.6% | 10.0% |
+| 8 | 5,000 | 7.5% | 10.0% |
+| 4 | 2,500 | 2.8% | 6.8% |
+| 4 | 5,000 | 2.3% | 6.9% |
+
+From 24 dimensions on, shards therefore run the local search. Nothing between 5 and 49 dimensions was measured.
+
+## Shorter rounds after the shards
+
+At 10,000 VMs, the median night has 1 to 1.5 s of shards and two rounds of 2 s, in the second of which a count prover succeeds early and waits for the other tasks. Rounds of 1.2 s shortened the critical path of 7 of 12 proven nights of seed 3301, by 5% to 32%, and
+lengthened four by 2% to 14%. The twelfth, `vps-resident`, stayed open at 90 s of work, and two open nights ended with larger gaps. They are not kept. Through the command, with three runs at once on 32 cores, a work unit of the whole LP took 2.2 to 3.5 ns, the first round
+2 to 3 s for 0.5 s of work, and the median of the 27 nights was 17.9 s.

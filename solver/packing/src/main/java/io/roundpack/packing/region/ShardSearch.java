@@ -27,6 +27,9 @@ final class ShardSearch {
     /** From this number of items per host on, local search beats the LP. */
     private static final double MIN_LOCAL_SEARCH_PATTERN_SIZE = 14;
 
+    /** From this number of dimensions on, as with samples, it does so at any number of items per host. */
+    private static final int MIN_LOCAL_SEARCH_DIMENSION_COUNT = 24;
+
     /** With less, as before a deadline, the LP is too rough for a dive. */
     private static final long MIN_LP_WORK_PER_TYPE = 60_000;
 
@@ -68,6 +71,7 @@ final class ShardSearch {
     /** @param startPrices by type, or empty */
     void searchPlacement(double[] startPrices, WorkBudget budget) {
         if ((stays == null && node.countItems() >= MIN_LOCAL_SEARCH_PATTERN_SIZE * hosts.size())
+                || node.getDimensionCount() >= MIN_LOCAL_SEARCH_DIMENSION_COUNT
                 || budget.getRemaining() < MIN_LP_WORK_PER_TYPE * node.getTypeCount()) {
             runLocalSearch(budget);
             computeVolumePrices();
