@@ -123,8 +123,11 @@ public final class MigrationProblem implements MigrationPhase {
         int round = effort.usesShards() ? parsed.getOutcomesCount() + 1 : limits.round();
         RoundLimits ownLimits =
                 new RoundLimits(round, limits.slotCount(), limits.minBudget(), limits.suggestedBudget());
-        List<MigrationTask> tasks =
-                createSelector(parsed, state.incumbent(), round).selectTasks(effort.countTasks(ownLimits));
+        TaskSelector selector = createSelector(parsed, state.incumbent(), round);
+        List<MigrationTask> tasks = selector.selectTasks(effort.countTasks(ownLimits));
+        if (tasks.isEmpty() && effort.usesShards() && limits.round() == 1) {
+            tasks = selector.selectRepetition(Math.min(limits.slotCount(), effort.countTasks(ownLimits)));
+        }
         return new RoundRequest(1, toHeuristics(tasks, limits), 0, 0);
     }
 

@@ -297,10 +297,22 @@ final class TaskSelector {
 
     /** Returns at most {@code slotCount} searches on the whole fleet for a pass of the shards. They reach host counts that its auctions miss. */
     List<MigrationTask> selectRepacks(int slotCount) {
-        int pass = state.getShardSearch().getPassCount();
-        if (state.getShardSearch().getWholePassCount() >= REPACK_PASS_COUNT) {
+        return state.getShardSearch().getWholePassCount() < REPACK_PASS_COUNT
+                ? selectRepacks(state.getShardSearch().getPassCount(), slotCount)
+                : List.of();
+    }
+
+    /** Returns the tasks that follow the passes if all rounds so far were shortened, and a gap is left. */
+    List<MigrationTask> selectRepetition(int slotCount) {
+        int hostCount = Math.max(minHostCount, plans.selectPlan().getHostCount());
+        if (!hasGap()) {
             return List.of();
         }
+        List<MigrationTask> repacks = hostCount == minHostCount ? selectRepacks(0, slotCount) : List.of();
+        return repacks.isEmpty() ? createImprovements(hostCount, slotCount) : repacks;
+    }
+
+    private List<MigrationTask> selectRepacks(int pass, int slotCount) {
         double hostCount = minHostCount / fleet.getInstance().getHostSupply().getMeanCost();
         List<MigrationTask.Builder> tasks = new ArrayList<>();
         if (!effort.isRegion() && effort.suitsPatternLp(hostCount)) {

@@ -238,6 +238,15 @@ class MigrationProblemTest {
         assertThat(plan.getHostCount()).isLessThanOrEqualTo(phase.incumbent.objective());
         assertThat(phase.fleet.isFeasible(Ints.toArray(plan.getHostsList()))).isTrue();
         assertThat(plan.getMovesCount()).isBetween(phase.computeBound(), phase.computeBound() * 3 / 2);
+
+        phase.roundCount = 0;
+        List<HeuristicTask> repeated = phase.planRound(1);
+        assertThat(repeated)
+                .as("the tasks if the engine has shortened every round")
+                .isNotEmpty();
+        phase.runRound(repeated.stream().map(task -> task.withBudget(1)).toList());
+        assertThat(phase.parseState().getPlans(0).getMovesCount()).isLessThanOrEqualTo(plan.getMovesCount());
+        assertThat(phase.planRound(1)).as("the tasks after a whole round").isEmpty();
     }
 
     @ParameterizedTest
