@@ -73,7 +73,7 @@ public final class MigrationProblem implements MigrationPhase {
     @Override
     public Reserve estimateReserve(RoundLimits limits) {
         if (effort.usesShards()) {
-            return ShardSearch.estimateReserve(fleet.getItemCount(), limits);
+            return ShardSearch.estimateReserve(fleet.getItemCount(), effort.isRegion(), limits);
         }
         if (effort.hasCosts()) {
             return new Reserve(

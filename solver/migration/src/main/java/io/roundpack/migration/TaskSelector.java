@@ -49,6 +49,11 @@ final class TaskSelector {
 
     private static final List<Float> LATER_REPACK_PRICES = List.of(6000f, 1500f, 25_000f, 3000f);
     private static final List<Float> REDUCTION_PRICES = List.of(500f, 5000f);
+    /** Later rounds reduce a plan that has at most this share more hosts than the first, and this many times fewer moves. */
+    private static final double MAX_REDUCED_SHARE = 0.003;
+
+    private static final double MIN_REDUCTION_RATIO = 2;
+    private static final int LAST_REDUCTION_ROUND = 8;
     /** Annealing moves fewer VMs, and the overload search fails less often. So later passes prefer that. */
     private static final List<Method> REPAIR_METHODS = List.of(Method.FLEET_REPAIR, Method.OVERLOAD_REPAIR);
 
@@ -136,6 +141,7 @@ final class TaskSelector {
                 new ArrayList<>(selectPlanTasks(Math.max(SEARCH_TASK_COUNT, taskCount - rowTasks.size())));
         tasks.addAll(rowTasks);
         tasks.addAll(selectLimitProofs());
+        tasks.addAll(selectLateReductions());
         if (round <= LAST_EXECUTABLE_ROUND || (hasSavedHosts() && effort.computeRemainingWork(state) > 0)) {
             selectExecutableSearch().ifPresent(task -> tasks.addAll(Collections.nCopies(EXECUTABLE_TASK_COUNT, task)));
         }
@@ -300,6 +306,29 @@ final class TaskSelector {
         return state.getShardSearch().getWholePassCount() < REPACK_PASS_COUNT
                 ? selectRepacks(state.getShardSearch().getPassCount(), slotCount)
                 : List.of();
+    }
+
+    /** One task saves only a few hosts, so a region's reductions go on after its passes, while they could save many moves. */
+    private List<MigrationTask> selectLateReductions() {
+        List<PlanRecord> front = plans.plans();
+        if (!effort.isRegion()
+                || round > LAST_REDUCTION_ROUND
+                || new PlanGoal(fleet.getRecord()).hasLimit()
+                || !effort.suitsPatternLp(
+                        minHostCount / fleet.getInstance().getHostSupply().getMeanCost())
+                || front.size() < 2
+                || front.get(1).getHostCount() <= minHostCount
+                || front.get(1).getHostCount() > (1 + MAX_REDUCED_SHARE) * minHostCount
+                || front.get(0).getMovesCount()
+                        < MIN_REDUCTION_RATIO * front.get(1).getMovesCount()) {
+            return List.of();
+        }
+        return REDUCTION_PRICES.stream()
+                .map(price -> createTask(Method.REDUCTION, minHostCount).toBuilder()
+                        .setMaxHostPrice(price)
+                        .setPartIndex(round)
+                        .build())
+                .toList();
     }
 
     /** Returns the tasks that follow the passes if all rounds so far were shortened, and a gap is left. */

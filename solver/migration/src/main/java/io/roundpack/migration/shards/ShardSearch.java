@@ -136,10 +136,14 @@ public final class ShardSearch {
         return Drafts.completeDraft(fleet, draft);
     }
 
-    public static Refinement.Reserve estimateReserve(int itemCount, RoundLimits limits) {
+    public static Refinement.Reserve estimateReserve(int itemCount, boolean isRegion, RoundLimits limits) {
         int shardCount = countShards(itemCount, limits.slotCount());
-        return new Refinement.Reserve(
-                RESERVED_PASS_COUNT, WORK_PER_ITEM * itemCount / shardCount, shardCount, MAX_RESERVE_SHARE);
+        long budget = WORK_PER_ITEM * itemCount / shardCount;
+        // The incumbent of a region usually has few moves, and its search for hosts gains from all the time that it
+        // gets.
+        return isRegion
+                ? new Refinement.Reserve(RESERVED_PASS_COUNT / 2, budget, shardCount)
+                : new Refinement.Reserve(RESERVED_PASS_COUNT, budget, shardCount, MAX_RESERVE_SHARE);
     }
 
     private static int countShards(int itemCount, int slotCount) {

@@ -1,5 +1,6 @@
 package io.roundpack.packing.region;
 
+import com.google.common.primitives.Doubles;
 import io.roundpack.model.Instance;
 import io.roundpack.model.PackingRecords;
 import io.roundpack.model.Placement;
@@ -36,6 +37,7 @@ public final class Repacker {
     private static final int FIRST_REDUCED_ITEM_COUNT = 400;
 
     private static final int MAX_REDUCED_ITEM_COUNT = 3000;
+    private static final double FIRST_REDUCED_SHARE = 0.016;
     private static final double REDUCED_GROWTH = 1.3;
     private static final long SORT_WORK_PER_HOST = 600;
 
@@ -81,7 +83,8 @@ public final class Repacker {
         RootTypes types = new RootTypes(instance);
         List<PricedHost> hosts =
                 ShardTask.priceByVolume(types, PricedHost.fromPlacement(PackingRecords.toRecord(start)));
-        double itemCount = FIRST_REDUCED_ITEM_COUNT;
+        double itemCount = Doubles.constrainToRange(
+                FIRST_REDUCED_SHARE * instance.getItemCount(), FIRST_REDUCED_ITEM_COUNT, MAX_REDUCED_ITEM_COUNT);
         while (computeObjective(hosts) > objective && budget.getRemaining() >= MIN_WORK_PER_ITEM * itemCount) {
             hosts = solveWastefulHosts(partitioner.sortByWaste(hosts), (int) itemCount, hostPrice, budget);
             budget.charge(SORT_WORK_PER_HOST * hosts.size());
