@@ -35,6 +35,8 @@ final class StartOrderSimulation {
     private final Multiset<String> sources = HashMultiset.create();
     private final Multiset<String> targets = HashMultiset.create();
     private long seconds;
+    /** No move starts unless its estimate fits into the window, even if it then runs faster. */
+    private long lastEstimatedEndSeconds;
 
     StartOrderSimulation(MoveQueue queue, MoveLimits limits) {
         this.queue = queue;
@@ -51,7 +53,7 @@ final class StartOrderSimulation {
             advanceToNextEnd();
             startBatches();
         }
-        return seconds <= maxSeconds;
+        return Math.max(seconds, lastEstimatedEndSeconds) <= maxSeconds;
     }
 
     private void startBatches() {
@@ -64,6 +66,7 @@ final class StartOrderSimulation {
                 openMoveCounts.add(batch, batch.moves.size());
                 for (PlannedMove move : batch.moves) {
                     runningMoves.add(new RunningMove(move, queue.getCopy(move), seconds));
+                    lastEstimatedEndSeconds = Math.max(lastEstimatedEndSeconds, seconds + move.estimate().toSeconds());
                     sources.add(move.action().fromHost());
                     targets.add(move.action().toHost());
                 }

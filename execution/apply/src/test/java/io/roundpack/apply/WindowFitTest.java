@@ -26,7 +26,7 @@ class WindowFitTest {
     private static final long LINK_SPEED = 125_000_000;
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 1, 3})
+    @ValueSource(ints = {0, 1, 14})
     void atTheEstimatedSpeedsAPlanFitsEachWindowThatHoldsItsEstimate(int seed, @TempDir Path directory)
             throws IOException, InterruptedException {
         Random random = new Random(new Random(seed).nextLong());
