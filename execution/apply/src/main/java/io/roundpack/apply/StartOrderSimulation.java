@@ -66,7 +66,8 @@ final class StartOrderSimulation {
                 openMoveCounts.add(batch, batch.moves.size());
                 for (PlannedMove move : batch.moves) {
                     runningMoves.add(new RunningMove(move, queue.getCopy(move), seconds));
-                    lastEstimatedEndSeconds = Math.max(lastEstimatedEndSeconds, seconds + move.estimate().toSeconds());
+                    lastEstimatedEndSeconds = Math.max(
+                            lastEstimatedEndSeconds, seconds + move.estimate().toSeconds());
                     sources.add(move.action().fromHost());
                     targets.add(move.action().toHost());
                 }
