@@ -1,7 +1,5 @@
 package io.roundpack.migration;
 
-import static io.roundpack.migration.columns.Auction.CostFunction.TEMPORARY_HOST_COST;
-
 import com.google.common.collect.Lists;
 import com.google.common.math.IntMath;
 import com.google.common.primitives.Ints;
@@ -187,15 +185,15 @@ final class TaskSelector {
         if (isSettledByShards(hostCount) || !hasLargeGap(hostCount) || effort.computeRemainingWork(state) <= 0) {
             return List.of();
         }
-        // The other searches rarely save a temporary host, so its cost is no reason for them then.
         boolean avoidsCycles = round == 2
                 && !effort.usesShards()
                 && plans.findPlan(hostCount).orElseThrow().getTemporaryHostCount() == 1;
-        int cost = computeCost(hostCount) - (avoidsCycles ? TEMPORARY_HOST_COST : 0);
-        Forecast forecast = new Forecast(state, round, cost, bounds.computeBound(hostCount));
+        Forecast forecast = new Forecast(state, round, computeCost(hostCount), bounds.computeBound(hostCount));
         int searchCount = (int) Math.min(
                 forecast.computeSearchWork() / effort.computeSearchBudget(round),
                 effort.usesShards() ? taskCount : SEARCH_TASK_COUNT);
+        // An auction finds a plan without a temporary host by chance, whatever its penalty for cycles.
+        searchCount = avoidsCycles ? SEARCH_TASK_COUNT : searchCount;
         boolean haveAuctionsFailed = !state.hasAuctionHostCount() || state.getAuctionHostCount() > hostCount;
         if (round <= LAST_FAILED_AUCTION_ROUND
                 && !effort.usesShards()
@@ -206,7 +204,7 @@ final class TaskSelector {
         }
         List<MigrationTask> tasks = new ArrayList<>(
                 Collections.nCopies(avoidsCycles ? ACYCLIC_TASK_COUNT : 0, createTask(Method.ACYCLIC, hostCount)));
-        boolean needsProof = effort.usesRelaxation() && forecast.needsProof(searchCount > 0 || avoidsCycles);
+        boolean needsProof = effort.usesRelaxation() && forecast.needsProof(searchCount > 0);
         if (needsProof) {
             tasks.addAll(selectProof(hostCount));
         }
