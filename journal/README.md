@@ -30,6 +30,7 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [An auction instead of dives](move-auction.md)
 - [Completing an auction on tight nights, and cycles of moves](move-completion.md)
 - [Restarts in the proof of the moves, and the effort that is left](move-proof-restarts.md)
+- [Recording the steps of the proof of the moves](move-proof-records.md)
 - [Few moves at every size: shards of the current hosts](move-shards.md)
 - [The last hosts without moving every VM: a bonus for staying](stay-bonus.md)
 - [The most hosts within a limit on moves](move-limit.md)

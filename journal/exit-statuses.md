@@ -57,3 +57,6 @@ The third had 10,000 VMs, and its first round of moves waited until the deadline
 The acceptance is stored in the result, so the results of earlier releases keep their outcomes. Status 5 remains possible if the first rounds of
 all runs exceed the cluster's capacity before their deadlines, or if every round of moves was shortened and repaired nothing. Above 2,500 items no plan
 exists before the search for hosts has ended, so a `fetch` until then can have status 5.
+
+Shortened rounds now count like a whole one, at the deadline and at `--max-worker-seconds`: a whole round can also end with a plan that moves most VMs, so the length of the tasks had decided the status, and not the plan.
+That became acceptable once [the opening anneals the incumbent](move-completion.md#an-opening-that-cannot-fail). At a limit, `moves_not_searched` now means that no task of the phase completed.
