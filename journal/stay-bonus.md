@@ -72,6 +72,10 @@ Here the pattern LP packs worse than local search. But the passes had never trie
 | The same from the auctions' plan | 6,095 after 1.1 s | |
 | The same, with its own choice of host types | Failed | |
 
+Later passes therefore start the overload search from the best plan. **One dense region still has the cliff**: 70,000 VMs with 48 samples move 66,945 on 4,378 hosts, and 17,438 on one more. With 8 s each, the overload search failed from both
+starts, and so did shards of the most wasteful hosts, with the bonus and with plain local search. A task that saves no whole host leaves nothing to the next round, since the state keeps only the plan with the fewest moves for each count. The next design
+keeps those shards' priced placement in the state, and divides them among the slots.
+
 ## Ordering a region
 
 First fit on 100,000 VMs of `analytics`, with few spare hosts, needs 1,600 temporary hosts, and a run without a round of moves had to order that whatever its timeout. On a busy machine it took 20 CPU-seconds. Sampling the temporary hosts, and skipping

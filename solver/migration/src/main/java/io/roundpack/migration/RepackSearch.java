@@ -2,6 +2,7 @@ package io.roundpack.migration;
 
 import com.google.common.primitives.Ints;
 import io.roundpack.migration.columns.Auction;
+import io.roundpack.migration.columns.Draft;
 import io.roundpack.migration.columns.Drafts;
 import io.roundpack.migration.columns.HostModel;
 import io.roundpack.migration.fleet.Fleet;
@@ -16,7 +17,9 @@ import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.node.RootTypes;
 import io.roundpack.packing.region.Repacker;
 import io.roundpack.search.WorkBudget;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 
@@ -54,9 +57,7 @@ record RepackSearch(Findings findings) {
     boolean reducePlan(int hostCount, double hostPrice, WorkBudget budget) {
         Fleet fleet = findings.fleet;
         HostTable table = fleet.getHosts();
-        Optional<PlanRecord> plan = findings.getPlans().plans().stream()
-                .filter(other -> other.getHostCount() > hostCount)
-                .findFirst();
+        Optional<PlanRecord> plan = findPlanAbove(hostCount);
         if (plan.isEmpty()) {
             return false;
         }
@@ -72,16 +73,15 @@ record RepackSearch(Findings findings) {
         return table.countHosts(hostByItem) <= hostCount;
     }
 
-    /** Makes the current placement feasible on {@code hostCount} hosts and then anneals it. Returns whether that has succeeded. */
+    /** Makes the best plan above {@code hostCount} hosts, or else the current placement, feasible on that many, and then anneals it. Returns whether that has succeeded. */
     boolean repairOverloads(int hostCount, WorkBudget budget) {
         Fleet fleet = findings.fleet;
         int[] hosts = findings.selectHosts(fleet, hostCount).listHosts();
         RootTypes types = RootTypes.separateOrigins(fleet.getInstance(), Ints.asList(fleet.copyOrigins()));
-        List<Pattern> kept = types.groupItems(Drafts.keepItems(fleet, hosts).hostByItem);
-        List<Pattern> start = Arrays.stream(hosts)
-                .mapToObj(host -> (host < kept.size() ? kept.get(host) : Pattern.of())
-                        .withHostType(fleet.getHosts().getType(host)))
-                .toList();
+        int[] startHosts = findPlanAbove(hostCount)
+                .map(plan -> Ints.toArray(plan.getHostsList()))
+                .orElseGet(() -> Drafts.keepItems(fleet, hosts).hostByItem);
+        List<Pattern> start = selectPatterns(types.groupItems(startHosts), startHosts, hosts);
         Optional<List<Pattern>> repaired = LocalSearch.repairPlacement(types.getNode(), start, findings.random, budget);
         repaired.ifPresent(patterns -> {
             int[] hostByItem = matchHosts(new Placement(
@@ -96,6 +96,37 @@ record RepackSearch(Findings findings) {
             offerPlacement(hostByItem, budget);
         });
         return repaired.isPresent();
+    }
+
+    private Optional<PlanRecord> findPlanAbove(int hostCount) {
+        return findings.getPlans().plans().stream()
+                .filter(plan -> plan.getHostCount() > hostCount)
+                .findFirst();
+    }
+
+    /** Returns a pattern for each of {@code hosts}: the fullest ones of its type in {@code hostByItem}, and then empty ones. */
+    private List<Pattern> selectPatterns(List<Pattern> patternsByHost, int[] hostByItem, int[] hosts) {
+        Fleet fleet = findings.fleet;
+        HostTable table = fleet.getHosts();
+        double[] sizes = new double[patternsByHost.size()];
+        for (int item = 0; item < hostByItem.length; item++) {
+            if (hostByItem[item] != Fleet.NO_HOST) {
+                sizes[hostByItem[item]] += Draft.computeSize(fleet.getInstance(), item);
+            }
+        }
+        int[] freeCounts = new int[table.getTypeCount()];
+        Arrays.stream(hosts).forEach(host -> freeCounts[table.getType(host)]++);
+        List<Pattern> selected = new ArrayList<>();
+        for (int host : table.rankHosts(sizes.length, other -> sizes[other])) {
+            if (freeCounts[table.getType(host)]-- > 0) {
+                selected.add(patternsByHost.get(host).withHostType(table.getType(host)));
+            }
+        }
+        for (int type = 0; type < freeCounts.length; type++) {
+            selected.addAll(Collections.nCopies(
+                    Math.max(0, freeCounts[type]), Pattern.of().withHostType(type)));
+        }
+        return selected;
     }
 
     private int[] matchHosts(Placement placement) {
