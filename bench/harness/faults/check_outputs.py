@@ -4,7 +4,7 @@ import collections
 import math
 from typing import Any
 
-from .check_plans import find_plan_defect
+from .check_plans import find_output_defect
 from .findings import Findings, HistoryIndex, Output, Problem, list_new_results
 from .history import Event
 
@@ -16,11 +16,13 @@ class OutputChecker:
         self._index, self._check_rule = index, findings.check_rule
         self.rounds_by_run: dict[str, dict[int, Round]] = collections.defaultdict(dict)
         self._digest_by_round: dict[tuple[Problem, int], str] = {}
+        self._reference_rounds: set[tuple[Problem, int]] = set()
+        self.reference_count_by_input: collections.Counter[str] = collections.Counter()
         self._results_by_problem: dict[Problem, list[tuple[Event, dict[str, Any]]]] = collections.defaultdict(list)
 
     def check_outputs(self) -> None:
         submission_by_run = self._index.submission_by_run
-        for event in self._index.requests:
+        for event in sorted(self._index.requests, key=lambda event: not event.get("is_reference")):
             if not event.get("outputs") or not event["run_ids"] or event["run_ids"][0] not in submission_by_run:
                 continue
             for output in event["outputs"]:
@@ -49,15 +51,19 @@ class OutputChecker:
                 self._check_rule("Hosts, bound and nodes are monotonic", is_monotonic, event, row)
             if is_deterministic:
                 digest = self._digest_by_round.setdefault((problem, number), row["state_digest"])
-                self._check_rule("Runs of one input have equal digests", digest == row["state_digest"], event, problem)
+                is_equal = digest == row["state_digest"]
+                self._check_rule("Runs of one input have equal digests", is_equal, event, (problem, number))
+                if event.get("is_reference"):
+                    self._reference_rounds.add((problem, number))
+                elif number > 0 and (problem, number) in self._reference_rounds:
+                    self.reference_count_by_input[problem[0]] += 1
             if row["hosts"] == row["lower_bound"]:
                 self._check_rule("An optimal round has no open subtree", row["open_subtrees"] == 0, event, row)
 
     def _check_result(self, event: Event, output: Output, problem: Problem) -> None:
         result, files = output["result"], output["files"]
         self._results_by_problem[problem].append((event, result))
-        hashes = (files["placement.csv"], files.get("migrations.csv"))
-        defect = find_plan_defect(self._index.directory, problem, *hashes, result["hosts"], result.get("migrations"))
+        defect = find_output_defect(self._index.directory, problem, output)
         self._check_rule("The placement and its moves are feasible", defect is None, event, defect)
         gap = result["hosts"] - result["lower_bound"]
         is_consistent = result["gap"] == gap >= 0 and (result["status"] == "optimal") == (gap == 0)
@@ -73,7 +79,12 @@ class OutputChecker:
             detail = (problem, result["hosts"], last_round["hosts"])
             has_best_hosts = result["hosts"] <= last_round["hosts"]
             self._check_rule("A result has no more hosts than its round", has_best_hosts, event, detail)
-            self._check_rule("No proof check fails", result["proof_check"] != "failed", event)
+            verdicts = (result["proof_check"], result.get("migrations_proof_check"))
+            self._check_rule("No proof check fails", "failed" not in verdicts, event)
+            if result["outcome"] == "executable" and gap > 0:
+                requests = self._index.list_requests(output["run_id"], "solve", "detach")
+                is_searched = result["complete_tasks"] > 0 or requests[0].get("max_rounds") == 0
+                self._check_rule("An executable plan with a gap was searched", is_searched, event)
             has_failed = result["stop_reason"] in ("failed", "tasks_failed")
             deletions = self._index.list_requests(output["run_id"], "delete")
             was_deleted = "deleted" in result["cause"] and any(delete["start"] < event["end"] for delete in deletions)

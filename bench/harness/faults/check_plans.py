@@ -3,13 +3,53 @@
 import collections
 import csv
 import functools
+import json
+import subprocess
+import sys
+import tempfile
 from pathlib import Path
 
-from .findings import Problem
-from .inputs import CAPACITY, RESOURCES
+from harness.mixed.plans import find_violations
+
+from .findings import Output, Problem
+from .inputs import CAPACITY, RESOURCES, get_input_fields
 
 Row = dict[str, str]
 MAX_MOVES_PER_HOST = 2
+CHECK_RUN_PATH = Path(__file__).resolve().parents[3] / "solver/verifier/standalone/check_run.py"
+EFFORT_FIELDS = ("run_id", "result_id", "manifest_sha256", "wall_seconds", "worker_seconds", "proof_check_seconds")
+"""Those of result.json that differ between the runs of one plan."""
+
+
+def find_output_defect(directory: Path, problem: Problem, output: Output) -> str | None:
+    result, files = output["result"], output["files"]
+    if "run_id" in output:
+        claims = json.dumps({name: value for name, value in result.items() if name not in EFFORT_FIELDS})
+        hashes = tuple(sorted((name, file_hash) for name, file_hash in files.items() if file_hash))
+        if defect := replay_run(directory, problem[0], hashes, claims):
+            return defect
+    if "hosts" in get_input_fields(directory / "inputs", Path(problem[0]).stem):
+        return None
+    hashes = (files["placement.csv"], files.get("migrations.csv"))
+    return find_plan_defect(directory, problem, *hashes, result["hosts"], result.get("migrations"))
+
+
+@functools.cache
+def replay_run(directory: Path, input_name: str, hashes: tuple[tuple[str, str], ...], claims: str) -> str | None:
+    """Runs check_run.py, which trusts instance.json. A plan on mixed hosts is also checked against the input's tables."""
+    fields, result = get_input_fields(directory / "inputs", Path(input_name).stem), json.loads(claims)
+    with tempfile.TemporaryDirectory() as name:
+        run_directory = Path(name)
+        for file_name, file_hash in hashes:
+            (run_directory / file_name).symlink_to(directory / "files" / file_hash)
+        (run_directory / "result.json").write_text(claims)
+        reply = subprocess.run([sys.executable, CHECK_RUN_PATH, run_directory], capture_output=True, text=True)
+        if reply.returncode != 0:
+            return f"check_run.py: {reply.stderr.strip()}"
+        if "hosts" not in fields or result["outcome"] != "executable" and result["hosts_to_add"] + result["temporary_hosts"]:
+            return None
+        tables = (Path(fields["input"]), Path(fields["hosts"]))
+        return "; ".join(find_violations(*tables, run_directory, result["hosts"], "tolerate_failures" in fields)) or None
 
 
 @functools.lru_cache(maxsize=256)

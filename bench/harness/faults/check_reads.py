@@ -1,38 +1,40 @@
 """Checks each read of a run against every reply that ended before the read began."""
 
 import collections
-import math
 
 from .check_outputs import Round
-from .findings import Findings, HistoryIndex, list_new_results
+from .findings import Findings, HistoryIndex, Interval, list_new_results
 from .history import Event, select_events
 from .observations import Observation, collect_reads, list_effects
 
 CLOSE_TIMEOUT_SECONDS = 3
 """A cluster needs a leader to close a run, so only the time without a fault of a master counts."""
 
-Interval = tuple[float, float]
-
 
 def check_reads(index: HistoryIndex, findings: Findings, rounds_by_run: dict[str, dict[int, Round]]) -> None:
     for event in select_events(index.requests, "list"):
         run_ids = [status["run_id"] for status in event.get("statuses", [])]
         findings.check_rule("list has no duplicate", len(run_ids) == len(set(run_ids)), event)
-    recoveries = select_events(index.events, "recovery")
-    outages = [
-        (fault["start"], next((event["end"] for event in recoveries if event["start"] >= fault["end"]), math.inf))
-        for fault in select_events(index.events, "fault", "change")
-        if fault.get("node", "").startswith("m")
-    ]
+    outages = merge_intervals(index.list_outages("m"))
     for run_id, reads in collect_reads(index).items():
         if run_id in index.submission_by_run:
             RunChecker(index, findings, run_id, rounds_by_run[run_id], outages).check_reads(reads)
 
 
+def merge_intervals(intervals: list[Interval]) -> list[Interval]:
+    merged: list[Interval] = []
+    for start, end in sorted(intervals):
+        if merged and start <= merged[-1][1]:
+            merged[-1] = (merged[-1][0], max(end, merged[-1][1]))
+        else:
+            merged.append((start, end))
+    return merged
+
+
 def may_act_between(event: Event, start_time: float, end_time: float) -> bool:
     """A resume without a definite reply may take effect at any later time."""
     reasons = {output["result"]["stop_reason"] for output in list_new_results(event)}
-    is_acknowledged = reasons and not {"cluster_unreachable", "failed"} & reasons and event["exit"] in (0, 5, 6)
+    is_acknowledged = reasons and not {"cluster_unreachable", "failed"} & reasons and event["exit"] in (0, 5, 6, 7)
     return event["start"] <= end_time and (event["end"] >= start_time or not is_acknowledged)
 
 
@@ -79,11 +81,7 @@ class RunChecker:
         if self._is_deleted:
             self._check_rule("A deleted run stays deleted", read.state == "missing", read)
         if self._exists:
-            may_be_deleted = any(
-                event["start"] < read.event["end"] and "still running" not in event.get("stderr", "")
-                for event in self._index.list_requests(self._run_id, "delete")
-            )
-            is_kept = read.state != "missing" or may_be_deleted
+            is_kept = read.state != "missing" or self._index.may_be_deleted(self._run_id, read.event["end"])
             self._check_rule("A stored run is kept until it is deleted", is_kept, read)
 
     def _check_round(self, read: Observation) -> None:
@@ -123,19 +121,9 @@ class RunChecker:
         if read.state == "running" and event["start"] > max(deadlines):
             delay = event["start"] - max(deadlines)
             delay -= sum(max(0, min(end, event["start"]) - max(start, max(deadlines))) for start, end in self._outages)
-            # A starting API process reads its request, and so starts the deadline, late.
-            delay -= sum(
-                fault["end"] + 3 - fault["start"]
-                for fault in self._index.faults
-                if fault["kind"] == "kill_client" and any(follows_restart(request, fault) for request in requests)
-            )
             self._check_rule("A run ends by its deadline", delay < CLOSE_TIMEOUT_SECONDS, read, f"{delay:.1f} s late")
         if read.state.startswith("deadline"):
             # The reserve for the result and the share of the migration phase may end a run before its deadline.
-            is_due = event["end"] > submission["start"] + 0.25 * submission["deadline"] or len(deadlines) > 1
+            limited_requests = [request for request in requests if "deadline" in request]
+            is_due = any(event["end"] > request["start"] + 0.25 * request["deadline"] for request in limited_requests)
             self._check_rule("No run ends long before its deadline", is_due, read)
-
-
-def follows_restart(request: Event, fault: Event) -> bool:
-    is_same_process = (request["interface"], request["node"]) == ("api", fault["node"])
-    return is_same_process and fault["start"] - 1 < request["start"] < fault["end"] + 3

@@ -5,15 +5,16 @@ import math
 from .findings import Findings, HistoryIndex, has_new_result, list_new_results
 from .history import Event, select_events
 
-EXIT_STATUS_BY_OUTCOME = {"executable": 0, "failed": 1, "not_searched": 5, "moves_not_searched": 5, "cancelled": 6}
-DOCUMENTED_CAUSES = ("unreachable", "has no run", "still running", "deleted")
+EXIT_STATUS_BY_OUTCOME = {
+    "executable": 0, "failed": 1, "not_searched": 5, "moves_not_searched": 5, "cancelled": 6, "hosts_missing": 7,
+}
 
 
 def check_requests(index: HistoryIndex, findings: Findings) -> None:
     for event in select_events(index.events, "crash", "recovery", "no_recovery"):
         findings.check_rule("No node exits, and the cluster recovers", event["operation"] == "recovery", event, event)
     for event in index.requests:
-        check_exit(event, findings)
+        check_exit(event, index, findings)
         if event["operation"] in ("solve", "resume", "fetch") and event["outputs"]:
             check_result(event, index, findings)
             check_announced_rounds(event, findings)
@@ -27,7 +28,7 @@ def check_requests(index: HistoryIndex, findings: Findings) -> None:
             findings.check_rule("An acknowledged probe is kept", event["run_id"] in listed_ids, event, event["run_id"])
 
 
-def check_exit(event: Event, findings: Findings) -> None:
+def check_exit(event: Event, index: HistoryIndex, findings: Findings) -> None:
     stderr = event.get("stderr", "")
     findings.check_rule("No request hangs", event["exit"] is not None, event)
     findings.check_rule("No internal error", "internal error" not in stderr and "\tat " not in stderr, event, stderr)
@@ -35,8 +36,7 @@ def check_exit(event: Event, findings: Findings) -> None:
         findings.check_rule("verify passes", event["exit"] == 0, event, stderr)
     elif event["exit"] in (1, 2):
         cause = stderr + str([output["result"]["cause"] for output in list_new_results(event)])
-        is_documented = any(text in cause for text in DOCUMENTED_CAUSES)
-        findings.check_rule("Each failure has a documented cause", is_documented, event, cause)
+        findings.check_rule("Each failure has a documented cause", has_real_cause(event, cause, index), event, cause)
     if event["exit"] == 1 and "unreachable" in stderr:
         findings.check_rule("No call gives up before its timeout", event["end"] - event["start"] > 1, event, stderr)
     if event["operation"] == "detach" and event["exit"] == 0:
@@ -44,18 +44,36 @@ def check_exit(event: Event, findings: Findings) -> None:
         findings.check_rule("A detached run has the file submitted", is_submitted, event)
 
 
+def has_real_cause(event: Event, cause: str, index: HistoryIndex) -> bool:
+    """Returns whether `cause` is a documented one, and the history has an event that explains it."""
+    if "unreachable" in cause:
+        return any(start < event["end"] and event["start"] < end for start, end in index.list_outages("m", "c"))
+    if "has no run" in cause or "deleted" in cause:
+        return any(
+            index.may_be_deleted(run_id, event["end"]) or not index.is_stored(run_id, event["start"])
+            for run_id in event["run_ids"]
+        )
+    return "still running" in cause and event["operation"] == "delete"
+
+
 def check_result(event: Event, index: HistoryIndex, findings: Findings) -> None:
     output = event["outputs"][0]
     # Without totals, as after the run of one cluster was deleted, the first output is that of one cluster.
-    is_new = has_new_result(event, output) and output.get("cluster") is None
+    has_result = "result" in output and output.get("cluster") is None
+    is_new = has_result and has_new_result(event, output)
     was_killed = event["exit"] is None or not 0 <= event["exit"] < 128
-    if is_new and not was_killed:
-        outcome = output["result"]["outcome"]
+    if was_killed and event["exit"] is not None and event["interface"] == "cli":
+        # A JVM that is still starting has no handler for the signal, and no run either.
+        is_expected = event.get("signal") == "SIGKILL" or ("signal" in event and not event.get("announced"))
+        findings.check_rule("A signal leaves a result once there is a round", is_expected or is_new, event)
+    # Only a command that fails may leave no result, or an earlier one with another outcome.
+    if not was_killed and (is_new or event["exit"] != 1):
+        outcome = output["result"]["outcome"] if has_result else None
         detail = (outcome, event["exit"], event.get("stderr"))
-        matches = EXIT_STATUS_BY_OUTCOME[outcome] == event["exit"]
+        matches = EXIT_STATUS_BY_OUTCOME.get(outcome) == event["exit"]
         findings.check_rule("The outcome gives the exit status", matches, event, detail)
     must_write = is_new or event["operation"] == "solve"
-    if "deadline" in event and must_write and not was_killed and not was_paused(event, index):
+    if "deadline" in event and must_write and not was_killed and event.get("signal") != "SIGSTOP":
         delay = output.get("result_time", math.inf) - event["start"] - event["deadline"]
         findings.check_rule("The result is on disk by the deadline", delay <= 0, event, f"{delay:.2f} s late")
     if "result" in output:
@@ -67,17 +85,6 @@ def check_result(event: Event, index: HistoryIndex, findings: Findings) -> None:
                 names.add("next-hosts.csv")
         missing_names = names - set(output["files"])
         findings.check_rule("A result has all its files", not missing_names, event, missing_names)
-
-
-def was_paused(event: Event, index: HistoryIndex) -> bool:
-    if event["interface"] == "cli":
-        return event.get("signal") == "SIGSTOP"
-    return any(
-        (fault["kind"], fault["node"]) == ("kill_client", event["node"])
-        and fault["start"] < event["end"]
-        and fault["end"] + 5 > event["start"]
-        for fault in index.faults
-    )
 
 
 def check_announced_rounds(event: Event, findings: Findings) -> None:

@@ -21,6 +21,7 @@ RUN_ID_PATTERN = re.compile(rb"[0-9]{8}-[0-9]{6}-[0-9a-f]{8}")
 ROUND_FIELDS = (
     "round", "hosts", "lower_bound", "nodes", "open_subtrees", "state_digest", "cut_short", "shortened_for_deadline",
 )
+CHECKER_FILES = ("instance.json", "root-prices.json")
 PAUSE_SECONDS = 8
 
 
@@ -103,20 +104,24 @@ class Clients:
         if operation == "verify":
             return [operation, request["directory"]]
         if operation in ("solve", "detach"):
-            arguments = ["solve", request["input"], "--host", HOST_OPTION, "--output", request["directory"]]
+            arguments = ["solve", request["input"], "--output", request["directory"]]
+            arguments += [] if "hosts" in request else ["--host", HOST_OPTION]
         elif operation == "list":
             arguments = [operation]
         else:
             arguments = [operation, request.get("run_id") or request["directory"]]
-        arguments += self._cluster.list_options()
+        if not request.get("is_reference"):
+            arguments += self._cluster.list_options(request.get("credentials", "client"))
         arguments += {"detach": ["--detach"], "status": ["--json"], "list": ["--json"]}.get(operation, [])
         if "no_heuristics" in request:
             arguments.append("--no-heuristics")
         if operation == "fetch" and "run_id" in request:
             arguments += ["--output", request["directory"]]
-        for name, unit in (("deadline", "s"), ("max_rounds", ""), ("workers", "")):
+        if "deadline" in request:
+            arguments += ["--deadline", f"{request['deadline']}s"]
+        for name in ("max_rounds", "workers", "hosts", "tolerate_failures", "time_series"):
             if name in request:
-                arguments += ["--" + name.replace("_", "-"), f"{request[name]}{unit}"]
+                arguments += ["--" + name.replace("_", "-"), request[name]]
         return arguments
 
     def _run_command(self, request: dict[str, Any], node: str) -> dict[str, Any]:
@@ -158,8 +163,11 @@ class Clients:
         if (directory / "result.json").exists():
             output["result"] = json.loads((directory / "result.json").read_text())
             output["result_time"] = (directory / "result.json").stat().st_mtime
-            paths = directory.iterdir()
-            output["files"] = {path.name: self._store_file(path) if path.suffix == ".csv" else "" for path in paths}
+            output["files"] = {
+                path.name: self._store_file(path) if path.suffix == ".csv" or path.name in CHECKER_FILES else ""
+                for path in directory.iterdir()
+            }
+            output["mode"] = directory.stat().st_mode & 0o777
         return output
 
     def _store_file(self, path: Path) -> str:

@@ -15,6 +15,8 @@ WORKER_NODES = ["w0", "w1", "w2"]
 CLIENT_NODES = ["c0", "c1"]
 PROBE_NODE = "c2"
 ALL_NODES = MASTER_NODES + WORKER_NODES + CLIENT_NODES + [PROBE_NODE]
+OTHER_TEAM = "other"
+"""A team that submits no run."""
 PORT = 7400
 COMMAND_TIMEOUT_SECONDS = 150
 
@@ -42,6 +44,8 @@ class Cluster:
         for name, role in (role_by_name | {"client": "client", "admin": "admin"}).items():
             options = ["--authority", authority, "--role", role, "--name", name]
             self.run_command("credentials", "issue", *options, self.get_credentials(name)).check_returncode()
+        options = ["--authority", authority, "--role", "client", "--team", OTHER_TEAM]
+        self.run_command("credentials", "issue", *options, self.get_credentials(OTHER_TEAM)).check_returncode()
         for node in self.masters:
             self.start_node(node, "--create-cluster")
         for node in WORKER_NODES:
@@ -95,7 +99,7 @@ class Cluster:
 
     def start_command(self, *arguments: object, node: str = PROBE_NODE) -> subprocess.Popen:
         command = [self.build / "bin" / "roundpack", *arguments]
-        return self.start_process(node, command, "512m", stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+        return self.start_process(node, command, "1g", stdout=subprocess.PIPE, stderr=subprocess.PIPE)
 
     def run_command(self, *arguments: object) -> subprocess.CompletedProcess:
         process = self.start_command(*arguments)

@@ -1,6 +1,7 @@
 """The state that all checks share: an index of the history, and the findings."""
 
 import collections
+import math
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -12,6 +13,8 @@ Output = dict[str, Any]
 
 Problem = tuple[str, str | None]
 """The name of an input file, and one of its clusters or None for all of it."""
+
+Interval = tuple[float, float]
 
 
 class Findings:
@@ -37,7 +40,8 @@ class HistoryIndex:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         self.events = read_history(directory)
-        self.requests = [event for event in self.events if "interface" in event]
+        self.other_team_requests = [event for event in self.events if "credentials" in event]
+        self.requests = [event for event in self.events if "interface" in event and "credentials" not in event]
         self.faults = select_events(self.events, "fault")
         self.submission_by_run: dict[str, Submission] = {}
         self._requests_by_key: dict[tuple[str, str], list[Event]] = collections.defaultdict(list)
@@ -51,6 +55,24 @@ class HistoryIndex:
 
     def list_requests(self, run_id: str, *operations: str) -> list[Event]:
         return [event for operation in operations for event in self._requests_by_key[run_id, operation]]
+
+    def is_stored(self, run_id: str, time: float) -> bool:
+        """Returns whether the cluster had confirmed the run to a request that ended before `time`."""
+        submission = self.submission_by_run.get(run_id)
+        return submission is not None and submission.is_stored and submission.event["end"] < time
+
+    def may_be_deleted(self, run_id: str, time: float) -> bool:
+        deletions = self.list_requests(run_id, "delete")
+        return any(event["start"] < time and "still running" not in event.get("stderr", "") for event in deletions)
+
+    def list_outages(self, *node_prefixes: str) -> list[Interval]:
+        """Returns the time from each fault or restart of such a node to the next healthy state."""
+        recoveries = select_events(self.events, "recovery")
+        return [
+            (fault["start"], next((event["end"] for event in recoveries if event["start"] >= fault["end"]), math.inf))
+            for fault in select_events(self.events, "fault", "change")
+            if fault.get("node", "").startswith(node_prefixes)
+        ]
 
 
 def has_new_result(event: Event, output: Output) -> bool:

@@ -5,10 +5,15 @@ import random
 from dataclasses import dataclass
 from pathlib import Path
 
+from harness.drift import read_rows
+from harness.mixed.cluster import Host, write_rows
+from harness.mixed.nights import list_nights
+
 RESOURCES = ("cpu", "memory", "iops", "disk", "network")
 CAPACITY = 1000
 HOST_OPTION = ",".join(f"{resource}={CAPACITY}" for resource in RESOURCES)
 CURRENT_HOST_LOAD = 650
+SAMPLE_COUNT = 8
 
 
 @dataclass(frozen=True)
@@ -37,7 +42,43 @@ SHAPE_BY_NAME = {
 }
 
 
+@dataclass(frozen=True)
+class MixedShape:
+    """A night of `bench/generate`, which has a hosts table."""
+
+    suite: str
+    night: str
+    vm_count: int
+    weight: float
+    has_samples: bool = False
+
+
+POOL_NAME = "pool"
+MIXED_SHAPE_BY_NAME = {
+    "labels": MixedShape("mixed", "cloud-noise-t5-rules", 150, 2),
+    "restarts": MixedShape("failures", "cloud-noise-t3-rules-spread-restart", 120, 2),
+    "samples": MixedShape("mixed", "in-memory-t4-rules", 200, 2, has_samples=True),
+    "all-rules": MixedShape("failures", "analytics-t3-rules-spread-restart", 300, 1, has_samples=True),
+    POOL_NAME: MixedShape("region", "cloud-noise-t4", 24_000, 0),
+}
+
+
+def get_input_fields(directory: Path, name: str) -> dict[str, object]:
+    """Returns the fields of a request that name the input and its options."""
+    fields: dict[str, object] = {"input": str(directory / f"{name}.csv")}
+    if name == "open":
+        # Keeps a frontier of subtrees open for many rounds.
+        fields["no_heuristics"] = True
+    if shape := MIXED_SHAPE_BY_NAME.get(name):
+        fields["hosts"] = str(directory / f"{name}.hosts.csv")
+        fields |= {"tolerate_failures": 1} if shape.night.endswith("restart") else {}
+        fields |= {"time_series": "cpu=cpu_t*"} if shape.has_samples else {}
+    return fields
+
+
 def write_inputs(directory: Path, seed: int) -> None:
+    for name, mixed_shape in MIXED_SHAPE_BY_NAME.items():
+        write_mixed_input(directory, name, mixed_shape, random.Random(f"{seed}-{name}"))
     for name, shape in SHAPE_BY_NAME.items():
         generator = random.Random(f"{seed}-{name}")
         rows = [row for index in range(len(shape.vm_counts)) for row in create_rows(shape, index, generator)]
@@ -45,6 +86,23 @@ def write_inputs(directory: Path, seed: int) -> None:
             writer = csv.DictWriter(file, list(rows[0]))
             writer.writeheader()
             writer.writerows(rows)
+
+
+def write_mixed_input(directory: Path, name: str, shape: MixedShape, generator: random.Random) -> None:
+    path = directory / f"{name}.csv"
+    cluster = dict(list_nights(shape.suite))[shape.night](shape.vm_count, generator)
+    for vm in cluster.vms if cluster.tolerates_failure else []:
+        # The input contract refuses a VM that cannot restart, unless it is pinned.
+        hosts = [host for host in vm.allowed_hosts or cluster.hosts if vm.required_labels <= host.labels]
+        vm.is_pinned |= sum(Host(host.capacities).can_receive(vm) for host in hosts) < 2
+    cluster.write_tables(path, directory / f"{name}.hosts.csv", generator)
+    if shape.has_samples:
+        rows = read_rows(path)
+        for row in rows:
+            # No sample exceeds the former demand, so the current placement stays valid.
+            peak = int(row.pop("cpu"))
+            row |= {f"cpu_t{index}": generator.randint(peak // 3, peak) for index in range(SAMPLE_COUNT)}
+        write_rows(path, rows)
 
 
 def create_rows(shape: InputShape, cluster_index: int, generator: random.Random) -> list[dict[str, object]]:

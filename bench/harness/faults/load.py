@@ -8,14 +8,17 @@ import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 from .clients import Clients, read_run_id
-from .cluster import CLIENT_NODES, PROBE_NODE, WORKER_NODES
+from .cluster import CLIENT_NODES, OTHER_TEAM, PROBE_NODE, WORKER_NODES
 from .history import HistoryWriter
-from .inputs import SHAPE_BY_NAME
+from .inputs import MIXED_SHAPE_BY_NAME, POOL_NAME, SHAPE_BY_NAME, get_input_fields
 
 Step = Callable[[random.Random, str, str], None]
 MAX_THREAD_COUNT = 2000
+POOL_DEADLINE_SECONDS = 120
+REFERENCE_DEADLINE_SECONDS = 15
 
 
 class Load:
@@ -34,6 +37,7 @@ class Load:
         steps = [(self._run_owner_step, "api", CLIENT_NODES[index % 4 == 3]) for index in range(owner_count)]
         steps += [(self._run_observer_step, "api", CLIENT_NODES[index % 2]) for index in range(3)]
         steps += [(self._run_owner_step, "cli", CLIENT_NODES[1]), (self._run_observer_step, "cli", CLIENT_NODES[0])]
+        steps += [(self._run_pool_step, "cli", CLIENT_NODES[0]), (self._run_other_team_step, "cli", CLIENT_NODES[1])]
         for index, (step, interface, node) in enumerate(steps):
             self._start_task(self._repeat_step, step, random.Random(f"{seed}-{index}"), interface, node)
         self._start_task(self._send_probes, probe_interval_seconds)
@@ -64,6 +68,16 @@ class Load:
         with ThreadPoolExecutor(6) as executor:
             list(executor.map(fetch_run, range(len(run_ids))))
 
+    def solve_references(self) -> None:
+        """Solves each input without the cluster and without faults, so that the checks know its digests."""
+
+        def solve_reference(name: str) -> None:
+            deadline = POOL_DEADLINE_SECONDS // 2 if name == POOL_NAME else REFERENCE_DEADLINE_SECONDS
+            self._clients.send_request("solve", "cli", PROBE_NODE, is_reference=True, **self._get_fields(name, deadline))
+
+        with ThreadPoolExecutor(3) as executor:
+            list(executor.map(solve_reference, reversed([*SHAPE_BY_NAME, *MIXED_SHAPE_BY_NAME])))
+
     def _start_task(self, function: Callable[..., None], *arguments: object) -> None:
         self._futures.append(self._executor.submit(function, *arguments))
 
@@ -74,8 +88,10 @@ class Load:
     def _create_directory_name(self) -> str:
         return str(self._directory / "runs" / str(next(self._directory_indexes)))
 
-    def _get_input(self, name: str) -> str:
-        return str(self._directory / "inputs" / f"{name}.csv")
+    def _get_fields(self, name: str, deadline_seconds: int) -> dict[str, Any]:
+        """Returns those of a submission of the input `name`, with a new directory."""
+        fields = dict(directory=self._create_directory_name(), workers=len(WORKER_NODES), deadline=deadline_seconds)
+        return fields | get_input_fields(self._directory / "inputs", name)
 
     def _send_probes(self, interval_seconds: float) -> None:
         while not self._is_stopping.wait(interval_seconds):
@@ -83,7 +99,7 @@ class Load:
 
     def _send_probe(self) -> None:
         directory, start_time = self._create_directory_name(), time.time()
-        request = {"operation": "detach", "input": self._get_input("tiny"), "directory": directory}
+        request = {"operation": "detach", "directory": directory} | get_input_fields(self._directory / "inputs", "tiny")
         reply = self._clients.api_by_node[PROBE_NODE].send_request(request | {"deadline": 600, "max_rounds": 0})
         run_id = read_run_id(Path(directory))
         self._probe_run_ids.add(run_id)
@@ -102,14 +118,12 @@ class Load:
     def _run_owner_step(self, generator: random.Random, interface: str, node: str) -> None:
         """Creates a run, and then sends requests that write to its directory, one at a time."""
         is_command = interface == "cli"
-        names = [name for name, shape in SHAPE_BY_NAME.items() if is_command or len(shape.vm_counts) == 1]
-        name = generator.choices(names, [SHAPE_BY_NAME[name].weight for name in names])[0]
-        directory = self._create_directory_name()
+        shapes = {name: shape for name, shape in SHAPE_BY_NAME.items() if is_command or len(shape.vm_counts) == 1}
+        weight_by_name = {name: shape.weight for name, shape in (shapes | MIXED_SHAPE_BY_NAME).items()}
+        name = generator.choices(list(weight_by_name), list(weight_by_name.values()))[0]
         deadline = generator.choice([12, 20, 40] if name == "large" or is_command else [3, 6, 12, 20, 40])
-        fields = dict(input=self._get_input(name), directory=directory, workers=len(WORKER_NODES), deadline=deadline)
-        if name == "open":
-            # Keeps a frontier of subtrees open for many rounds.
-            fields["no_heuristics"] = True
+        fields = self._get_fields(name, deadline)
+        directory = fields["directory"]
         if generator.random() < 0.15:
             fields["max_rounds"] = generator.choice([0, 2])
         operation = generator.choice(["solve", "solve", "detach"])
@@ -126,6 +140,24 @@ class Load:
             limits = {"deadline": generator.choice([12, 20])} if has_deadline else {}
             self._clients.send_request(operation, interface, node, directory=directory, run_ids=run_ids, **limits)
         self._is_stopping.wait(generator.uniform(0, 1))
+
+    def _run_pool_step(self, generator: random.Random, interface: str, node: str) -> None:
+        """Keeps one large pool open. The observers do not see it, since they would soon cancel it."""
+        fields = self._get_fields(POOL_NAME, POOL_DEADLINE_SECONDS)
+        if generator.random() < 0.5:
+            fields |= {"signal": "SIGKILL", "signal_delay": generator.uniform(20, 60)}
+        event = self._clients.send_request("solve", interface, node, **fields)
+        if "signal" in fields:
+            self._clients.send_request("resume", interface, node, directory=fields["directory"])
+        self._is_stopping.wait(1 if event["run_ids"] else POOL_DEADLINE_SECONDS)
+
+    def _run_other_team_step(self, generator: random.Random, interface: str, node: str) -> None:
+        """Sends a request about a recent run with the certificate of a team that does not own it."""
+        if self._is_stopping.wait(generator.uniform(5, 15)) or not self._runs:
+            return
+        operation = generator.choice(["list", "status", "fetch", "cancel", "delete"])
+        fields = {"run_id": self._runs[-1][1][0], "directory": self._create_directory_name()}
+        self._clients.send_request(operation, interface, node, credentials=OTHER_TEAM, **fields)
 
     def _run_observer_step(self, generator: random.Random, interface: str, node: str) -> None:
         """Sends a request about a run of another client, mostly a recent one."""

@@ -34,7 +34,8 @@ def collect_reads(index: HistoryIndex) -> dict[str, list[Observation]]:
         if event["operation"] == "list" and event["exit"] == 0:
             listed_ids = {status["run_id"] for status in event["statuses"]}
             for run_id, submission in index.submission_by_run.items():
-                if submission.event["start"] < event["end"] and run_id not in listed_ids:
+                is_sent = submission.event["start"] < event["end"] and not submission.event.get("is_reference")
+                if is_sent and run_id not in listed_ids:
                     reads_by_run[run_id].append(Observation(event, "missing"))
         for run_id in event.get("run_ids", []):
             if f"has no run {run_id}" in stderr or f"Run {run_id} has been deleted" in stderr:

@@ -3,6 +3,7 @@
 import contextlib
 import random
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from .clients import Clients
@@ -48,4 +49,7 @@ def record_history(
                     injector.wait_for_recovery()
         finally:
             load.stop_clients()
-        load.fetch_all_runs()
+        with ThreadPoolExecutor(1) as executor:
+            references = executor.submit(load.solve_references)
+            load.fetch_all_runs()
+            references.result()

@@ -1,6 +1,9 @@
 """Checks a delivered plan against the generated tables themselves, so that a fault of the reader is found too."""
 
+import re
 from collections import Counter, defaultdict
+from decimal import Decimal
+from functools import cache
 from itertools import groupby
 from pathlib import Path
 
@@ -8,6 +11,8 @@ from harness.drift import read_rows
 
 HOST_RULE_COLUMNS = ("name", "labels", "keep_on", "failure_domain")
 MAX_REPORTED_VIOLATION_COUNT = 3
+
+parse_number = cache(Decimal)
 
 
 def split_entries(row: dict[str, str], column: str) -> set[str]:
@@ -20,7 +25,12 @@ class Placement:
     def __init__(self, vms: list[dict[str, str]], hosts: list[dict[str, str]]):
         self.vms = {vm["name"]: vm for vm in vms}
         self.hosts = {host["name"]: host for host in hosts}
-        self.resources = [column for column in hosts[0] if column not in HOST_RULE_COLUMNS]
+        # The column of the hosts for each demand of the VMs. A sample's column is RESOURCE_tINDEX.
+        self.resource_by_column = {
+            column: resource
+            for column in vms[0]
+            if (resource := re.sub(r"_t\d+$", "", column)) in hosts[0] and resource not in HOST_RULE_COLUMNS
+        }
         self.names_by_host: dict[str, set[str]] = defaultdict(set)
         self.violations: list[str] = []
         for vm in vms:
@@ -35,7 +45,10 @@ class Placement:
         residents = [self.vms[resident] for resident in self.names_by_host[host_name]]
         group_sizes = Counter(group for each in residents for group in split_entries(each, "anti_affinity_group"))
         rules = {
-            "capacity": all(sum(int(each[key]) for each in residents) <= int(host[key]) for key in self.resources),
+            "capacity": all(
+                sum(parse_number(each[column]) for each in residents) <= parse_number(host[resource])
+                for column, resource in self.resource_by_column.items()
+            ),
             "anti_affinity_group": max(group_sizes.values(), default=0) <= 1,
             "required_labels": split_entries(vm, "required_labels") <= split_entries(host, "labels"),
             "allowed_hosts": host_name in (split_entries(vm, "allowed_hosts") or {host_name}),

@@ -12,6 +12,8 @@ import io.roundpack.api.Run;
 import io.roundpack.api.SolveOptions;
 import io.roundpack.engine.RoundReport;
 import io.roundpack.model.InputOptions;
+import io.roundpack.model.ReadOptions;
+import io.roundpack.model.schema.InputSchema;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.output.Stop;
 import io.roundpack.service.client.ClusterClient;
@@ -92,7 +94,7 @@ public final class ApiClient {
         SolveOptions options = createOptions().setClusterRequired(operation.equals("detach"));
         var workload = operation.equals("resume")
                 ? null
-                : WorkloadReader.readWorkload(Path.of(getText("input")), inputOptions);
+                : WorkloadReader.readWorkload(Path.of(getText("input")), createInputOptions());
         // The deadline counts from here, which is later than the request if this process was paused.
         reply.put("start", System.currentTimeMillis() / 1000.0);
         try (Run run = workload == null ? Run.open(directory, options) : Run.create(workload, directory, options)) {
@@ -111,6 +113,22 @@ public final class ApiClient {
                     .getOutcome()
                     .getExitStatus();
         }
+    }
+
+    private InputOptions createInputOptions() {
+        if (!(request.get("hosts") instanceof String hostsFile)) {
+            return inputOptions;
+        }
+        InputSchema.Builder schema = new InputSchema.Builder();
+        if (request.get("time_series") instanceof String pair) {
+            Splitter.on(',').withKeyValueSeparator('=').split(pair).forEach(schema::setTimeSeries);
+        }
+        return InputOptions.NONE
+                .withReading(new ReadOptions.Builder()
+                        .setHostsFile(hostsFile)
+                        .setSchema(schema.build())
+                        .build())
+                .withToleratedFailures(request.get("tolerate_failures") instanceof Integer count ? count : 0);
     }
 
     private SolveOptions createOptions() {
