@@ -36,7 +36,7 @@ def find_output_defect(directory: Path, problem: Problem, output: Output) -> str
 
 @functools.cache
 def replay_run(directory: Path, input_name: str, hashes: tuple[tuple[str, str], ...], claims: str) -> str | None:
-    """Runs check_run.py, which trusts instance.json. A plan on mixed hosts is also checked against the input's tables."""
+    """Runs check_run.py, which trusts instance.json, and checks a plan on mixed hosts against the input's tables."""
     fields, result = get_input_fields(directory / "inputs", Path(input_name).stem), json.loads(claims)
     with tempfile.TemporaryDirectory() as name:
         run_directory = Path(name)
@@ -46,10 +46,14 @@ def replay_run(directory: Path, input_name: str, hashes: tuple[tuple[str, str], 
         reply = subprocess.run([sys.executable, CHECK_RUN_PATH, run_directory], capture_output=True, text=True)
         if reply.returncode != 0:
             return f"check_run.py: {reply.stderr.strip()}"
-        if "hosts" not in fields or result["outcome"] != "executable" and result["hosts_to_add"] + result["temporary_hosts"]:
+        if "hosts" not in fields:
+            return None
+        # The tables lack an added host, and the outcome must then forbid the plan.
+        if result["outcome"] != "executable" and result["hosts_to_add"] + result["temporary_hosts"] > 0:
             return None
         tables = (Path(fields["input"]), Path(fields["hosts"]))
-        return "; ".join(find_violations(*tables, run_directory, result["hosts"], "tolerate_failures" in fields)) or None
+        violations = find_violations(*tables, run_directory, result["hosts"], "tolerate_failures" in fields)
+        return "; ".join(violations) or None
 
 
 @functools.lru_cache(maxsize=256)

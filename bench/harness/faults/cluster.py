@@ -83,7 +83,7 @@ class Cluster:
             arguments += ["--cluster-file", self.write_cluster_file(node)]
         else:
             # Workers share the machine with the masters and the clients, and must not starve them.
-            arguments = ["nice", "-n", 15, launcher, "worker", "--slots", 1, "--listen", address]
+            arguments = ["nice", "-n", 15, launcher, "worker", "--slots", 2, "--listen", address]
             arguments += ["--cluster", self.format_masters()]
         with open(self.directory / f"{node}.log", "a") as log:
             arguments += ["--credentials", self.get_credentials(node), *options]

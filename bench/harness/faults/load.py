@@ -18,7 +18,10 @@ from .inputs import MIXED_SHAPE_BY_NAME, POOL_NAME, SHAPE_BY_NAME, get_input_fie
 Step = Callable[[random.Random, str, str], None]
 MAX_THREAD_COUNT = 2000
 POOL_DEADLINE_SECONDS = 120
-REFERENCE_DEADLINE_SECONDS = 15
+MIXED_DEADLINE_SECONDS = 60
+REFERENCE_SECONDS = 15
+REFERENCE_DEADLINE_SECONDS = 1800
+"""Shortens no round. A signal stops the run instead."""
 
 
 class Load:
@@ -38,6 +41,7 @@ class Load:
         steps += [(self._run_observer_step, "api", CLIENT_NODES[index % 2]) for index in range(3)]
         steps += [(self._run_owner_step, "cli", CLIENT_NODES[1]), (self._run_observer_step, "cli", CLIENT_NODES[0])]
         steps += [(self._run_pool_step, "cli", CLIENT_NODES[0]), (self._run_other_team_step, "cli", CLIENT_NODES[1])]
+        steps.append((self._run_mixed_step, "api", CLIENT_NODES[1]))
         for index, (step, interface, node) in enumerate(steps):
             self._start_task(self._repeat_step, step, random.Random(f"{seed}-{index}"), interface, node)
         self._start_task(self._send_probes, probe_interval_seconds)
@@ -72,8 +76,9 @@ class Load:
         """Solves each input without the cluster and without faults, so that the checks know its digests."""
 
         def solve_reference(name: str) -> None:
-            deadline = POOL_DEADLINE_SECONDS // 2 if name == POOL_NAME else REFERENCE_DEADLINE_SECONDS
-            self._clients.send_request("solve", "cli", PROBE_NODE, is_reference=True, **self._get_fields(name, deadline))
+            delay = POOL_DEADLINE_SECONDS // 2 if name == POOL_NAME else REFERENCE_SECONDS
+            fields = self._get_fields(name, REFERENCE_DEADLINE_SECONDS) | {"signal": "SIGINT", "signal_delay": delay}
+            self._clients.send_request("solve", "cli", PROBE_NODE, is_reference=True, **fields)
 
         with ThreadPoolExecutor(3) as executor:
             list(executor.map(solve_reference, reversed([*SHAPE_BY_NAME, *MIXED_SHAPE_BY_NAME])))
@@ -99,7 +104,7 @@ class Load:
 
     def _send_probe(self) -> None:
         directory, start_time = self._create_directory_name(), time.time()
-        request = {"operation": "detach", "directory": directory} | get_input_fields(self._directory / "inputs", "tiny")
+        request = dict(get_input_fields(self._directory / "inputs", "tiny"), operation="detach", directory=directory)
         reply = self._clients.api_by_node[PROBE_NODE].send_request(request | {"deadline": 600, "max_rounds": 0})
         run_id = read_run_id(Path(directory))
         self._probe_run_ids.add(run_id)
@@ -150,6 +155,12 @@ class Load:
         if "signal" in fields:
             self._clients.send_request("resume", interface, node, directory=fields["directory"])
         self._is_stopping.wait(1 if event["run_ids"] else POOL_DEADLINE_SECONDS)
+
+    def _run_mixed_step(self, generator: random.Random, interface: str, node: str) -> None:
+        """Solves a night on mixed hosts whose first rounds neither a deadline nor an observer shortens."""
+        name = generator.choice([name for name in MIXED_SHAPE_BY_NAME if name != POOL_NAME])
+        self._clients.send_request("solve", interface, node, **self._get_fields(name, MIXED_DEADLINE_SECONDS))
+        self._is_stopping.wait(1)
 
     def _run_other_team_step(self, generator: random.Random, interface: str, node: str) -> None:
         """Sends a request about a recent run with the certificate of a team that does not own it."""
