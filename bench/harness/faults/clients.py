@@ -119,7 +119,7 @@ class Clients:
             arguments += ["--output", request["directory"]]
         if "deadline" in request:
             arguments += ["--deadline", f"{request['deadline']}s"]
-        for name in ("max_rounds", "workers", "hosts", "tolerate_failures", "time_series"):
+        for name in ("max_rounds", "max_budget", "workers", "hosts", "tolerate_failures", "time_series"):
             if name in request:
                 arguments += ["--" + name.replace("_", "-"), request[name]]
         return arguments

@@ -69,6 +69,9 @@ def get_input_fields(directory: Path, name: str) -> dict[str, object]:
     if name == "open":
         # Keeps a frontier of subtrees open for many rounds.
         fields["no_heuristics"] = True
+    if name == POOL_NAME:
+        # A round of the default length would rarely fit between two changes of the leader.
+        fields["max_budget"] = "1s"
     if shape := MIXED_SHAPE_BY_NAME.get(name):
         fields["hosts"] = str(directory / f"{name}.hosts.csv")
         fields |= {"tolerate_failures": 1} if shape.night.endswith("restart") else {}
