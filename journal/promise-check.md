@@ -303,3 +303,51 @@ The scripts reported 19 `fetch` commands without a result, because they expected
 
 Not covered: more than 72 worker cores, slow or full disks, Slurm, several clusters in one command, a rolling upgrade, and the data of 0.1.0. The cluster's power loss keeps all
 renames once any file is synchronized, so only `strace` checked the order of the directory's `fsync`.
+
+## Check of 0.8.0
+
+This is a model's check. The model had written none of the product. It reviewed and extended `bench/faults`, and recorded histories with it on one shared machine of 32 cores.
+
+### The checker's exemptions
+
+| Exemption | Judgement |
+|---|---|
+| The outages after a deadline were summed, although they overlap and all last until the next healthy state | Removed. A burst of five faults excused a run for up to five times its length |
+| An API request near a restart of its process could be late, and so could its run | Both removed. The reply states when the deadline began |
+| A run with any `resume --deadline` could end at any time | Narrowed to a quarter of one of its deadlines |
+| Any message with "unreachable", "deleted", "has no run" or "still running" explained a failure | Narrowed. The history must have an overlapping fault, or a `delete` or an unconfirmed submission of that run |
+| A command without a new result or without totals could exit with any status | Narrowed to status 1. Otherwise the status must be that of the stored outcome |
+| A command that a signal had ended needed no result | Narrowed to SIGKILL, and to a signal before the first round |
+| `cancel` may reply `running` if a `resume` overlaps it | Kept: the two are concurrent |
+| A followed run may end as `failed` if a `delete` of it had begun | Kept |
+| A command that was paused with SIGSTOP may be late | Kept |
+
+The rewrite had also lost the runs without faults, so equal digests were compared only between runs under faults. New are those references, `check_run.py` for every distinct plan, a replay of
+plans on mixed hosts against the input's tables, the verdict on the bound on moves, status 0 only after a search, another team's requests, the modes of directories, names in logs, and the audit log.
+
+Copies of two histories got 20 planted violations: a lost probe, a lost run, an older round, a reopened run, a changed digest of a reference, a false bound, a late result, status 0 without a result or without a search, "unreachable" without a fault,
+a dropped move of the pool, a restart on the failed host, an exceeded sample, a missing label, a repeated rack, an accepted request of another team, a readable directory, a name in a log, a missing audit line, and a changed digest of the pool's reference.
+The checker found 18 at once. **It missed both digests, because the load was wrong:** deadlines of 3 to 40 s had shortened the first round of the references and of most larger nights, so nothing was compared. The references now have a long deadline
+and are stopped by a signal, one client solves mixed nights with 60 s, and the report counts the compared rounds of each input. The checker then found the changed digest.
+
+The pool completed no round under faults at first: its client took 16 to 37 s to submit it, the leader changed about every 30 s, and a round needs 15 s on idle workers. It now runs with `--max-budget 1s`.
+
+### Review of changes without a second reader
+
+None gives a wrong answer or loses a commit.
+
+| Change | Judgement |
+|---|---|
+| Due times and preemption (44003674), admission by size (836cb0fb) | A large run is slowed, but was not starved. Without faults, beside ten clients of short nights on six slots, the pool's first round took 56 s instead of 15 s, and 17 attempts for 3 tasks. Nothing limits how often a run with an eight times later deadline is preempted |
+| `fetch` of an earlier round (5175385c) | Sound: that round is audited, and a directory never goes back. The manual did not state it, and now does |
+| Status 5 (52f78ced, 5da9bdcb, b660f5b7) | Every accepted plan is still replayed, and a new incumbent discards the refinement that would accept it. The weaker meaning of status 0, a safe plan that may move most VMs, is in the manual |
+| The cache of `TlsSnapshot` (da71d4cf) | Permissions are checked at every read. The key has each file's inode, change time and size, and is read before the content, so a race can only give newer content |
+| The removed `fsync` calls (c4505ac1), permits of proof checks (16b6608a, 2a7159fc) | The calls covered an empty `rounds.jsonl` and the directory `logs`, which every command creates again. Each wait for a permit has a timeout |
+| `aNightOnABusyClusterIsExecutable` with 15 s instead of 3 s | As strict, since no task can start in either. By hand, six of six runs with 3 s were executable at b41a6c45 |
+| `ExpiredCutoffTest` (88f3de7c) | The assertion is unchanged. Its case with an open run no longer begins with an empty store |
+| Later duplicates (b694535c), the leader's monitor (c2ee33db), more driver threads (ab84118d) | No finding |
+
+### Slurm
+
+At b41a6c45, a private Slurm with two CPUs solved 300 VMs on three host types with labels, spread groups, a tolerated failure and eight samples, and a pool of 24,000 VMs. With `--launch-cost 0s`, all 15 and 6 rounds had the digests of local runs.
+The moves were byte-identical, and `check_run.py` accepted both. No fault was injected.
