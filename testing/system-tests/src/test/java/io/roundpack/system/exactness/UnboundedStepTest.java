@@ -19,7 +19,6 @@ import io.roundpack.records.packing.BoundCertificate;
 import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.search.BoundTreeResult;
 import io.roundpack.search.WorkBudget;
-import io.roundpack.system.harness.ExpectedFailure;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -60,7 +59,6 @@ class UnboundedStepTest {
     }
 
     @Test
-    @ExpectedFailure("the order of the moves overran the budget")
     void movesOfAFleetWithDenseGroupsAreOrderedNearTheBudget() {
         int hostCount = 700;
         SeededRandom random = new SeededRandom(1);
