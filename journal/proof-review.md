@@ -265,3 +265,51 @@ The search is not exact on such small fleets. In 15 of the 1,694 runs, the model
 
 24 fresh nights of 200 to 10,000 VMs, generated for 85% to 90% load, with one to four host types, rules and costs, had one run each on 4 workers. 20 ended within 0.3% or one host of their bound. The others were
 0.40%, 0.64% and 1.23% above it with costs, where only boxes prove a bound, and 0.62% with rules at 10,000 VMs. Two nights of 30,000 VMs ended 0.24% and 1.81% above it.
+
+# Review of apply, the recorded trees, the early check and the outlier prover
+
+A model that had written none of this code reviewed it. It then wrote the three fixes below, which nobody else has read. No person has reviewed any of it.
+
+**Result:** no false bound and no unsafe plan. `apply` had three faults, each of which now has a test.
+
+| Fault | Fix |
+|---|---|
+| After a restart with a refused inventory, `apply` enabled the hosts of its journal, perhaps on another platform | It enables none until an inventory has matched the plan, and lists them as problems |
+| New VMs with similar names, one on each host, were refused as agents, which stopped the cluster | An inventory skips that check. Other guesses of the reader, such as a VM named like a total, can still refuse one |
+| At the estimated speeds, 11 of 22 plans did not fit their window | [Keeping the steps](apply.md#keeping-the-steps). Its first version failed 2 of 27 random plans: the simulation ignored that a move starts only if its own estimate fits |
+
+## The replaced tests of apply
+
+`SeededNight` and its platform are again exactly as before they accepted split groups. The three known-issue tests have weaker successors, which match the duties that the manual gives a driver:
+
+| The earlier test expected | `PlatformFaultTest` requires |
+|---|---|
+| A whole group after a hidden move that outlasts `apply` | That only if the platform lists the move, or after a second `apply`. No program can do more |
+| A whole group if a move and its return hang at every attempt | That only if their first attempts hang. Otherwise the group keeps its room, and is reported |
+| No second power-off, however long the first is hidden | None within five minutes. Never repeating it would pass the earlier test, but leave a host on whose request was lost |
+
+## Suspicions that did not hold
+
+| Suspicion | Why not |
+|---|---|
+| A recorded tree brings its own prices, threshold or bounds of rows | It has only the order, the rows, multipliers and branchings. The order must hold every priced item, and a listed row has no bound until a branching gives it one |
+| The record of one host proves the claim of another | It is replayed against the claim's own dual values |
+| A huge or cut record hangs the check or passes | Each code is read once, the stack is on the heap, an interrupt is seen at each step, and no node may stay open |
+| The early check's verdict is taken for another bound | It counts only for equal certificates under the same rules object, with no closed subtree and no claim on moves. Rounded demands have other rules. A cancelled or failed task stays open |
+| The outlier prover is trusted | It adds no rule. At the root it makes an ordinary proposal, and at a node the tree is searched anew from the certificate |
+| A repair or a power-off counts on a state that `isObservation` has let through | `MoveCheck` and `RestartCheck` test the spread groups and the restarts themselves |
+
+## Random tests
+
+| Test | Cases | Contradictions |
+|---|---|---|
+| `ForgedRecordedTreeTest`: random, cut and swapped records against brute force | 500,000; the suite has 5,000 | 0 |
+| `solve` and `verify --full` on small fleets against CP-SAT | 106 | 0 |
+| `WindowFitTest`, with four windows for each plan | 72 plans; the suite has 3 | 0 |
+| 120 to 300 VMs with outliers, zero demands, groups and capacities up to 2^53 + 1. The outlier prover ran in 7, which passed `verify --full`. None reached strong branching | 60 | 0 |
+| Tight fleets with `verify --full` and `check_run.py`. The three plans that move a VM twice were also applied | 20 | 0 |
+| Nights through the command driver with a window, failures, arrivals, `kill -9` and Ctrl-C | 8 | 0 |
+| 3,000 to 28,000 VMs with every rule, limits, short deadlines and a resume, with `verify --full` and `check_run.py` | 24 runs | 0 |
+
+The large runs had 3 workers on a machine with two to four times as many busy threads as cores, and showed two weaknesses. One pool of 22,000 VMs with rules delivered 21,559 moves after 90 s, beside 5,092 for one more host.
+With whole rounds it needs 5,092 on its own host count. And a run whose only round of moves was shortened may end with most of its deadline left, and still warn that the phase did not finish.
