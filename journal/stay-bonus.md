@@ -81,8 +81,35 @@ keeps those shards' priced placement in the state, and divides them among the sl
 First fit on 100,000 VMs of `analytics`, with few spare hosts, needs 1,600 temporary hosts, and a run without a round of moves had to order that whatever its timeout. On a busy machine it took 20 CPU-seconds. Sampling the temporary hosts, and skipping
 the second attempt where no host has headroom, left 13. Lists instead of a multimap, with a cursor in the matching, gained 1.5 of those 7. No order can be skipped, so a region that stays near its current hosts now has them as its round 0, and first fit is never its incumbent.
 
+## Through the command
+
+These are rows of `migrations.csv`, from one run each on a quiet machine with 32 hardware threads and four runs at once. "Before" is 5d8e02f7, and "after" is 3ad9813f, which also has other changes to the shards and the bounds. No input was used for tuning.
+
+| Night | Workers, deadline | Before: hosts, moves | After | Bound on moves |
+|---|---|---|---|---|
+| `analytics`, 100,000 VMs | 8, 130 s | 20,806; 97,356, with 714 temporary hosts | 20,793; 40,531, with none | 12,079 |
+| `cloud-noise`, 100,000 | 8, 130 s | 14,960; 88,106 | 14,918; 34,044 | 20,454 |
+| `dedicated-catalog`, 100,000 | 8, 130 s | 11,997; 63,345 | **11,998; 67,685** | 12,058 |
+| `cloud-noise`, 3,000, with spread groups and a tolerated failure | 6, 55 s | 403; 3,231, not executable | 404; 982, executable | 440 |
+| `database-replicas`, 4,000, with rules and the least cost | 6, 55 s | | **3,790 moves** | 823 |
+| 10,000 with 48 samples | 6, 55 s | | 442; 2,004 | 1,672 |
+
+So the catalogue keeps its cliff at 100,000 VMs, where two short rounds of moves did not save the last hosts. A search for the least cost keeps it too. The likely cause is that it ends within a fraction of a host of its LP, and a repack must meet that cost exactly.
+
+At an earlier commit, with 8 workers and five runs at once, eight fresh regions of 25,000 measured VMs moved 20% to 34% of them, in one round of moves. The same build gave these on the nights that were used for tuning:
+
+| Night | On 500 machines, before: hosts, moves | After, with its rounds and worker-seconds for moves |
+|---|---|---|
+| `database-replicas`, 10,000, first night | 2,390; 8,867 | 2,391; 1,141; one round, 45 s |
+| Its second night | 2,389; 8,098 | 2,389; 1,229; one round, 65 s |
+| `dedicated-resident`, 10,000 | 1,488; 529 | 1,488; 407; one round, 78 s |
+| `series-large`, 10,000 | 1,389; 268 | 1,389; **301**; one round, 78 s |
+| `analytics`, 3,000 | 658; 2,950 | 658; 1,944; two rounds, 137 s |
+| `services-equal`, 3,000 | 255; 1,172 | 255; **1,215**; four rounds, 329 s |
+
 ## Not built
 
 - A walk from the incumbent at a constant host count. An incumbent has no slack, and the VMs of one current host are in different shards.
+- The bonus in the search for hosts on a catalogue, which would turn its few item types into one for each VM.
 - The bonus in pinned shards, and weights for affinity groups, which count as one VM.
 - A penalty for cycles of moves. On tight nights, a tenth of the rows are VMs that wait on a third host.
