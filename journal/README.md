@@ -78,6 +78,7 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [Searching a large night on shards](shards.md)
 - [The nights that hold up a midnight](slow-proofs.md)
 - [The cost of an open night](open-night-cost.md)
+- [Proofs from the outliers alone, and the nights that stay open](outlier-prover.md)
 - [Which kinds of task and which solvers earn their lines](solver-portfolio.md)
 - [The start of a hard night](hard-night-start.md)
 - [Slots follow measured use](measured-use.md)
