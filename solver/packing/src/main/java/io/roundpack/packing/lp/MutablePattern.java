@@ -4,6 +4,7 @@ import static io.roundpack.model.HostSupply.UNLIMITED_TYPE;
 
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
+import io.roundpack.packing.node.SubsetRows;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ final class MutablePattern {
     static final int NONE = -1;
 
     private static final int WORD_WORK = 7;
+    private static final int CUT_WORK = 2;
     private static final int EXACT_CHECK_WORK = 80;
     /** For each entry against which conflicts are tested. */
     private static final int CONFLICT_WORK = 3;
@@ -25,6 +27,10 @@ final class MutablePattern {
     private final GroupMasks groupMasks;
     private final int exactConflictWork;
     private final long[] residual;
+    private final SubsetRows cuts;
+    private final double[] penalties;
+    /** By cut, whether the pattern holds an odd number of its copies. */
+    private final boolean[] isOdd;
 
     /** By host type, one bit for each rank that it admits. Null until a walk needs it. */
     private final long[] @Nullable [] admittedMasks;
@@ -41,7 +47,10 @@ final class MutablePattern {
 
     long work;
 
-    MutablePattern(PackingNode node, RankedTypes ranked) {
+    MutablePattern(PackingNode node, RankedTypes ranked, SubsetRows cuts, double[] penalties) {
+        this.cuts = cuts;
+        this.penalties = penalties;
+        isOdd = new boolean[penalties.length];
         this.node = node;
         this.ranked = ranked;
         residual = new long[node.getDimensionCount()];
@@ -122,7 +131,7 @@ final class MutablePattern {
         return groupMasks.removeConflicts(candidates, firstRank, entries, size);
     }
 
-    /** Returns the first rank from {@code fromRank} on that can be added and has a price above {@code minPrice}. */
+    /** Returns the first rank from {@code fromRank} on that can be added and gains more than {@code minPrice}. */
     int findFirstFit(int fromRank, double minPrice) {
         long packedResidual = packResidual();
         long rankMask = -1L << fromRank;
@@ -135,12 +144,34 @@ final class MutablePattern {
                     return NONE;
                 }
                 work += 2;
-                if (FitIndex.isValid(ranked.index.subtractDemand(packedResidual, rank)) && canAdd(rank)) {
+                if (FitIndex.isValid(ranked.index.subtractDemand(packedResidual, rank))
+                        && (penalties.length == 0 || computeGain(rank) > minPrice)
+                        && canAdd(rank)) {
                     return rank;
                 }
             }
         }
         return NONE;
+    }
+
+    /** Returns the price of {@code rank}, less the penalties that adding it incurs. */
+    double computeGain(int rank) {
+        double gain = ranked.prices[rank];
+        if (penalties.length > 0) {
+            for (int cut : cuts.getCuts(ranked.types[rank])) {
+                gain -= isOdd[cut] ? penalties[cut] : 0;
+                work += CUT_WORK;
+            }
+        }
+        return gain;
+    }
+
+    private void toggleCuts(int rank) {
+        if (penalties.length > 0) {
+            for (int cut : cuts.getCuts(ranked.types[rank])) {
+                isOdd[cut] = !isOdd[cut];
+            }
+        }
     }
 
     boolean canAdd(int rank) {
@@ -184,7 +215,8 @@ final class MutablePattern {
     void addEntry(int rank) {
         entries[size++] = rank;
         freeCounts[rank]--;
-        dualValue += ranked.prices[rank];
+        dualValue += computeGain(rank);
+        toggleCuts(rank);
         for (int dimension = 0; dimension < residual.length; dimension++) {
             residual[dimension] -= demands[rank * residual.length + dimension];
         }
@@ -195,7 +227,8 @@ final class MutablePattern {
         int rank = entries[position];
         entries[position] = entries[--size];
         freeCounts[rank]++;
-        dualValue = size == 0 ? 0 : dualValue - ranked.prices[rank];
+        toggleCuts(rank);
+        dualValue = size == 0 ? 0 : dualValue - computeGain(rank);
         for (int dimension = 0; dimension < residual.length; dimension++) {
             residual[dimension] += demands[rank * residual.length + dimension];
         }
