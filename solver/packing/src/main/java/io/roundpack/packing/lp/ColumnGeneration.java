@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.node.SeededRandom;
-import io.roundpack.packing.node.SubsetRows;
 import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -39,10 +38,7 @@ public final class ColumnGeneration {
     private final SeededRandom random;
     private final MasterColumns columns;
     private final Set<Pattern> violatedPatterns = new LinkedHashSet<>();
-    private final SubsetRows cuts;
-    /** The price of each row of the master: the types, then the cuts, both as in {@link OddSetRows}. */
     private final double[] prices;
-
     private final double[] thresholds;
 
     /** The host types of which the node has a host left. */
@@ -62,21 +58,10 @@ public final class ColumnGeneration {
 
     /** As the other constructor, with a bonus for staying unless {@code stays} is null. The dual objective then underestimates the hosts. */
     public ColumnGeneration(PackingNode node, WarmStart start, @Nullable StayRows stays, SeededRandom random) {
-        this(node, start, stays, SubsetRows.NONE, start.copyPrices(), random);
-    }
-
-    private ColumnGeneration(
-            PackingNode node,
-            WarmStart start,
-            @Nullable StayRows stays,
-            SubsetRows cuts,
-            double[] rowPrices,
-            SeededRandom random) {
+        columns = new MasterColumns(stays);
         this.node = node;
         this.random = random;
-        this.cuts = cuts;
-        prices = rowPrices;
-        columns = new MasterColumns(stays, cuts, node.getTypeCount());
+        prices = start.copyPrices();
         thresholds = start.copyThresholds();
         thresholds[UNLIMITED_TYPE] = node.getHosts().getAddedHostCost();
         availableHostTypes = IntStream.range(0, thresholds.length)
@@ -85,42 +70,6 @@ public final class ColumnGeneration {
         rowCount = prices.length + thresholds.length - 1;
         columns.replaceColumns(start.getColumns());
         master = new ProximalMaster(node, columns, prices, thresholds, random);
-    }
-
-    /** Returns a continuation of this LP without its cuts of penalty 0 and with {@code newCuts}, each of an odd number of copies. */
-    public ColumnGeneration replaceSlackCuts(List<List<Integer>> newCuts, WorkBudget budget) {
-        int typeCount = node.getTypeCount();
-        Set<List<Integer>> keptCuts = new LinkedHashSet<>();
-        double[] rowPrices = Arrays.copyOf(prices, prices.length + newCuts.size());
-        Arrays.fill(rowPrices, typeCount, rowPrices.length, 0);
-        for (int cut = 0; cut < cuts.size(); cut++) {
-            if (prices[typeCount + cut] > 0) {
-                rowPrices[typeCount + keptCuts.size()] = prices[typeCount + cut];
-                keptCuts.add(cuts.getTypes(cut));
-            }
-        }
-        keptCuts.addAll(newCuts);
-        budget.charge((long) COLUMN_COPY_WORK * columns.size());
-        ColumnGeneration next = new ColumnGeneration(
-                node,
-                createSnapshot(MAX_COLUMNS_PER_TYPE),
-                columns.stays,
-                new SubsetRows(typeCount, List.copyOf(keptCuts)),
-                Arrays.copyOf(rowPrices, typeCount + keptCuts.size()),
-                random);
-        violatedPatterns.forEach(next::addViolatedPattern);
-        return next;
-    }
-
-    public SubsetRows getCuts() {
-        return cuts;
-    }
-
-    /** Returns the penalty of each of {@link #getCuts}. */
-    public double[] copyPenalties() {
-        return Arrays.stream(prices, node.getTypeCount(), prices.length)
-                .map(price -> 2 * price)
-                .toArray();
     }
 
     /**
@@ -202,7 +151,7 @@ public final class ColumnGeneration {
                 }
             }
         }
-        HeuristicPricer pricer = new HeuristicPricer(node, copyPrices(), cuts, copyPenalties(), random);
+        HeuristicPricer pricer = new HeuristicPricer(node, prices, random);
         StayPricer stayPricer = columns.stays == null ? null : new StayPricer(pricer, columns.stays, random);
         maxDualValue = 0;
         int walkCount = node.hasHostTypes()
@@ -211,7 +160,7 @@ public final class ColumnGeneration {
         long overrunWork = MAX_OVERRUN_WORK_PER_MOVE * moveCount * walkCount * prices.length;
         long initialWork = budget.getUsed();
         long remainingWork = budget.getRemaining();
-        for (int type = 0; type < node.getTypeCount(); type++) {
+        for (int type = 0; type < prices.length; type++) {
             WorkBudget.checkInterrupt();
             if (master.priceLimits != null && master.priceLimits.hasLimit(type)) {
                 continue;
@@ -287,12 +236,7 @@ public final class ColumnGeneration {
 
     /** Returns the dual objective: an estimate of the LP value, not a bound. */
     public double getObjective() {
-        int typeCount = node.getTypeCount();
-        double objective = WarmStart.computeObjective(node, Arrays.copyOf(prices, typeCount), thresholds);
-        for (int row = typeCount; row < prices.length; row++) {
-            objective += prices[row];
-        }
-        return objective;
+        return WarmStart.computeObjective(node, prices, thresholds);
     }
 
     /** Returns the highest dual value that the last pricing pass found, as if every threshold were 1. */
@@ -335,20 +279,12 @@ public final class ColumnGeneration {
         return coverage;
     }
 
-    /** Returns the price of each type. The dual value of a pattern is their sum, less the penalties of {@link #getCuts}. */
     public double[] copyPrices() {
-        double[] typePrices = Arrays.copyOf(prices, node.getTypeCount());
-        for (int cut = 0; cut < cuts.size(); cut++) {
-            for (int type : cuts.getTypes(cut)) {
-                typePrices[type] += prices[typePrices.length + cut];
-            }
-        }
-        return typePrices;
+        return prices.clone();
     }
 
     /** Returns the prices and the best columns, at most {@code columnsPerType} times the row count. */
     public WarmStart createSnapshot(int columnsPerType) {
-        return new WarmStart(
-                columns.selectBest(prices, thresholds, columnsPerType * rowCount), copyPrices(), thresholds);
+        return new WarmStart(columns.selectBest(prices, thresholds, columnsPerType * rowCount), prices, thresholds);
     }
 }

@@ -5,7 +5,6 @@ import static io.roundpack.packing.lp.MutablePattern.NONE;
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.node.SeededRandom;
-import io.roundpack.packing.node.SubsetRows;
 import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
 import java.util.function.Consumer;
@@ -50,19 +49,11 @@ public final class HeuristicPricer {
     /** The dual value of a full host in the current walk. */
     private double threshold = 1;
 
-    /** What the pair of the last {@link #findPartner} adds to the dual value. */
-    private double pairGain;
-
     public HeuristicPricer(PackingNode node, double[] prices, SeededRandom random) {
-        this(node, prices, SubsetRows.NONE, new double[0], random);
-    }
-
-    /** Creates a pricer whose dual values are net of the {@code penalties} of {@code cuts}. */
-    HeuristicPricer(PackingNode node, double[] prices, SubsetRows cuts, double[] penalties, SeededRandom random) {
         this.node = node;
         this.random = random;
         ranked = new RankedTypes(node, prices);
-        pattern = new MutablePattern(node, ranked, cuts, penalties);
+        pattern = new MutablePattern(node, ranked);
         excessAllowances = new double[prices.length];
         Arrays.setAll(excessAllowances, type -> MAX_REPORTED_EXCESS_SHARE * prices[type] * node.getCount(type));
         pattern.work += SETUP_WORK + (long) SETUP_WORK_PER_TYPE * prices.length;
@@ -205,7 +196,7 @@ public final class HeuristicPricer {
         long packedResidual = pattern.packResidual();
         int bestFirst = pattern.findFirstFit(0, minGain);
         int bestSecond = NONE;
-        double bestGain = bestFirst == NONE ? minGain : pattern.computeGain(bestFirst);
+        double bestGain = bestFirst == NONE ? minGain : prices[bestFirst];
         int surplusRankCount = ranked.countRanksAbove(bestGain / 2) - MAX_CANDIDATE_COUNT;
         int firstRank = surplusRankCount > MAX_CANDIDATE_COUNT ? random.nextInt(surplusRankCount) & -64 : 0;
         for (int scanned = 0;
@@ -224,8 +215,8 @@ public final class HeuristicPricer {
                 long previousWork = pattern.work;
                 int second = findPartner(first, bestGain);
                 partnerWork -= pattern.work - previousWork;
-                if (second != NONE && pairGain > bestGain) {
-                    bestGain = pairGain;
+                if (second != NONE && prices[first] + prices[second] > bestGain) {
+                    bestGain = prices[first] + prices[second];
                     bestFirst = first;
                     bestSecond = second;
                 }
@@ -249,10 +240,9 @@ public final class HeuristicPricer {
         if (!pattern.canAdd(first)) {
             return NONE;
         }
-        double firstGain = pattern.computeGain(first);
         pattern.addEntry(first);
-        int second = pattern.findFirstFit(first, minGain - firstGain);
-        pairGain = second == NONE ? 0 : firstGain + pattern.computeGain(second);
+        int second = pattern.findFirstFit(first, minGain - ranked.prices[first]);
+
         pattern.removeEntry(pattern.size() - 1);
         return second;
     }

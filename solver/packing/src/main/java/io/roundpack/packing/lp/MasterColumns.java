@@ -1,7 +1,6 @@
 package io.roundpack.packing.lp;
 
 import io.roundpack.packing.node.Pattern;
-import io.roundpack.packing.node.SubsetRows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -31,17 +30,11 @@ final class MasterColumns {
 
     int[] stayCounts = new int[64];
 
-    private final SubsetRows cuts;
-    private final int firstCutRow;
-
     MasterColumns() {
-        this(null, SubsetRows.NONE, 0);
+        this(null);
     }
 
-    /** After its types, each column has the entry {@code firstCutRow + cut} for each cut of which it holds an odd number of copies. */
-    MasterColumns(@Nullable StayRows stays, SubsetRows cuts, int firstCutRow) {
-        this.cuts = cuts;
-        this.firstCutRow = firstCutRow;
+    MasterColumns(@Nullable StayRows stays) {
         this.stays = stays;
     }
 
@@ -101,16 +94,13 @@ final class MasterColumns {
         }
         fillSlot(slot, pattern, column);
         int end = offsets[column] + pattern.size();
-        if (end + cuts.size() > entries.length) {
-            entries = Arrays.copyOf(entries, 2 * end + cuts.size());
+        if (end > entries.length) {
+            entries = Arrays.copyOf(entries, 2 * end);
         }
         for (int index = 0; index < pattern.size(); index++) {
             entries[offsets[column] + index] = pattern.getType(index);
         }
         offsets[column + 1] = end;
-        if (cuts.size() > 0) {
-            cuts.visitOddCuts(pattern, cut -> entries[offsets[column + 1]++] = firstCutRow + cut);
-        }
         values[column] = value;
         hostTypes[column] = pattern.getHostType();
         if (stays != null) {

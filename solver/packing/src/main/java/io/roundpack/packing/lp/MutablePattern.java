@@ -4,7 +4,6 @@ import static io.roundpack.model.HostSupply.UNLIMITED_TYPE;
 
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
-import io.roundpack.packing.node.SubsetRows;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +12,6 @@ final class MutablePattern {
     static final int NONE = -1;
 
     private static final int WORD_WORK = 7;
-    private static final int CUT_WORK = 2;
     private static final int EXACT_CHECK_WORK = 80;
     /** For each entry against which conflicts are tested. */
     private static final int CONFLICT_WORK = 3;
@@ -27,10 +25,6 @@ final class MutablePattern {
     private final GroupMasks groupMasks;
     private final int exactConflictWork;
     private final long[] residual;
-    private final SubsetRows cuts;
-    private final double[] penalties;
-    /** By cut, whether the pattern holds an odd number of its copies. */
-    private final boolean[] isOdd;
 
     /** By host type, one bit for each rank that it admits. Null until a walk needs it. */
     private final long[] @Nullable [] admittedMasks;
@@ -47,10 +41,7 @@ final class MutablePattern {
 
     long work;
 
-    MutablePattern(PackingNode node, RankedTypes ranked, SubsetRows cuts, double[] penalties) {
-        this.cuts = cuts;
-        this.penalties = penalties;
-        isOdd = new boolean[penalties.length];
+    MutablePattern(PackingNode node, RankedTypes ranked) {
         this.node = node;
         this.ranked = ranked;
         residual = new long[node.getDimensionCount()];
@@ -131,7 +122,7 @@ final class MutablePattern {
         return groupMasks.removeConflicts(candidates, firstRank, entries, size);
     }
 
-    /** Returns the first rank from {@code fromRank} on that can be added and gains more than {@code minPrice}. */
+    /** Returns the first rank from {@code fromRank} on that can be added and has a price above {@code minPrice}. */
     int findFirstFit(int fromRank, double minPrice) {
         long packedResidual = packResidual();
         long rankMask = -1L << fromRank;
@@ -144,34 +135,12 @@ final class MutablePattern {
                     return NONE;
                 }
                 work += 2;
-                if (FitIndex.isValid(ranked.index.subtractDemand(packedResidual, rank))
-                        && (penalties.length == 0 || computeGain(rank) > minPrice)
-                        && canAdd(rank)) {
+                if (FitIndex.isValid(ranked.index.subtractDemand(packedResidual, rank)) && canAdd(rank)) {
                     return rank;
                 }
             }
         }
         return NONE;
-    }
-
-    /** Returns the price of {@code rank}, less the penalties that adding it incurs. */
-    double computeGain(int rank) {
-        double gain = ranked.prices[rank];
-        if (penalties.length > 0) {
-            for (int cut : cuts.getCuts(ranked.types[rank])) {
-                gain -= isOdd[cut] ? penalties[cut] : 0;
-                work += CUT_WORK;
-            }
-        }
-        return gain;
-    }
-
-    private void toggleCuts(int rank) {
-        if (penalties.length > 0) {
-            for (int cut : cuts.getCuts(ranked.types[rank])) {
-                isOdd[cut] = !isOdd[cut];
-            }
-        }
     }
 
     boolean canAdd(int rank) {
@@ -215,8 +184,7 @@ final class MutablePattern {
     void addEntry(int rank) {
         entries[size++] = rank;
         freeCounts[rank]--;
-        dualValue += computeGain(rank);
-        toggleCuts(rank);
+        dualValue += ranked.prices[rank];
         for (int dimension = 0; dimension < residual.length; dimension++) {
             residual[dimension] -= demands[rank * residual.length + dimension];
         }
@@ -227,8 +195,7 @@ final class MutablePattern {
         int rank = entries[position];
         entries[position] = entries[--size];
         freeCounts[rank]++;
-        toggleCuts(rank);
-        dualValue = size == 0 ? 0 : dualValue - computeGain(rank);
+        dualValue = size == 0 ? 0 : dualValue - ranked.prices[rank];
         for (int dimension = 0; dimension < residual.length; dimension++) {
             residual[dimension] += demands[rank * residual.length + dimension];
         }

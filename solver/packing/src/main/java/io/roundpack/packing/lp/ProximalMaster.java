@@ -3,7 +3,6 @@ package io.roundpack.packing.lp;
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,10 +19,7 @@ final class ProximalMaster {
     /** The step of an origin's row, relative to that of an item of the mean price. */
     private static final double ORIGIN_STEP_SHARE = 0.3;
 
-    private final int typeCount;
-    /** The demand of each row: the types, then the {@link OddSetRows}. */
     private final int[] counts;
-
     private final MasterColumns columns;
     private final SeededRandom random;
     private final double[] center;
@@ -50,9 +46,7 @@ final class ProximalMaster {
         maxPrice = node.getHosts().mayAddHosts()
                 ? Double.POSITIVE_INFINITY
                 : node.getHosts().getAddedHostCost();
-        typeCount = node.getTypeCount();
-        counts = Arrays.copyOf(node.copyCounts(), prices.length);
-        Arrays.fill(counts, typeCount, counts.length, 1);
+        this.counts = node.copyCounts();
         this.columns = columns;
         this.random = random;
         this.center = prices;
@@ -115,7 +109,7 @@ final class ProximalMaster {
     private void initializeSteps(double stepSize) {
         double totalPrice = 1;
         int itemCount = 0;
-        for (int type = 0; type < typeCount; type++) {
+        for (int type = 0; type < counts.length; type++) {
             totalPrice += center[type] * counts[type];
             itemCount += counts[type];
         }

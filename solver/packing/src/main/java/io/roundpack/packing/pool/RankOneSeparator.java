@@ -1,25 +1,19 @@
 package io.roundpack.packing.pool;
 
-import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Ints;
-import io.roundpack.packing.lp.WarmStart;
-import io.roundpack.packing.node.PackingNode;
-import io.roundpack.packing.node.Pattern;
 import io.roundpack.records.packing.RankOneCutRecord;
 import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 
 /**
  * Finds rank-1 cuts that a fractional partition violates. With the numerator sums taken modulo the denominator, a cut is
  * violated if the residues of the patterns, weighted by their values, add up to less than the residue of all VMs. A tabu
  * search from every other type minimizes that sum, changing one numerator per move.
  */
-public final class RankOneSeparator {
+final class RankOneSeparator {
     private static final double SIZE_PENALTY = 0.002;
     private static final int MOVE_COUNT = 30;
     /** Searches from neighboring types mostly find the same cuts. */
@@ -100,27 +94,6 @@ public final class RankOneSeparator {
                 .sorted(Map.Entry.<RankOneCutRecord, Double>comparingByValue().reversed())
                 .limit(maxCount)
                 .map(Map.Entry::getKey)
-                .toList();
-    }
-
-    /** Returns the types of at most {@code maxCount} violated subset-row cuts over the types that {@code filter} accepts. */
-    public static List<List<Integer>> findSubsetRows(
-            PackingNode node, List<WarmStart.Column> columns, IntPredicate filter, int maxCount, WorkBudget budget) {
-        Map<Pattern, Double> values = new LinkedHashMap<>();
-        for (WarmStart.Column column : columns) {
-            if (column.value() > 1e-4) {
-                int[] types =
-                        Arrays.stream(column.pattern().toArray()).filter(filter).toArray();
-                if (types.length > 0) {
-                    values.merge(Pattern.of(types), column.value(), Double::sum);
-                }
-            }
-        }
-        budget.charge(100L * columns.size());
-        PoolLp.Solution solution =
-                new PoolLp.Solution(IntStream.range(0, values.size()).toArray(), Doubles.toArray(values.values()));
-        return findCuts(new PatternPool(node.copyCounts(), values.keySet()), solution, maxCount, 2, budget).stream()
-                .map(RankOneCutRecord::getTypesList)
                 .toList();
     }
 
