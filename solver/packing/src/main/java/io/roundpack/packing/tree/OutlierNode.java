@@ -16,13 +16,14 @@ import java.util.Optional;
 
 /**
  * The {@link OutlierLp} of one node, which closes or splits it before a {@link StrongNodeSolver} solves the full LP. Its trials
- * have a tenth of the noise, and follow a decision that makes another resource the binding one. See journal/outlier-prover.md.
+ * converge in a fraction of the time, and follow a decision that makes another resource the binding one. See journal/outlier-prover.md.
  */
 final class OutlierNode {
     private static final double FIRST_STEP_SIZE = 0.5;
     private static final int ITERATION_COUNT = 48;
     private static final long LP_WORK_PER_TYPE = 250_000;
     private static final long PROOF_WORK_PER_TYPE = 5_000_000;
+    private static final long MAX_PROOF_WORK = 5 * WorkBudget.UNITS_PER_SECOND;
 
     private static final double TRIAL_STEP_SIZE = 0.2;
     private static final int TRIAL_ITERATION_COUNT = 24;
@@ -63,8 +64,9 @@ final class OutlierNode {
     /** Returns a certificate of {@code cutoff} whose tree is closed. It charges {@code budget}, but does not stop when that is exhausted. */
     Optional<BoundCertificate> proveCutoff(int cutoff, WorkBudget budget) {
         PackingNode problem = node.getProblem();
-        WorkBudget proofBudget = new WorkBudget(PROOF_WORK_PER_TYPE * problem.getTypeCount());
-        WorkBudget treeBudget = new WorkBudget(PROOF_WORK_PER_TYPE * problem.getTypeCount());
+        long work = Math.min(MAX_PROOF_WORK, PROOF_WORK_PER_TYPE * problem.getTypeCount());
+        WorkBudget proofBudget = new WorkBudget(work);
+        WorkBudget treeBudget = new WorkBudget(work);
         Optional<BoundCertificate> certificate = new OutlierProver(lp, cutoff, cutoff)
                 .proveBound(proofBudget)
                 .map(Proposal::certificate)

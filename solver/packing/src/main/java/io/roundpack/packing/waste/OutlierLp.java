@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 /**
  * The pattern LP of identical hosts in which only outliers may exceed their {@link VolumePrices}. Its columns are the hosts of the
  * outliers, and all other items count as a fluid. Where the prices of the full LP are linear in the demands but for a few types,
- * it has nearly the same value, converges ten times as fast, and has prices without noise. See docs/design/waste-bound.md.
+ * it has nearly the same value, converges far sooner, and has prices without noise. See docs/design/waste-bound.md.
  */
 public final class OutlierLp {
     /** In hosts. A type whose price is further above a linear function of the demands is an outlier. */
