@@ -89,4 +89,19 @@ The root LP of small nights got no slot once strong branching had started, and i
 
 ## Result
 
-RESULT
+Fresh nights with seeds from 8000, on which we did not tune, each stopped after 25 s of work. Before is 6ccb75f3. The hosts are the same on every night, and 611 of the 658 nights have the same result, work and critical path.
+
+| Nights | Count | Open | Work | Geometric mean of the critical path, 0.1 s added and removed |
+|---|---|---|---|---|
+| `analytics`, 1,000 VMs | 12 | 5 to 4 | 238 to 178 s | 3.41 to 2.54 s |
+| `services-equal`, 1,000 VMs | 12 | 0 | 70 to 32 s | 0.74 to 0.59 s |
+| Other shapes, 1,000 VMs | 300 | 1 | 157 to 160 s | 0.157 s, unchanged |
+| `analytics`, 200 VMs | 10 | 3 to 4 | 112 to 109 s | 1.14 to 1.09 s |
+| Other shapes, 200 VMs | 260 | 0 | 14 s, unchanged | Unchanged |
+| The nightly suite | 64 | 5 | 202 to 201 s | 0.191 to 0.192 s |
+
+Three nights became slower by more than 3 s: 22 to 31 s, 24 to 34 s and 2 to 6 s. So as many nights are open at that limit as before, and the gain is a sixth of the hosting nights' work.
+
+With all kinds enabled, `database-neighbors-n200-32` takes 14 s of work, and `cloud-groups-n1000-15-00` takes 62 s with a critical path of 11 s. So eight of the nine nights of `slow-proofs` are proven.
+We expect the other eleven open nights of the midnight to stay open, and did not run them to their deadline again. A share of 99.9% would need the nights at the threshold of exact cover, for which we know no method.
+The next design to try is for the nights above an integer: one subtree for a whole cluster of nearly equal outliers, which `services-equal` now searches once for each member.
