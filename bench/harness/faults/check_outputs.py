@@ -11,6 +11,16 @@ from .history import Event
 Round = dict[str, Any]
 
 
+def is_interim_plan(event: Event, output: Output) -> bool:
+    """fetch of a running run may write the executable plan of an earlier round, if a later one has a new placement."""
+    result, rounds = output["result"], output["rounds"]
+    return (
+        (event["operation"], result["stop_reason"], result["outcome"]) == ("fetch", "detached", "executable")
+        and result["rounds"] < len(rounds)
+        and rounds[result["rounds"]]["hosts"] > rounds[-1]["hosts"]
+    )
+
+
 class OutputChecker:
     def __init__(self, index: HistoryIndex, findings: Findings) -> None:
         self._index, self._check_rule = index, findings.check_rule
@@ -69,7 +79,7 @@ class OutputChecker:
         is_consistent = result["gap"] == gap >= 0 and (result["status"] == "optimal") == (gap == 0)
         self._check_rule("Hosts and bound give the gap and the status", is_consistent, event)
         if output in list_new_results(event):
-            last_round = output["rounds"][-1]
+            last_round = output["rounds"][result["rounds"] if is_interim_plan(event, output) else -1]
             is_of_last_round = (
                 result["rounds"] == last_round["round"]
                 and all(result[name] == last_round[name] for name in ("state_digest", "lower_bound"))

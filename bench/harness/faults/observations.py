@@ -44,7 +44,7 @@ def collect_reads(index: HistoryIndex) -> dict[str, list[Observation]]:
             # A client writes optimal for an optimal plan, whatever the state of the run.
             reason = output["result"]["stop_reason"]
             state = {"detached": "running", "optimal": "unknown"}.get(reason, reason)
-            reads_by_run[output["run_id"]].append(Observation(event, state, output["result"]["rounds"]))
+            reads_by_run[output["run_id"]].append(Observation(event, state, output["rounds"][-1]["round"]))
     return reads_by_run
 
 
