@@ -1,6 +1,6 @@
 package io.roundpack.migration;
 
-import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.instance.MigrationInstance;
 import io.roundpack.migration.proto.MigrationResult;
 import io.roundpack.migration.proto.MigrationTask;
 import io.roundpack.migration.search.BlockSearch;
@@ -11,7 +11,7 @@ import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
 import java.util.List;
 
-/** The steps that anneal a placement. They need no prices, and suit fleets of any size. */
+/** The steps that anneal a placement. They need no prices, and suit instances of any size. */
 record AnnealingSearch(Findings findings) {
     /** The rest of a budget is for the order. */
     private static final double SEARCH_SHARE = 0.85;
@@ -22,7 +22,7 @@ record AnnealingSearch(Findings findings) {
             int hostCount = hostCounts.get(index);
             WorkBudget slice = budget.createSlice(budget.getRemaining() / (hostCounts.size() - index));
             if (!findings.isOptimal(hostCount)) {
-                repairPlacement(findings.fleet, hostCount, findings.computeBound(hostCount), slice);
+                repairPlacement(findings.migrationInstance, hostCount, findings.computeBound(hostCount), slice);
             }
         }
     }
@@ -31,41 +31,46 @@ record AnnealingSearch(Findings findings) {
      * Repairs the current placement on {@code hostCount} hosts: first on those that are the most expensive to empty, and then,
      * if their types differ from those of the best plan, on hosts with the plan's types.
      *
-     * @param fleet that of the findings, with other weights or lower capacities
+     * @param migrationInstance that of the findings, with other weights or lower capacities
      * @param moveBound the search ends once it moves at most that many VMs
      */
-    void repairPlacement(Fleet fleet, int hostCount, int moveBound, WorkBudget budget) {
-        HostSelection selection = findings.selectHosts(fleet, hostCount);
+    void repairPlacement(MigrationInstance migrationInstance, int hostCount, int moveBound, WorkBudget budget) {
+        HostSelection selection = findings.selectHosts(migrationInstance, hostCount);
         int[] provenHosts = selection.listHosts();
-        if (fleet.getHosts().hasTypes()
+        if (migrationInstance.getHosts().hasTypes()
                 && selection.exchangeTypes(findings.random.nextDouble() * findings.random.nextDouble())) {
-            repairOnHosts(fleet, selection.listHosts(), moveBound, budget.createSlice(budget.getRemaining() / 2));
+            repairOnHosts(
+                    migrationInstance, selection.listHosts(), moveBound, budget.createSlice(budget.getRemaining() / 2));
             if (findings.isOptimal(hostCount)) {
                 return;
             }
         }
-        repairOnHosts(fleet, provenHosts, moveBound, budget);
+        repairOnHosts(migrationInstance, provenHosts, moveBound, budget);
     }
 
-    private void repairOnHosts(Fleet fleet, int[] hosts, int moveBound, WorkBudget budget) {
-        PlacementRepair.repairPlacement(fleet, hosts, moveBound, findings.random, sliceSearch(budget))
+    private void repairOnHosts(MigrationInstance migrationInstance, int[] hosts, int moveBound, WorkBudget budget) {
+        PlacementRepair.repairPlacement(migrationInstance, hosts, moveBound, findings.random, sliceSearch(budget))
                 .ifPresent(placement -> findings.offerPlacement(placement, budget));
     }
 
     /** Finds hosts for the items that an auction has left out, at the cost of some moves. */
     void completeDraft(int[] draft, int hostCount, WorkBudget budget) {
         PlacementRepair.completePlacement(
-                        findings.fleet, draft, findings.computeBound(hostCount), findings.random, sliceSearch(budget))
+                        findings.migrationInstance,
+                        draft,
+                        findings.computeBound(hostCount),
+                        findings.random,
+                        sliceSearch(budget))
                 .ifPresent(hosts -> findings.offerPlacement(hosts, budget));
     }
 
     /** Improves the best plan on at most {@code hostCount} hosts, or else the incumbent. There is a plan afterwards. */
     void improvePlan(int hostCount, WorkBudget budget) {
-        Fleet fleet = findings.fleet;
+        MigrationInstance migrationInstance = findings.migrationInstance;
         int[] hostByItem = findings.findPlacement(hostCount);
-        annealHosts(hostByItem, BlockSearch.selectHosts(fleet, hostByItem, hostCount), hostCount, budget);
-        int[] rematched = HostMatcher.rematchHosts(fleet, hostByItem);
-        boolean isBetter = fleet.countMovedVms(rematched) < fleet.countMovedVms(hostByItem);
+        annealHosts(hostByItem, BlockSearch.selectHosts(migrationInstance, hostByItem, hostCount), hostCount, budget);
+        int[] rematched = HostMatcher.rematchHosts(migrationInstance, hostByItem);
+        boolean isBetter = migrationInstance.countMovedVms(rematched) < migrationInstance.countMovedVms(hostByItem);
         findings.offerPlacement(isBetter ? rematched : hostByItem, budget);
         findings.ensurePlan(hostCount, budget);
     }
@@ -75,7 +80,7 @@ record AnnealingSearch(Findings findings) {
         int[] start = findings.findPlacement(task.getHostCounts(0));
         int[] hostByItem = start.clone();
         int[][] parts = BlockSearch.partitionHosts(
-                findings.fleet, start, task.getPartCount(), new SeededRandom(task.getRound()));
+                findings.migrationInstance, start, task.getPartCount(), new SeededRandom(task.getRound()));
         annealHosts(hostByItem, parts[task.getPartIndex()], task.getHostCounts(0), budget);
         for (int item = 0; item < start.length; item++) {
             if (hostByItem[item] != start[item]) {
@@ -86,7 +91,7 @@ record AnnealingSearch(Findings findings) {
 
     private void annealHosts(int[] hostByItem, int[] hosts, int hostCount, WorkBudget budget) {
         BlockSearch.improvePlacement(
-                findings.fleet,
+                findings.migrationInstance,
                 hostByItem,
                 hosts,
                 findings.computeBound(hostCount),

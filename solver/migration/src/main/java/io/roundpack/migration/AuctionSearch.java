@@ -4,11 +4,11 @@ import io.roundpack.migration.columns.Auction;
 import io.roundpack.migration.columns.Draft;
 import io.roundpack.migration.columns.Drafts;
 import io.roundpack.migration.columns.HostModel;
-import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.instance.MigrationInstance;
 import io.roundpack.migration.order.MoveOrder;
 import io.roundpack.search.WorkBudget;
 
-/** The steps that run an {@link Auction} on the whole fleet. */
+/** The steps that run an {@link Auction} on the whole instance. */
 record AuctionSearch(Findings findings, HostModel model) {
     /** The rest of a budget is for completing a draft by annealing. */
     private static final double AUCTION_SHARE = 0.92;
@@ -38,10 +38,12 @@ record AuctionSearch(Findings findings, HostModel model) {
     }
 
     private boolean searchPlan(int hostCount, int attempt, int moveBound, double cyclePenalty, WorkBudget budget) {
-        Fleet fleet = findings.fleet;
+        MigrationInstance migrationInstance = findings.migrationInstance;
         Auction auction = new Auction(
                 model,
-                Drafts.keepItems(fleet, findings.selectHosts(fleet, hostCount).listHosts()),
+                Drafts.keepItems(
+                        migrationInstance,
+                        findings.selectHosts(migrationInstance, hostCount).listHosts()),
                 findings.random,
                 budget.createSlice((long) (AUCTION_SHARE * budget.getRemaining())));
         auction.avoidMoveCycles(cyclePenalty);
@@ -51,14 +53,14 @@ record AuctionSearch(Findings findings, HostModel model) {
         } else if (draft.movedCount < findings.computeCost(hostCount)) {
             new AnnealingSearch(findings).completeDraft(draft.hostByItem, hostCount, budget);
             // Until a search succeeds on this host count, a further host is the only plan with few moves.
-            offerPlacement(Drafts.completeDraft(fleet, draft), budget);
+            offerPlacement(Drafts.completeDraft(migrationInstance, draft), budget);
         }
         return draft.isComplete();
     }
 
     /** Searches from the best known placement, which keeps its patterns at hand where they are too tight to be found again. */
     void improvePlan(int hostCount, int attempt, WorkBudget budget) {
-        Draft start = Drafts.fromPlacement(findings.fleet, findings.findPlacement(hostCount));
+        Draft start = Drafts.fromPlacement(findings.migrationInstance, findings.findPlacement(hostCount));
         Draft draft = new Auction(model, start, findings.random, budget)
                 .findDraft(
                         Auction.Pressure.forAttempt(attempt),
@@ -76,6 +78,7 @@ record AuctionSearch(Findings findings, HostModel model) {
 
     private int computeOrderedCost(Draft draft, WorkBudget budget) {
         WorkBudget slice = budget.createSlice(DRAFT_ORDERING_WORK_PER_ITEM * draft.hostByItem.length);
-        return PlanGoal.computeMoveCost(MoveOrder.createPlan(findings.fleet, draft.hostByItem, findings.random, slice));
+        return PlanGoal.computeMoveCost(
+                MoveOrder.createPlan(findings.migrationInstance, draft.hostByItem, findings.random, slice));
     }
 }

@@ -75,7 +75,7 @@ final class ColumnSearch {
     private void computePrices(WorkBudget budget) {
         WorkBudget slice = budget.createSlice(Math.min(
                 (long) (FIRST_PRICE_SHARE * budget.getRemaining()),
-                MAX_PRICE_WORK_PER_ITEM * findings.fleet.getItemCount()));
+                MAX_PRICE_WORK_PER_ITEM * findings.migrationInstance.getItemCount()));
         averagePrices(findings.random, slice);
         ColumnGeneration.improveRelaxation(relaxation, findings.random, slice);
     }
@@ -83,7 +83,8 @@ final class ColumnSearch {
     private void averagePrices(SeededRandom random, WorkBudget budget) {
         PriceAveraging.computePrices(
                 relaxation,
-                findings.selectHosts(findings.fleet, hostCount, random).listHosts(),
+                findings.selectHosts(findings.migrationInstance, hostCount, random)
+                        .listHosts(),
                 random,
                 budget.createSlice((long) (AVERAGING_SHARE * budget.getRemaining())));
     }
@@ -107,8 +108,8 @@ final class ColumnSearch {
         for (int stalledCount = 0; stalledCount < MAX_STALLED_COUNT && computeGain() > 0 && !budget.isExhausted(); ) {
             int maxGain = (int) Math.min(findings.computeCost(hostCount), relaxation.getUnlimitedEstimate())
                     - findings.computeBound(hostCount);
-            long maxWork =
-                    Math.max(budget.getRemaining(), Effort.computeMaxProofWork(Math.max(maxGain, computeGain())));
+            long maxWork = Math.max(
+                    budget.getRemaining(), MigrationBudget.computeMaxProofWork(Math.max(maxGain, computeGain())));
             ProofPass pass = new ProofPass(relaxation, createPricing(1, budget), maxWork, findings.random, budget);
             ProofPass.Outcome outcome = pass.proveHosts();
             if (outcome == ProofPass.Outcome.TOO_LARGE) {
@@ -144,7 +145,7 @@ final class ColumnSearch {
     private boolean isWorthRepeating(long work, WorkBudget budget) {
         return computeGain() > 0
                 && work < budget.getRemaining()
-                && (work < Effort.computeMaxProofWork(computeGain())
+                && (work < MigrationBudget.computeMaxProofWork(computeGain())
                         || findings.computeBound(hostCount) + computeGain() == findings.computeCost(hostCount));
     }
 
@@ -171,7 +172,7 @@ final class ColumnSearch {
         return new ExactPricing(
                 relaxation,
                 Math.max(MIN_TOTAL_MARGIN, MARGIN_SHARE * relaxation.estimateBound()),
-                new Effort(findings.fleet).computeRecordBytes(partCount),
+                new MigrationBudget(findings.migrationInstance).computeRecordBytes(partCount),
                 budget);
     }
 

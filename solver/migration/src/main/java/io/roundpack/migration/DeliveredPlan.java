@@ -2,7 +2,7 @@ package io.roundpack.migration;
 
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
-import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.instance.MigrationInstance;
 import io.roundpack.migration.order.MoveOrder;
 import io.roundpack.migration.proto.MigrationRecord;
 import io.roundpack.migration.proto.MigrationState;
@@ -68,10 +68,10 @@ public record DeliveredPlan(Plan plan, Optional<MoveSummary> moves) {
                     .build()
                     .toByteString();
         }
-        Fleet fleet = new Fleet(stored);
+        MigrationInstance migrationInstance = new MigrationInstance(stored);
         int[] hosts = PackingRecords.toHosts(incumbent.content());
-        HeadroomBalancer.balanceHosts(fleet, hosts, new SeededRandom(0), new WorkBudget(BALANCING_BUDGET));
-        if (!fleet.isFeasible(hosts)) {
+        HeadroomBalancer.balanceHosts(migrationInstance, hosts, new SeededRandom(0), new WorkBudget(BALANCING_BUDGET));
+        if (!migrationInstance.isFeasible(hosts)) {
             // The balancer's arithmetic is exact only up to 2^53.
             hosts = PackingRecords.toHosts(incumbent.content());
         }
@@ -153,7 +153,7 @@ public record DeliveredPlan(Plan plan, Optional<MoveSummary> moves) {
                 .getHostsList());
         return MigrationState.newBuilder()
                 .addPlans(MoveOrder.createPlan(
-                        new Fleet(completeRecord(unorderedPlan.getWorkload(), stored)),
+                        new MigrationInstance(completeRecord(unorderedPlan.getWorkload(), stored)),
                         hosts,
                         new SeededRandom(0),
                         new WorkBudget(Findings.ORDERING_WORK_PER_ITEM * hosts.length)))

@@ -1,7 +1,7 @@
 package io.roundpack.migration;
 
-import io.roundpack.migration.fleet.Fleet;
-import io.roundpack.migration.fleet.HostTable;
+import io.roundpack.migration.instance.HostTable;
+import io.roundpack.migration.instance.MigrationInstance;
 import io.roundpack.migration.order.MoveSearch;
 import io.roundpack.migration.proto.Obstacle;
 import io.roundpack.migration.proto.PlanRecord;
@@ -37,11 +37,11 @@ record ExecutableSearch(Findings findings, int minHostCount) {
     private static final double MOVE_SEARCH_SHARE = 0.5;
 
     void searchPlans(WorkBudget budget) {
-        Fleet fleet = findings.fleet.reserveStoppedStorage();
+        MigrationInstance migrationInstance = findings.migrationInstance.reserveStoppedStorage();
         // The order of the incumbent's moves may take the whole budget, so it comes second.
         boolean isFirst = !findings.hasPlan(minHostCount);
         if (isFirst) {
-            evacuateHosts(fleet, budget);
+            evacuateHosts(migrationInstance, budget);
             findings.ensurePlan(minHostCount, budget);
         }
         findings.offerCurrentPlacement(budget);
@@ -52,22 +52,24 @@ record ExecutableSearch(Findings findings, int minHostCount) {
                 && findFirstExecutablePlan()
                         .filter(plan -> plan.getMovesCount() > 0)
                         .isEmpty()) {
-            evacuateHosts(fleet, budget);
+            evacuateHosts(migrationInstance, budget);
         }
-        boolean searchesMoves = fleet.getItemCount() <= MAX_MOVE_SEARCH_ITEM_COUNT;
+        boolean searchesMoves = migrationInstance.getItemCount() <= MAX_MOVE_SEARCH_ITEM_COUNT;
         WorkBudget placementBudget = searchesMoves ? sliceBudget(budget, 1 - MOVE_SEARCH_SHARE) : budget;
         bisectHostCounts(
-                fleet, sliceBudget(placementBudget, findFirstExecutablePlan().isPresent() ? REPAIR_SHARE : 1));
+                migrationInstance,
+                sliceBudget(placementBudget, findFirstExecutablePlan().isPresent() ? REPAIR_SHARE : 1));
         extendPlans(placementBudget);
         if (searchesMoves) {
-            searchMoves(fleet.getHosts(), budget);
+            searchMoves(migrationInstance.getHosts(), budget);
         }
     }
 
     private void searchMoves(HostTable finalHosts, WorkBudget budget) {
-        Fleet fleet = StoppedStorage.limitLoads(findings.fleet);
+        MigrationInstance migrationInstance = StoppedStorage.limitLoads(findings.migrationInstance);
         for (int hostCount = findLastBlockedHostCount(); hostCount >= minHostCount && !budget.isExhausted(); ) {
-            Optional<PlanRecord> plan = new MoveSearch(fleet, finalHosts, hostCount, findings.random).findPlan(budget);
+            Optional<PlanRecord> plan =
+                    new MoveSearch(migrationInstance, finalHosts, hostCount, findings.random).findPlan(budget);
             if (plan.isEmpty()) {
                 return;
             }
@@ -76,13 +78,13 @@ record ExecutableSearch(Findings findings, int minHostCount) {
         }
     }
 
-    private void evacuateHosts(Fleet fleet, WorkBudget budget) {
-        DirectEvacuation.evacuateHosts(fleet, sliceBudget(budget, 0.5))
+    private void evacuateHosts(MigrationInstance migrationInstance, WorkBudget budget) {
+        DirectEvacuation.evacuateHosts(migrationInstance, sliceBudget(budget, 0.5))
                 .ifPresent(placement -> findings.orderMoves(placement, budget));
     }
 
     private int findLastBlockedHostCount() {
-        return findings.getPlans().findLastBlockedHostCount(minHostCount, findings.fleet.getHosts());
+        return findings.getPlans().findLastBlockedHostCount(minHostCount, findings.migrationInstance.getHosts());
     }
 
     private Optional<PlanRecord> findFirstExecutablePlan() {
@@ -92,7 +94,7 @@ record ExecutableSearch(Findings findings, int minHostCount) {
     }
 
     /** More hosts have more room for VMs that wait, and need fewer moves. A repair may fail by chance, so it makes several passes. */
-    private void bisectHostCounts(Fleet fleet, WorkBudget budget) {
+    private void bisectHostCounts(MigrationInstance migrationInstance, WorkBudget budget) {
         for (int low = minHostCount, passCount = 0; passCount < MAX_PASS_COUNT && !budget.isExhausted(); ) {
             int high = findLastBlockedHostCount();
             if (low > high) {
@@ -100,18 +102,19 @@ record ExecutableSearch(Findings findings, int minHostCount) {
                 passCount++;
             } else {
                 int hostCount = low + (high - low) / BISECTION_DIVISOR;
-                repairPlacements(fleet, hostCount, sliceBudget(budget, HOST_COUNT_SHARE));
+                repairPlacements(migrationInstance, hostCount, sliceBudget(budget, HOST_COUNT_SHARE));
                 low = isBlocked(hostCount) ? hostCount + 1 : low;
             }
         }
     }
 
     /** The placements with the fewest moves may all need a missing host, while one with more moves does not. */
-    private void repairPlacements(Fleet fleet, int hostCount, WorkBudget budget) {
+    private void repairPlacements(MigrationInstance migrationInstance, int hostCount, WorkBudget budget) {
         for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT && isBlocked(hostCount) && !budget.isExhausted(); attempt++) {
             int moveBound = attempt == 0 ? findings.computeBound(hostCount) : Integer.MAX_VALUE;
             // The less a move costs, the more the placements differ.
-            Fleet weighted = fleet.withWeights(new Fleet.Weights(1.0 / (1 + attempt), 0, 0));
+            MigrationInstance weighted =
+                    migrationInstance.withWeights(new MigrationInstance.Weights(1.0 / (1 + attempt), 0, 0));
             new AnnealingSearch(findings).repairPlacement(weighted, hostCount, moveBound, sliceBudget(budget, 0.5));
         }
     }
@@ -128,14 +131,14 @@ record ExecutableSearch(Findings findings, int minHostCount) {
             PlanRecord plan = findFirstExecutablePlan().orElse(null);
             if (plan == null
                     || Collections.max(plan.getHostsList())
-                            >= findings.fleet.getHosts().getListedCount()
+                            >= findings.migrationInstance.getHosts().getListedCount()
                     || findLastBlockedHostCount() < minHostCount) {
                 return;
             }
-            int emptyCount = findings.fleet.getHosts().sumListedCosts() - plan.getHostCount();
+            int emptyCount = findings.migrationInstance.getHosts().sumListedCosts() - plan.getHostCount();
             int step = Math.min(emptyCount, (plan.getHostCount() - minHostCount) / 2);
             int hostCount = Math.min(findLastBlockedHostCount(), plan.getHostCount() - (step >> failedCount));
-            new PlanExtension(findings.fleet, findings.random)
+            new PlanExtension(findings.migrationInstance, findings.random)
                     .extendPlan(plan, hostCount, budget.createSlice(extensionWork))
                     .ifPresent(findings::addPlan);
             failedCount += isBlocked(hostCount) ? 1 : 0;

@@ -2,7 +2,7 @@ package io.roundpack.migration;
 
 import com.google.common.primitives.Ints;
 import io.roundpack.migration.bound.MoveBounds;
-import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.instance.MigrationInstance;
 import io.roundpack.migration.limit.PlanTrimmer;
 import io.roundpack.migration.proto.MigrationResult;
 import io.roundpack.migration.proto.PlanRecord;
@@ -28,7 +28,7 @@ final class Findings {
     /** Of the moves. A failure rule adds moves to a plan, and a site divides its limit among clusters. */
     private static final double[] TRIMMED_SHARES = {0.9, 0.5};
 
-    final Fleet fleet;
+    final MigrationInstance migrationInstance;
     final SeededRandom random;
     private final PlanSet initialPlans;
     private final MoveBounds initialBounds;
@@ -39,7 +39,7 @@ final class Findings {
     private MoveBounds bounds;
 
     Findings(PlanSet plans, MoveBounds bounds, Placement incumbent, SeededRandom random) {
-        fleet = bounds.fleet();
+        migrationInstance = bounds.migrationInstance();
         initialPlans = plans;
         initialBounds = bounds;
         this.plans = plans;
@@ -61,7 +61,7 @@ final class Findings {
     }
 
     int countIncumbentHosts() {
-        return incumbent.computeObjective(fleet.getInstance());
+        return incumbent.computeObjective(migrationInstance.getInstance());
     }
 
     boolean hasPlan(int hostCount) {
@@ -97,29 +97,29 @@ final class Findings {
 
     /** With costs, no relaxation chooses among the hosts later, so those that are the most expensive to empty get the patterns. */
     private int[] matchIncumbent() {
-        int[] hostByItem = HostMatcher.matchHosts(fleet, incumbent);
-        if (!fleet.getInstance().getHostSupply().hasCosts()) {
+        int[] hostByItem = HostMatcher.matchHosts(migrationInstance, incumbent);
+        if (!migrationInstance.getInstance().getHostSupply().hasCosts()) {
             return hostByItem;
         }
-        int[] typeCounts = fleet.getHosts().countTypes(hostByItem);
-        return new HostSelection(fleet, countIncumbentHosts(), typeCounts, MATCHING_SIZE_SHARE)
+        int[] typeCounts = migrationInstance.getHosts().countTypes(hostByItem);
+        return new HostSelection(migrationInstance, countIncumbentHosts(), typeCounts, MATCHING_SIZE_SHARE)
                 .adoptPlacement(hostByItem);
     }
 
-    /** Selects {@code hostCount} hosts of {@code weightedFleet} that include the types of {@link #findPlacement}. */
-    HostSelection selectHosts(Fleet weightedFleet, int hostCount) {
-        return selectHosts(weightedFleet, hostCount, random);
+    /** Selects {@code hostCount} hosts of {@code weightedInstance} that include the types of {@link #findPlacement}. */
+    HostSelection selectHosts(MigrationInstance weightedInstance, int hostCount) {
+        return selectHosts(weightedInstance, hostCount, random);
     }
 
-    /** As {@link #selectHosts(Fleet, int)}, for a choice that several tasks share. */
-    HostSelection selectHosts(Fleet weightedFleet, int hostCount, SeededRandom source) {
-        int[] typeCounts = new int[fleet.getHosts().getTypeCount()];
+    /** As {@link #selectHosts(MigrationInstance, int)}, for a choice that several tasks share. */
+    HostSelection selectHosts(MigrationInstance weightedInstance, int hostCount, SeededRandom source) {
+        int[] typeCounts = new int[migrationInstance.getHosts().getTypeCount()];
         IntStream.range(0, incumbent.getHostCount()).forEach(host -> typeCounts[incumbent.getTypeOfHost(host)]++);
         return new HostSelection(
-                weightedFleet,
+                weightedInstance,
                 hostCount,
                 plans.findPlan(hostCount)
-                        .map(plan -> fleet.getHosts().countTypes(Ints.toArray(plan.getHostsList())))
+                        .map(plan -> migrationInstance.getHosts().countTypes(Ints.toArray(plan.getHostsList())))
                         .orElse(typeCounts),
                 source.nextDouble() * source.nextDouble());
     }
@@ -129,9 +129,9 @@ final class Findings {
      * check, which takes quantities above 2^53.
      */
     void offerPlacement(int[] hostByItem, WorkBudget totalBudget) {
-        int hostCount = fleet.getHosts().countHosts(hostByItem);
-        int movedCount = fleet.countMovedVms(hostByItem);
-        double memory = fleet.sumMovedMemory(hostByItem);
+        int hostCount = migrationInstance.getHosts().countHosts(hostByItem);
+        int movedCount = migrationInstance.countMovedVms(hostByItem);
+        double memory = migrationInstance.sumMovedMemory(hostByItem);
         BooleanSupplier canImprove = () -> plans.findPlan(hostCount)
                 .map(plan -> plans.goal().canImprove(plan, movedCount, memory))
                 .orElse(true);
@@ -139,9 +139,10 @@ final class Findings {
             return;
         }
         WorkBudget budget = totalBudget.createSlice(ORDERING_WORK_PER_ITEM * hostByItem.length);
-        int[] placement = HostMatcher.preferExistingHosts(fleet, hostByItem);
+        int[] placement = HostMatcher.preferExistingHosts(migrationInstance, hostByItem);
         int[] balanced = placement.clone();
-        HeadroomBalancer.balanceHosts(fleet, balanced, random, budget.createSlice(budget.getRemaining() / 4));
+        HeadroomBalancer.balanceHosts(
+                migrationInstance, balanced, random, budget.createSlice(budget.getRemaining() / 4));
         orderMoves(balanced, budget);
         // Balancing may close a cycle of moves, which costs a further one.
         if (canImprove.getAsBoolean() && !budget.isExhausted()) {
@@ -151,13 +152,13 @@ final class Findings {
 
     /** Offers {@code hostByItem} without as many of its emptied hosts as the limit on moves takes, and with fewer still. */
     void offerWithinLimit(int[] hostByItem, WorkBudget budget) {
-        PlanTrimmer trimmer = new PlanTrimmer(fleet, hostByItem);
+        PlanTrimmer trimmer = new PlanTrimmer(migrationInstance, hostByItem);
         int maxMoves = plans.goal().getMaxMoves();
         // A VM that waits on a third host has two moves.
         for (int attempt = 0, excessCount = 0; attempt < MAX_TRIM_COUNT; attempt++) {
             int[] placement = trimmer.trimPlacement(Math.min(maxMoves, trimmer.countMovedVms()) - excessCount);
             offerPlacement(placement, budget);
-            excessCount = plans.findPlan(fleet.getHosts().countHosts(placement))
+            excessCount = plans.findPlan(migrationInstance.getHosts().countHosts(placement))
                     .map(plan -> plan.getMovesCount() - maxMoves)
                     .orElse(0);
             if (excessCount <= 0 || !trimmer.canTrim()) {
@@ -179,18 +180,18 @@ final class Findings {
 
     /** Adds the current placement if it is feasible and better than the plan to deliver, of which there must be one. */
     void offerCurrentPlacement(WorkBudget budget) {
-        int[] hostByItem = fleet.copyOrigins();
-        if (fleet.isFeasible(hostByItem)
-                && fleet.countMovedVms(hostByItem) == 0
-                && plans.goal().isBetterThan(fleet.getHosts().countHosts(hostByItem), plans.selectPlan())) {
+        int[] hostByItem = migrationInstance.copyOrigins();
+        if (migrationInstance.isFeasible(hostByItem)
+                && migrationInstance.countMovedVms(hostByItem) == 0
+                && plans.goal().isBetterThan(migrationInstance.getHosts().countHosts(hostByItem), plans.selectPlan())) {
             orderMoves(hostByItem, budget);
         }
     }
 
     /** Adds the plan for {@code hostByItem} as it is, if that is feasible. */
     void orderMoves(int[] hostByItem, WorkBudget budget) {
-        if (fleet.isFeasible(hostByItem)) {
-            plans = plans.addPlans(WindowPlans.createPlans(fleet, hostByItem, random, budget));
+        if (migrationInstance.isFeasible(hostByItem)) {
+            plans = plans.addPlans(WindowPlans.createPlans(migrationInstance, hostByItem, random, budget));
         }
     }
 

@@ -1,6 +1,6 @@
 package io.roundpack.migration;
 
-import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.instance.MigrationInstance;
 import io.roundpack.migration.proto.PlanRecord;
 import io.roundpack.migration.search.BlockSearch;
 import io.roundpack.search.WorkBudget;
@@ -25,30 +25,30 @@ record MemorySearch(Findings findings) {
             }
             WorkBudget slice = budget.createSlice(budget.getRemaining() / (ATTEMPT_COUNT - attempt));
 
-            Fleet fleet = weighMemory(plan, memory);
+            MigrationInstance migrationInstance = weighMemory(plan, memory);
             // A repair may empty other hosts, and the annealing of the plan keeps what is hard to find again.
             if (attempt % 2 == 0) {
-                new AnnealingSearch(findings).repairPlacement(fleet, hostCount, 0, slice);
+                new AnnealingSearch(findings).repairPlacement(migrationInstance, hostCount, 0, slice);
             } else {
                 WorkBudget searchBudget = slice.createSlice((long) (SEARCH_SHARE * slice.getRemaining()));
                 int[] hostByItem = findings.findPlacement(hostCount);
-                int[] hosts = BlockSearch.selectHosts(fleet, hostByItem, hostCount);
-                BlockSearch.improvePlacement(fleet, hostByItem, hosts, 0, findings.random, searchBudget);
+                int[] hosts = BlockSearch.selectHosts(migrationInstance, hostByItem, hostCount);
+                BlockSearch.improvePlacement(migrationInstance, hostByItem, hosts, 0, findings.random, searchBudget);
                 findings.offerPlacement(hostByItem, slice);
             }
         }
     }
 
     /** A weight that only breaks ties is too small to guide the annealing, so it follows a larger one. */
-    private Fleet weighMemory(PlanRecord plan, double memory) {
+    private MigrationInstance weighMemory(PlanRecord plan, double memory) {
         double meanMemory = memory / plan.getMovesCount();
-        double cost = findings.fleet.getRecord().getGoal().getMemoryCost();
+        double cost = findings.migrationInstance.getRecord().getGoal().getMemoryCost();
         double guideCost =
                 MIN_GUIDE_COST * StrictMath.pow(MAX_GUIDE_COST / MIN_GUIDE_COST, findings.random.nextDouble());
         double guide = Math.max(cost, guideCost / meanMemory);
         // The annealer's temperatures suit a mean move that costs 1.
         double moveWeight = 1 / (1 + guide * meanMemory);
-        return findings.fleet.withWeights(
-                new Fleet.Weights(moveWeight, moveWeight * guide, cost > 0 ? cost : 0.5 / memory));
+        return findings.migrationInstance.withWeights(
+                new MigrationInstance.Weights(moveWeight, moveWeight * guide, cost > 0 ? cost : 0.5 / memory));
     }
 }

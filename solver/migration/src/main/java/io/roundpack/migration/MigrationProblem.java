@@ -6,8 +6,8 @@ import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.roundpack.migration.bound.MoveBounds;
 import io.roundpack.migration.columns.HostModel;
-import io.roundpack.migration.fleet.Fleet;
-import io.roundpack.migration.fleet.MoveBound;
+import io.roundpack.migration.instance.MigrationInstance;
+import io.roundpack.migration.instance.MoveBound;
 import io.roundpack.migration.proto.MigrationResult;
 import io.roundpack.migration.proto.MigrationState;
 import io.roundpack.migration.proto.MigrationTask;
@@ -50,18 +50,18 @@ public final class MigrationProblem implements MigrationPhase {
     private static final Set<MigrationTask.Method> FALLBACK_METHODS =
             Sets.immutableEnumSet(MigrationTask.Method.REPAIR, MigrationTask.Method.EXECUTABLE);
 
-    private final Fleet fleet;
+    private final MigrationInstance migrationInstance;
     private final MoveBound countingBound;
-    private final Effort effort;
+    private final MigrationBudget migrationBudget;
     /** The driver never needs it. */
     private final Supplier<HostModel> model;
 
     /** {@code record} must have a migration phase, and no failure rules. */
     public MigrationProblem(ProblemRecord record) {
-        fleet = new Fleet(record);
-        countingBound = new MoveBound(fleet);
-        effort = new Effort(fleet);
-        model = Suppliers.memoize(() -> new HostModel(fleet));
+        migrationInstance = new MigrationInstance(record);
+        countingBound = new MoveBound(migrationInstance);
+        migrationBudget = new MigrationBudget(migrationInstance);
+        model = Suppliers.memoize(() -> new HostModel(migrationInstance));
     }
 
     /** Returns the migration phase of a serialized {@link ProblemRecord}, if it has one. */
@@ -72,29 +72,31 @@ public final class MigrationProblem implements MigrationPhase {
 
     @Override
     public Reserve estimateReserve(RoundLimits limits) {
-        if (effort.usesShards()) {
-            return ShardSearch.estimateReserve(fleet.getItemCount(), effort.isRegion(), limits);
+        if (migrationBudget.usesShards()) {
+            return ShardSearch.estimateReserve(migrationInstance.getItemCount(), migrationBudget.isRegion(), limits);
         }
-        if (effort.hasCosts()) {
+        if (migrationBudget.hasCosts()) {
             return new Reserve(
                     LIMITED_RESERVED_ROUND_COUNT,
-                    effort.computeReservedBudget(limits),
-                    effort.countTasks(limits),
+                    migrationBudget.computeReservedBudget(limits),
+                    migrationBudget.countTasks(limits),
                     MAX_COST_RESERVE_SHARE);
         }
         return new Reserve(
-                new PlanGoal(fleet.getRecord()).hasLimit() ? LIMITED_RESERVED_ROUND_COUNT : RESERVED_ROUND_COUNT,
-                effort.computeReservedBudget(limits),
-                effort.countTasks(limits));
+                new PlanGoal(migrationInstance.getRecord()).hasLimit()
+                        ? LIMITED_RESERVED_ROUND_COUNT
+                        : RESERVED_ROUND_COUNT,
+                migrationBudget.computeReservedBudget(limits),
+                migrationBudget.countTasks(limits));
     }
 
     @Override
     public List<HeuristicTask> planFollowUps(SearchState state, RoundLimits limits) {
-        if (effort.usesShards()) {
+        if (migrationBudget.usesShards()) {
             return List.of();
         }
         MigrationState empty = MigrationState.getDefaultInstance();
-        int taskCount = Math.min(Effort.OPENING_COUNT, limits.slotCount());
+        int taskCount = Math.min(MigrationBudget.OPENING_COUNT, limits.slotCount());
         List<MigrationTask> tasks = createSelector(empty, state.incumbent(), 1).selectOpenings(taskCount);
         return toHeuristics(tasks, limits);
     }
@@ -102,7 +104,7 @@ public final class MigrationProblem implements MigrationPhase {
     @Override
     public RoundRequest planRound(SearchState state, RoundLimits limits) {
         MigrationState parsed = parseState(state);
-        if (effort.usesShards() && !parsed.getShardSearch().getIsFinished()) {
+        if (migrationBudget.usesShards() && !parsed.getShardSearch().getIsFinished()) {
             ShardSearch search = loadShardSearch(parsed, state.incumbent());
             TaskSelector selector = createSelector(parsed, state.incumbent(), 1);
             boolean hasMoveLimit = search.getRecord().hasMoveLimit();
@@ -120,33 +122,33 @@ public final class MigrationProblem implements MigrationPhase {
             return new RoundRequest(1, tasks, 0, 0);
         }
         // All passes of the shards together have one outcome.
-        int round = effort.usesShards() ? parsed.getOutcomesCount() + 1 : limits.round();
+        int round = migrationBudget.usesShards() ? parsed.getOutcomesCount() + 1 : limits.round();
         RoundLimits ownLimits =
                 new RoundLimits(round, limits.slotCount(), limits.minBudget(), limits.suggestedBudget());
         TaskSelector selector = createSelector(parsed, state.incumbent(), round);
-        List<MigrationTask> tasks = selector.selectTasks(effort.countTasks(ownLimits));
-        if (tasks.isEmpty() && effort.usesShards() && limits.round() == 1) {
-            tasks = selector.selectRepetition(Math.min(limits.slotCount(), effort.countTasks(ownLimits)));
+        List<MigrationTask> tasks = selector.selectTasks(migrationBudget.countTasks(ownLimits));
+        if (tasks.isEmpty() && migrationBudget.usesShards() && limits.round() == 1) {
+            tasks = selector.selectRepetition(Math.min(limits.slotCount(), migrationBudget.countTasks(ownLimits)));
         }
         return new RoundRequest(1, toHeuristics(tasks, limits), 0, 0);
     }
 
     private ShardSearch loadShardSearch(MigrationState state, Solution incumbent) {
         if (state.hasShardSearch()) {
-            return new ShardSearch(fleet, state.getShardSearch());
+            return new ShardSearch(migrationInstance, state.getShardSearch());
         }
         ShardSearch search = startShardSearch(state, incumbent);
         return excludesObjective(search.getRecord().getHostCount())
-                ? search.limitMoves(fleet.getRecord().getMaxMoves())
+                ? search.limitMoves(migrationInstance.getRecord().getMaxMoves())
                 : search;
     }
 
     private ShardSearch startShardSearch(MigrationState state, Solution incumbent) {
         int hostCount = selectMinHostCount(state, incumbent);
         int[] hosts = createFindings(state, incumbent, 0)
-                .selectHosts(fleet, hostCount)
+                .selectHosts(migrationInstance, hostCount)
                 .listHosts();
-        return ShardSearch.startSearch(fleet, hostCount, hosts);
+        return ShardSearch.startSearch(migrationInstance, hostCount, hosts);
     }
 
     @Override
@@ -163,7 +165,7 @@ public final class MigrationProblem implements MigrationPhase {
                 .map(task -> new HeuristicTask(
                         "migration_" + Ascii.toLowerCase(task.getMethod().name()),
                         task.toByteString(),
-                        effort.computeTaskBudget(task, limits)))
+                        migrationBudget.computeTaskBudget(task, limits)))
                 .toList();
     }
 
@@ -187,7 +189,7 @@ public final class MigrationProblem implements MigrationPhase {
                 .map(bytes -> PackingRecords.parseMessage(MigrationResult.parser(), bytes))
                 .toList();
         ResultMerger merger = new ResultMerger(parsed, createFindings(parsed, state.incumbent(), 0), parsedResults);
-        boolean isPass = effort.usesShards()
+        boolean isPass = migrationBudget.usesShards()
                 && !parsed.getShardSearch().getIsFinished()
                 && parsedResults.stream()
                         .noneMatch(result ->
@@ -196,12 +198,15 @@ public final class MigrationProblem implements MigrationPhase {
                 ? merger.mergeShards(
                         loadShardSearch(parsed, state.incumbent()), () -> startShardSearch(parsed, state.incumbent()))
                 : merger.mergeResults(selectMinHostCount(parsed, state.incumbent()));
-        return new Solution(new PlanSet(merged, fleet.getRecord()).selectPlan().getMovesCount(), merged.toByteString());
+        return new Solution(
+                new PlanSet(merged, migrationInstance.getRecord()).selectPlan().getMovesCount(), merged.toByteString());
     }
 
     @Override
     public int getDeliveredObjective(SearchState state) {
-        return new PlanSet(parseState(state), fleet.getRecord()).selectPlan().getHostCount();
+        return new PlanSet(parseState(state), migrationInstance.getRecord())
+                .selectPlan()
+                .getHostCount();
     }
 
     @Override
@@ -209,14 +214,14 @@ public final class MigrationProblem implements MigrationPhase {
             Solution incumbent, ByteString content, long maxBudget, BooleanSupplier isTimedOut) {
         SearchState state = new SearchState(incumbent, 0, content);
         if (parseState(state).hasShardSearch()
-                && new PlanSet(parseState(state), fleet.getRecord())
+                && new PlanSet(parseState(state), migrationInstance.getRecord())
                                 .selectPlan()
                                 .getObstacle()
                         == Obstacle.NO_OBSTACLE) {
             // Even a shortened pass has had far more work than the caller has.
             return content;
         }
-        long work = Math.min(maxBudget, FALLBACK_BUDGET_PER_ITEM * fleet.getItemCount());
+        long work = Math.min(maxBudget, FALLBACK_BUDGET_PER_ITEM * migrationInstance.getItemCount());
         WorkBudget budget = new WorkBudget(MIN_FALLBACK_BUDGET + work, isTimedOut);
         ByteString result = runTask(
                 state,
@@ -241,24 +246,27 @@ public final class MigrationProblem implements MigrationPhase {
             return state.getShardSearch().getHostCount();
         }
         return TradeOffTable.selectMinHostCount(
-                fleet.getRecord().getGoal(), toPlacement(incumbent).computeObjective(fleet.getInstance()));
+                migrationInstance.getRecord().getGoal(),
+                toPlacement(incumbent).computeObjective(migrationInstance.getInstance()));
     }
 
     private Placement toPlacement(Solution incumbent) {
         Placement placement = PackingRecords.toPlacement(incumbent.content());
-        return fleet.getHosts().hasTypes() ? HostMatcher.restorePins(fleet, placement) : placement;
+        return migrationInstance.getHosts().hasTypes()
+                ? HostMatcher.restorePins(migrationInstance, placement)
+                : placement;
     }
 
     private Findings createFindings(MigrationState state, Solution incumbent, long seed) {
         return new Findings(
-                new PlanSet(state, fleet.getRecord()),
+                new PlanSet(state, migrationInstance.getRecord()),
                 createBounds(state),
                 toPlacement(incumbent),
                 new SeededRandom(seed));
     }
 
     private MoveBounds createBounds(MigrationState state) {
-        return new MoveBounds(fleet, countingBound, state.getCertificatesList());
+        return new MoveBounds(migrationInstance, countingBound, state.getCertificatesList());
     }
 
     private static MigrationState parseState(SearchState state) {

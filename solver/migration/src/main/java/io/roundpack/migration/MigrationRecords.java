@@ -4,7 +4,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.primitives.Ints;
-import io.roundpack.migration.fleet.HostTable;
+import io.roundpack.migration.instance.HostTable;
 import io.roundpack.migration.proto.GoalRecord;
 import io.roundpack.migration.proto.HostSize;
 import io.roundpack.migration.proto.HostState;

@@ -1,6 +1,6 @@
 package io.roundpack.migration;
 
-import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.instance.MigrationInstance;
 import io.roundpack.migration.order.MoveOrder;
 import io.roundpack.migration.proto.MoveRecord;
 import io.roundpack.migration.proto.Obstacle;
@@ -16,7 +16,7 @@ import java.util.Optional;
  * series of extensions reaches host counts whose moves cannot be ordered at once. A VM moves in at most one of them, so it
  * has at most two moves.
  */
-record PlanExtension(Fleet fleet, SeededRandom random) {
+record PlanExtension(MigrationInstance migrationInstance, SeededRandom random) {
     /** The rest of a budget is for the order. */
     private static final double SEARCH_SHARE = 0.85;
 
@@ -24,15 +24,15 @@ record PlanExtension(Fleet fleet, SeededRandom random) {
 
     /** Returns an extension of {@code plan} to at most {@code hostCount} hosts. Neither has an obstacle. */
     Optional<PlanRecord> extendPlan(PlanRecord plan, int hostCount, WorkBudget budget) {
-        Fleet moved = fleet.applyPlan(plan);
-        budget.charge(SETUP_WORK_PER_ITEM * fleet.getItemCount());
+        MigrationInstance moved = migrationInstance.applyPlan(plan);
+        budget.charge(SETUP_WORK_PER_ITEM * migrationInstance.getItemCount());
         int[] hosts = new HostSelection(
-                        moved, hostCount, new int[fleet.getHosts().getTypeCount()], random.nextDouble())
+                        moved, hostCount, new int[migrationInstance.getHosts().getTypeCount()], random.nextDouble())
                 .listHosts();
         return PlacementRepair.repairPlacement(
                         moved.reserveStoppedStorage(), hosts, 0, random, budget.createSlice((long)
                                 (SEARCH_SHARE * budget.getRemaining())))
-                .filter(fleet::isFeasible)
+                .filter(migrationInstance::isFeasible)
                 .map(placement -> StoppedStorage.createPlans(moved, placement, random, budget)
                         .get(0))
                 .filter(extension -> extension.getObstacle() == Obstacle.NO_OBSTACLE)
@@ -47,7 +47,7 @@ record PlanExtension(Fleet fleet, SeededRandom random) {
         PlanRecord.Builder plan = second.toBuilder().clearMoves().addAllMoves(first.getMovesList());
         second.getMovesList().forEach(move -> plan.addMoves(move.toBuilder().setStep(stepCount + move.getStep())));
         return plan.setHeadroomMoveCount(first.getHeadroomMoveCount() + second.getHeadroomMoveCount())
-                .setTemporaryHostCount(MoveOrder.countTemporaryHosts(fleet.getHosts(), plan))
+                .setTemporaryHostCount(MoveOrder.countTemporaryHosts(migrationInstance.getHosts(), plan))
                 .build();
     }
 }

@@ -5,8 +5,8 @@ import io.roundpack.migration.columns.Auction;
 import io.roundpack.migration.columns.Draft;
 import io.roundpack.migration.columns.Drafts;
 import io.roundpack.migration.columns.HostModel;
-import io.roundpack.migration.fleet.Fleet;
-import io.roundpack.migration.fleet.HostTable;
+import io.roundpack.migration.instance.HostTable;
+import io.roundpack.migration.instance.MigrationInstance;
 import io.roundpack.migration.limit.PlanTrimmer;
 import io.roundpack.migration.proto.PlanRecord;
 import io.roundpack.migration.search.BlockSearch;
@@ -38,58 +38,66 @@ record RepackSearch(Findings findings) {
      * @return whether it has reached {@code hostCount} with at most one host to spare. With more, auctions need fewer moves
      */
     boolean searchPlan(HostModel model, int hostCount, double hostPrice, WorkBudget budget) {
-        Fleet fleet = findings.fleet;
-        Placement placement = new Repacker(fleet.getProblem(), fleet.getInstance(), findings.random)
+        MigrationInstance migrationInstance = findings.migrationInstance;
+        Placement placement = new Repacker(
+                        migrationInstance.getProblem(), migrationInstance.getInstance(), findings.random)
                 .findPlacement(hostCount, hostPrice, budget);
         int[] hostByItem = matchHosts(placement);
-        int spareCount = hostCount - fleet.getHosts().countHosts(hostByItem);
-        hostByItem = new PlanTrimmer(fleet, hostByItem).restoreHosts(spareCount);
+        int spareCount = hostCount - migrationInstance.getHosts().countHosts(hostByItem);
+        hostByItem = new PlanTrimmer(migrationInstance, hostByItem).restoreHosts(spareCount);
         if (spareCount > 0
-                || (spareCount == 0 && fleet.getItemCount() >= MIN_AUCTION_PATTERN_SIZE * placement.getHostCount())) {
+                || (spareCount == 0
+                        && migrationInstance.getItemCount() >= MIN_AUCTION_PATTERN_SIZE * placement.getHostCount())) {
             hostByItem = runAuction(
-                    model, hostByItem, hostCount, budget.createSlice(AUCTION_WORK_PER_ITEM * fleet.getItemCount()));
+                    model,
+                    hostByItem,
+                    hostCount,
+                    budget.createSlice(AUCTION_WORK_PER_ITEM * migrationInstance.getItemCount()));
         }
         offerPlacement(hostByItem, budget);
-        return spareCount >= 0 && spareCount <= fleet.getHosts().getHostStep();
+        return spareCount >= 0 && spareCount <= migrationInstance.getHosts().getHostStep();
     }
 
     /** Lowers the best plan above {@code hostCount} hosts, if there is one. Returns whether it has reached that count. */
     boolean reducePlan(int hostCount, double hostPrice, WorkBudget budget) {
-        Fleet fleet = findings.fleet;
-        HostTable table = fleet.getHosts();
+        MigrationInstance migrationInstance = findings.migrationInstance;
+        HostTable table = migrationInstance.getHosts();
         Optional<PlanRecord> plan = findPlanAbove(hostCount);
         if (plan.isEmpty()) {
             return false;
         }
-        Placement reduced = new Repacker(fleet.getProblem(), fleet.getInstance(), findings.random)
+        Placement reduced = new Repacker(
+                        migrationInstance.getProblem(), migrationInstance.getInstance(), findings.random)
                 .reducePlacement(
                         new Placement(Ints.toArray(plan.get().getHostsList()), table::getType),
                         hostCount,
                         hostPrice,
                         budget);
         int[] matched = matchHosts(reduced);
-        int[] hostByItem = new PlanTrimmer(fleet, matched).restoreHosts(hostCount - table.countHosts(matched));
+        int[] hostByItem =
+                new PlanTrimmer(migrationInstance, matched).restoreHosts(hostCount - table.countHosts(matched));
         offerPlacement(hostByItem, budget);
         return table.countHosts(hostByItem) <= hostCount;
     }
 
     /** Makes the best plan above {@code hostCount} hosts, or else the current placement, feasible on that many, and then anneals it. Returns whether that has succeeded. */
     boolean repairOverloads(int hostCount, WorkBudget budget) {
-        Fleet fleet = findings.fleet;
-        int[] hosts = findings.selectHosts(fleet, hostCount).listHosts();
-        RootTypes types = RootTypes.separateOrigins(fleet.getInstance(), Ints.asList(fleet.copyOrigins()));
+        MigrationInstance migrationInstance = findings.migrationInstance;
+        int[] hosts = findings.selectHosts(migrationInstance, hostCount).listHosts();
+        RootTypes types = RootTypes.separateOrigins(
+                migrationInstance.getInstance(), Ints.asList(migrationInstance.copyOrigins()));
         int[] startHosts = findPlanAbove(hostCount)
                 .map(plan -> Ints.toArray(plan.getHostsList()))
-                .orElseGet(() -> Drafts.keepItems(fleet, hosts).hostByItem);
+                .orElseGet(() -> Drafts.keepItems(migrationInstance, hosts).hostByItem);
         List<Pattern> start = selectPatterns(types.groupItems(startHosts), startHosts, hosts);
         Optional<List<Pattern>> repaired = LocalSearch.repairPlacement(types.getNode(), start, findings.random, budget);
         repaired.ifPresent(patterns -> {
             int[] hostByItem = matchHosts(new Placement(
                     types.assignItems(patterns), host -> patterns.get(host).getHostType()));
             BlockSearch.improvePlacement(
-                    fleet,
+                    migrationInstance,
                     hostByItem,
-                    fleet.getHosts().listActiveHosts(hostByItem),
+                    migrationInstance.getHosts().listActiveHosts(hostByItem),
                     findings.computeBound(hostCount),
                     findings.random,
                     budget);
@@ -106,12 +114,12 @@ record RepackSearch(Findings findings) {
 
     /** Returns a pattern for each of {@code hosts}: the fullest ones of its type in {@code hostByItem}, and then empty ones. */
     private List<Pattern> selectPatterns(List<Pattern> patternsByHost, int[] hostByItem, int[] hosts) {
-        Fleet fleet = findings.fleet;
-        HostTable table = fleet.getHosts();
+        MigrationInstance migrationInstance = findings.migrationInstance;
+        HostTable table = migrationInstance.getHosts();
         double[] sizes = new double[patternsByHost.size()];
         for (int item = 0; item < hostByItem.length; item++) {
-            if (hostByItem[item] != Fleet.NO_HOST) {
-                sizes[hostByItem[item]] += Draft.computeSize(fleet.getInstance(), item);
+            if (hostByItem[item] != MigrationInstance.NO_HOST) {
+                sizes[hostByItem[item]] += Draft.computeSize(migrationInstance.getInstance(), item);
             }
         }
         int[] freeCounts = new int[table.getTypeCount()];
@@ -130,7 +138,8 @@ record RepackSearch(Findings findings) {
     }
 
     private int[] matchHosts(Placement placement) {
-        return HostMatcher.matchHosts(findings.fleet, HostMatcher.restorePins(findings.fleet, placement));
+        return HostMatcher.matchHosts(
+                findings.migrationInstance, HostMatcher.restorePins(findings.migrationInstance, placement));
     }
 
     /** The searches may have used up the budget, so the order gets its work on top. */
@@ -141,7 +150,7 @@ record RepackSearch(Findings findings) {
     }
 
     private int[] runAuction(HostModel model, int[] hostByItem, int hostCount, WorkBudget budget) {
-        return new Auction(model, Drafts.fromPlacement(findings.fleet, hostByItem), findings.random, budget)
+        return new Auction(model, Drafts.fromPlacement(findings.migrationInstance, hostByItem), findings.random, budget)
                 .findDraft(
                         Auction.Pressure.forAttempt(AUCTION_ATTEMPT),
                         findings.computeBound(hostCount),

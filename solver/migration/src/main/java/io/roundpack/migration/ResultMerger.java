@@ -25,7 +25,7 @@ import java.util.stream.Collectors;
 
 /**
  * Merges the results of one round. It runs on the driver, so it only compares and copies, except for the parts of a large
- * fleet and after tasks were lost.
+ * instance and after tasks were lost.
  */
 final class ResultMerger {
     /** The work for ordering the moves of merged parts. */
@@ -96,8 +96,8 @@ final class ResultMerger {
                 results.stream().filter(MigrationResult::hasShard).toList());
         ShardSearchRecord record = merged.getRecord();
         int hostCount = record.getHostCount();
-        WorkBudget budget =
-                new WorkBudget(Math.max(ORDERING_BUDGET, SHARD_ORDERING_WORK_PER_ITEM * findings.fleet.getItemCount()));
+        WorkBudget budget = new WorkBudget(
+                Math.max(ORDERING_BUDGET, SHARD_ORDERING_WORK_PER_ITEM * findings.migrationInstance.getItemCount()));
         int[] placement = merged.createPlacement();
         PlanGoal goal = findings.getPlans().goal();
         if (record.hasMoveLimit()) {
@@ -105,8 +105,8 @@ final class ResultMerger {
         } else {
             findings.offerPlacement(placement, budget);
         }
-        Optional<PlanRecord> passPlan =
-                findings.getPlans().findPlan(findings.fleet.getHosts().countHosts(placement));
+        Optional<PlanRecord> passPlan = findings.getPlans()
+                .findPlan(findings.migrationInstance.getHosts().countHosts(placement));
         for (MigrationResult result : results) {
             findings.addResult(result);
             next.setWorkUnits(next.getWorkUnits() + result.getWorkUnits());
@@ -144,7 +144,9 @@ final class ResultMerger {
                     || passPlan.filter(plan -> plan.getHostCount() <= hostCount).isPresent()) {
                 boolean isBlocked = findings.getPlans().selectPlan().getHostCount() > hostCount
                         && findings.getPlans().selectPlan().getObstacle() == Obstacle.NO_OBSTACLE;
-                return isBlocked && new Effort(findings.fleet).isRegion() ? finishShards() : concludeRound(hostCount);
+                return isBlocked && new MigrationBudget(findings.migrationInstance).isRegion()
+                        ? finishShards()
+                        : concludeRound(hostCount);
             }
             next.setShardSearch(
                     merged.restartSearch(findings.findPlacement(hostCount)).getRecord());
@@ -157,23 +159,26 @@ final class ResultMerger {
     }
 
     /**
-     * Returns whether further passes would gain too little over the plan of a task on the whole fleet, or of a region's incumbent. Both stay near the
+     * Returns whether further passes would gain too little over the plan of a task on the whole instance, or of a region's incumbent. Both stay near the
      * current placement, and an incomplete draft adds many moves for its last items.
      */
     private boolean isDraftOutdone(ShardSearchRecord pass, int[] placement) {
         boolean hasTightPlan = results.stream().anyMatch(MigrationResult::getIsTight);
-        Effort effort = new Effort(findings.fleet);
-        double maxRatio = effort.suitsPatternLp(pass.getHostCount()
-                        / findings.fleet.getInstance().getHostSupply().getMeanCost())
+        MigrationBudget migrationBudget = new MigrationBudget(findings.migrationInstance);
+        double maxRatio = migrationBudget.suitsPatternLp(pass.getHostCount()
+                        / findings.migrationInstance
+                                .getInstance()
+                                .getHostSupply()
+                                .getMeanCost())
                 ? MAX_OUTDONE_RATIO
                 : MAX_DENSE_OUTDONE_RATIO;
         return !pass.getIsComplete()
                 && pass.getWholePassCount() >= ShardSearch.MIN_WHOLE_PASS_COUNT
-                && (hasTightPlan || effort.isRegion())
+                && (hasTightPlan || migrationBudget.isRegion())
                 && findings.getPlans()
                         .findPlan(pass.getHostCount())
-                        .filter(plan -> findings.fleet.countMovedVms(Ints.toArray(plan.getHostsList()))
-                                <= maxRatio * findings.fleet.countMovedVms(placement))
+                        .filter(plan -> findings.migrationInstance.countMovedVms(Ints.toArray(plan.getHostsList()))
+                                <= maxRatio * findings.migrationInstance.countMovedVms(placement))
                         .isPresent();
     }
 
@@ -181,7 +186,7 @@ final class ResultMerger {
     private int computeLimitCorrection(ShardSearchRecord pass, int[] placement) {
         PlanSet plans = findings.getPlans();
         PlanRecord selected = plans.selectPlan();
-        MigrationRecord limits = findings.fleet.getRecord();
+        MigrationRecord limits = findings.migrationInstance.getRecord();
         if (!limits.hasMaxMoves()
                 || limits.getSchedule().hasWindowSeconds()
                 || pass.getWholePassCount() >= MAX_LIMIT_PASS_COUNT
@@ -191,16 +196,17 @@ final class ResultMerger {
         int hostCount = selected.getHostCount();
         boolean isSettled = plans.isWithinLimit(selected)
                 && (selected.getMovesCount() >= MIN_USED_LIMIT_SHARE * limits.getMaxMoves()
-                        || new Effort(findings.fleet)
+                        || new MigrationBudget(findings.migrationInstance)
                                 .isNearLimitBound(
                                         hostCount,
                                         Math.max(
                                                 pass.getHostCount(),
                                                 findings.getBounds().computeHostBound(hostCount)),
-                                        findings.fleet.getHosts().getHostStep()));
+                                        findings.migrationInstance.getHosts().getHostStep()));
         return isSettled
                 ? 0
-                : limits.getMaxMoves() - Math.max(selected.getMovesCount(), findings.fleet.countMovedVms(placement));
+                : limits.getMaxMoves()
+                        - Math.max(selected.getMovesCount(), findings.migrationInstance.countMovedVms(placement));
     }
 
     /** The later rounds attend to the host count of the plan to deliver and above, instead of the incumbent's. */
@@ -252,7 +258,7 @@ final class ResultMerger {
                     return;
                 }
                 findings.addCertificate(certificate, task.getHostCounts(0));
-                next.setProofEffort(Effort.adaptProofEffort(
+                next.setProofEffort(MigrationBudget.adaptProofEffort(
                         task,
                         parts.get(0).getRelaxation().getHostPrice(),
                         parts.stream().anyMatch(MigrationResult::getWasLate)));

@@ -1,7 +1,7 @@
 package io.roundpack.migration;
 
 import com.google.common.primitives.Ints;
-import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.instance.MigrationInstance;
 import io.roundpack.migration.order.MoveOrder;
 import io.roundpack.migration.proto.Obstacle;
 import io.roundpack.migration.proto.PlanRecord;
@@ -20,7 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
-/** The only source of the plans of a fleet with failure rules. Each has passed the exact check of its assignment. */
+/** The only source of the plans of an instance with failure rules. Each has passed the exact check of its assignment. */
 final class RuleGate {
     /** The highest weight of a move in a repair. */
     private static final double MOVE_WEIGHT = 0.5;
@@ -32,10 +32,10 @@ final class RuleGate {
     /** Repairs end after this many in a row have saved no move. */
     private static final int MAX_STALLED_ATTEMPT_COUNT = 12;
 
-    /** A small fleet gets more attempts, of which some start from the current placement. */
+    /** A small instance gets more attempts, of which some start from the current placement. */
     private static final int MAX_SMALL_ITEM_COUNT = 100;
 
-    private static final int SMALL_FLEET_FACTOR = 8;
+    private static final int SMALL_INSTANCE_FACTOR = 8;
     private static final double NEXT_PLAN_RATIO = 1.5;
     private static final int BLOCKED_ATTEMPT_COUNT = 6;
 
@@ -46,7 +46,7 @@ final class RuleGate {
     private static final long MAX_STORAGE_ATTEMPT_WORK = WorkBudget.UNITS_PER_SECOND / 20;
     private static final long STORAGE_ATTEMPT_WORK_PER_ITEM = 500_000;
 
-    private final Fleet fleet;
+    private final MigrationInstance migrationInstance;
     private final RuleModel model;
     private final ActiveHostSelection selection;
     private final HostAssignment incumbent;
@@ -55,9 +55,14 @@ final class RuleGate {
     private PlanSet plans;
     private int storageRepairCount;
 
-    /** @param fleet that of the instance of {@code model} */
-    RuleGate(Fleet fleet, RuleModel model, HostAssignment incumbent, PlanSet plans, SeededRandom random) {
-        this.fleet = fleet;
+    /** @param migrationInstance that of the instance of {@code model} */
+    RuleGate(
+            MigrationInstance migrationInstance,
+            RuleModel model,
+            HostAssignment incumbent,
+            PlanSet plans,
+            SeededRandom random) {
+        this.migrationInstance = migrationInstance;
         this.model = model;
         this.incumbent = incumbent;
         this.plans = plans;
@@ -82,17 +87,17 @@ final class RuleGate {
     /** Like {@link #repairPlan}, but ends at the first valid plan, and takes further hosts if it finds none. */
     void admitPlan(PlanRecord relaxed, WorkBudget budget) {
         if (!repairPlan(relaxed, 0, budget)) {
-            int[] hostByItem = Arrays.copyOf(Ints.toArray(relaxed.getHostsList()), fleet.getItemCount());
+            int[] hostByItem = Arrays.copyOf(Ints.toArray(relaxed.getHostsList()), migrationInstance.getItemCount());
             orderMoves(GreedyCompletion.completeAssignment(model, hostByItem, random, budget), budget);
         }
     }
 
     private boolean repairPlan(PlanRecord relaxed, int maxStalledCount, WorkBudget budget) {
         int[] hosts = Ints.toArray(relaxed.getHostsList());
-        int[] hostByItem = Arrays.copyOf(hosts, fleet.getItemCount());
+        int[] hostByItem = Arrays.copyOf(hosts, migrationInstance.getItemCount());
         int objective = Math.max(relaxed.getHostCount(), incumbentObjective);
         Optional<HostAssignment> repaired = repairPlacement(
-                hostByItem, fleet.getHosts().listActiveHosts(hosts), objective, maxStalledCount, budget);
+                hostByItem, migrationInstance.getHosts().listActiveHosts(hosts), objective, maxStalledCount, budget);
         repaired.ifPresent(assignment -> {
             if (Arrays.equals(assignment.copyHosts(), hostByItem)) {
                 addPlan(relaxed.toBuilder().clearHosts().addAllHosts(Ints.asList(hostByItem)), assignment, budget);
@@ -117,7 +122,7 @@ final class RuleGate {
         }
     }
 
-    /** A tiny fleet can afford to try its placements on the hosts of the incumbent, and on more while that saves moves. */
+    /** A tiny instance can afford to try its placements on the hosts of the incumbent, and on more while that saves moves. */
     void searchExhaustively(WorkBudget budget) {
         int step = model.getInstance().getHostSupply().getCost(HostSupply.UNLIMITED_TYPE);
         for (int objective = incumbentObjective; !budget.isExhausted(); objective += step) {
@@ -125,7 +130,7 @@ final class RuleGate {
                     model, objective, random, budget.createSlice(budget.getRemaining() / 2));
             best.ifPresent(assignment -> orderMoves(assignment, budget));
             if (best.isEmpty()
-                    || fleet.countMovedVms(best.get().copyHosts()) == 0
+                    || migrationInstance.countMovedVms(best.get().copyHosts()) == 0
                     || objective / step >= getRules().countExistingHosts()) {
                 return;
             }
@@ -157,10 +162,10 @@ final class RuleGate {
     }
 
     private void repairCurrentPlacement(int objective, WorkBudget budget) {
-        int[] origins = fleet.copyOrigins();
+        int[] origins = migrationInstance.copyOrigins();
         repairPlacement(
                         origins,
-                        fleet.getHosts().listActiveHosts(origins),
+                        migrationInstance.getHosts().listActiveHosts(origins),
                         objective,
                         MAX_STALLED_ATTEMPT_COUNT,
                         budget)
@@ -171,9 +176,9 @@ final class RuleGate {
     private Optional<HostAssignment> repairPlacement(
             int[] hostByItem, int[] hosts, int objective, int maxStalledCount, WorkBudget budget) {
         HostAssignment start = new HostAssignment(hostByItem, new int[0]);
-        HostAssignment current = new HostAssignment(fleet.copyOrigins(), new int[0]);
+        HostAssignment current = new HostAssignment(migrationInstance.copyOrigins(), new int[0]);
         boolean isSmall = hostByItem.length <= MAX_SMALL_ITEM_COUNT;
-        int minMoveCount = isSmall ? 0 : fleet.countMovedVms(hostByItem);
+        int minMoveCount = isSmall ? 0 : migrationInstance.countMovedVms(hostByItem);
         double attemptWork = Math.max(MIN_ATTEMPT_WORK, FIRST_ATTEMPT_WORK_PER_ITEM * hostByItem.length);
         Optional<HostAssignment> best = Optional.empty();
         int bestMoveCount = Integer.MAX_VALUE;
@@ -182,7 +187,7 @@ final class RuleGate {
                         || (!budget.isExhausted()
                                 && bestMoveCount > minMoveCount
                                 && (best.isEmpty()
-                                        || stalledCount < maxStalledCount * (isSmall ? SMALL_FLEET_FACTOR : 1)));
+                                        || stalledCount < maxStalledCount * (isSmall ? SMALL_INSTANCE_FACTOR : 1)));
                 attempt++) {
             int[] selected = best.isPresent() && attempt % 2 == 0
                     ? best.get().listActiveHosts(getRules())
@@ -201,7 +206,7 @@ final class RuleGate {
                     RuleRepair.Weights.drawWeights(MOVE_WEIGHT * random.nextDouble(), random),
                     random,
                     slice);
-            int moveCount = repaired.map(assignment -> fleet.countMovedVms(assignment.copyHosts()))
+            int moveCount = repaired.map(assignment -> migrationInstance.countMovedVms(assignment.copyHosts()))
                     .orElse(Integer.MAX_VALUE);
             attemptWork *= slice.isExhausted() ? ATTEMPT_GROWTH : 1;
             stalledCount = moveCount < bestMoveCount || best.isEmpty() ? 0 : stalledCount + 1;
@@ -222,8 +227,8 @@ final class RuleGate {
 
     /** Adds the current placement if it is valid, with the empty hosts that its restarts need. */
     void offerCurrentPlacement(WorkBudget budget) {
-        int[] origins = fleet.copyOrigins();
-        if (fleet.isFeasible(origins) && fleet.countMovedVms(origins) == 0) {
+        int[] origins = migrationInstance.copyOrigins();
+        if (migrationInstance.isFeasible(origins) && migrationInstance.countMovedVms(origins) == 0) {
             HostAssignment completed = GreedyCompletion.completeAssignment(model, origins, random, budget);
             if (Arrays.equals(completed.copyHosts(), origins)
                     && plans.goal().isBetterThan(completed.computeObjective(model.getInstance()), plans.selectPlan())) {
@@ -237,7 +242,7 @@ final class RuleGate {
         int[] hostByItem = assignment.copyHosts();
         WorkBudget budget = new WorkBudget(Findings.ORDERING_WORK_PER_ITEM * hostByItem.length);
         boolean hasPlan = false;
-        for (PlanRecord plan : StoppedStorage.createPlans(fleet, hostByItem, random, budget)) {
+        for (PlanRecord plan : StoppedStorage.createPlans(migrationInstance, hostByItem, random, budget)) {
             int[] finalHosts = Ints.toArray(plan.getHostsList());
             Optional<HostAssignment> valid = Arrays.equals(finalHosts, hostByItem)
                     ? Optional.of(assignment)
@@ -254,7 +259,8 @@ final class RuleGate {
         }
         if (!hasPlan) {
             addPlan(
-                    StoppedStorage.createPlanWithoutExchanges(fleet, hostByItem, random, budget).toBuilder(),
+                    StoppedStorage.createPlanWithoutExchanges(migrationInstance, hostByItem, random, budget)
+                            .toBuilder(),
                     assignment,
                     totalBudget);
         }
@@ -266,11 +272,11 @@ final class RuleGate {
         plan.clearRestartHosts()
                 .addAllRestartHosts(Ints.asList(assignment.copyRestartHosts()))
                 .setHostCount(assignment.computeObjective(model.getInstance()))
-                .setTemporaryHostCount(MoveOrder.countTemporaryHosts(fleet.getHosts(), plan));
-        if (MoveOrder.needsMissingHost(fleet, plan)) {
+                .setTemporaryHostCount(MoveOrder.countTemporaryHosts(migrationInstance.getHosts(), plan));
+        if (MoveOrder.needsMissingHost(migrationInstance, plan)) {
             plan.setObstacle(Obstacle.MISSING_HOST);
         }
-        int overfilledCount = StoppedRestarts.countOverfilledHosts(fleet, model.getInstance(), assignment);
+        int overfilledCount = StoppedRestarts.countOverfilledHosts(migrationInstance, model.getInstance(), assignment);
         if (overfilledCount == 0) {
             plans = plans.addPlans(List.of(plan.build()));
             return;
@@ -284,7 +290,7 @@ final class RuleGate {
 
     /** Makes the restarts leave stopped VMs their storage: by other restart hosts, by further moves, or else with one more host. */
     private void repairStorage(HostAssignment assignment, int objective, WorkBudget totalBudget) {
-        RuleModel limitedModel = StoppedRestarts.reserveStorage(fleet, model);
+        RuleModel limitedModel = StoppedRestarts.reserveStorage(migrationInstance, model);
         int[] hostByItem = assignment.copyHosts();
         int[] hosts = assignment.listActiveHosts(getRules());
         int maxCost = model.getInstance().getHostSupply().getCost(HostSupply.UNLIMITED_TYPE);

@@ -5,8 +5,8 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.roundpack.migration.bound.MoveBounds;
-import io.roundpack.migration.fleet.Fleet;
-import io.roundpack.migration.fleet.MoveBound;
+import io.roundpack.migration.instance.MigrationInstance;
+import io.roundpack.migration.instance.MoveBound;
 import io.roundpack.migration.proto.MigrationResult;
 import io.roundpack.migration.proto.MigrationState;
 import io.roundpack.migration.proto.PlanRecord;
@@ -64,7 +64,7 @@ final class RuleMigration implements MigrationPhase {
     private record InnerPhase(Solution incumbent, MigrationProblem problem, Solution start, long digest) {}
 
     private final ProblemRecord record;
-    private final Fleet fleet;
+    private final MigrationInstance migrationInstance;
     private final Supplier<RuleModel> model;
     /** Serves the calls that do not depend on the virtual items. */
     private final Supplier<MigrationProblem> plainProblem;
@@ -74,12 +74,14 @@ final class RuleMigration implements MigrationPhase {
     RuleMigration(ProblemRecord record) {
         this.record = record;
         ProblemRecord plainRecord = record.toBuilder().clearFailureRules().build();
-        fleet = new Fleet(plainRecord);
+        migrationInstance = new MigrationInstance(plainRecord);
         plainProblem = Suppliers.memoize(() -> new MigrationProblem(plainRecord));
         model = Suppliers.memoize(() -> new RuleModel(
                 PackingRecords.toInstance(record),
-                fleet.copyOrigins(),
-                IntStream.range(0, fleet.getItemCount()).map(fleet::getMoveCost).toArray()));
+                migrationInstance.copyOrigins(),
+                IntStream.range(0, migrationInstance.getItemCount())
+                        .map(migrationInstance::getMoveCost)
+                        .toArray()));
     }
 
     private InnerPhase getPhase(Solution incumbent) {
@@ -90,11 +92,11 @@ final class RuleMigration implements MigrationPhase {
             Hasher hasher = Hashing.farmHashFingerprint64().newHasher();
             relaxed.getRestrictionsList().forEach(restriction -> hasher.putBytes(restriction.toByteArray()));
             relaxed.getItemsList().stream()
-                    .skip(fleet.getItemCount())
+                    .skip(migrationInstance.getItemCount())
                     .forEach(item -> hasher.putBytes(item.toByteArray()));
             phase = new InnerPhase(
                     incumbent,
-                    relaxed.getItemsCount() == fleet.getItemCount()
+                    relaxed.getItemsCount() == migrationInstance.getItemCount()
                             ? plainProblem.get()
                             : new MigrationProblem(relaxed),
                     new Solution(
@@ -135,7 +137,8 @@ final class RuleMigration implements MigrationPhase {
                         new RoundLimits(round, limits.slotCount(), limits.minBudget(), limits.suggestedBudget()))
                 .heuristics());
         if (tasks.stream().noneMatch(HeuristicTask::isStandalone) && needsRepairs(parsed, state.incumbent())) {
-            long budget = Math.max(limits.minBudget(), Budgets.scaleBudget(fleet.getItemCount(), REPAIR_TASK_BUDGET));
+            long budget = Math.max(
+                    limits.minBudget(), Budgets.scaleBudget(migrationInstance.getItemCount(), REPAIR_TASK_BUDGET));
             tasks.addAll(
                     Collections.nCopies(REPAIR_TASK_COUNT, new HeuristicTask("migration_rules", REPAIR_INPUT, budget)));
         }
@@ -153,7 +156,7 @@ final class RuleMigration implements MigrationPhase {
                 || selected.getObstacleValue() > relaxed.getObstacleValue()
                 || (!readPlans(state).isWithinLimit(selected)
                         && readPlans(state).isWithinLimit(relaxed))
-                || Effort.isLargeGap(PlanGoal.computeMoveCost(selected), PlanGoal.computeMoveCost(relaxed));
+                || MigrationBudget.isLargeGap(PlanGoal.computeMoveCost(selected), PlanGoal.computeMoveCost(relaxed));
     }
 
     @Override
@@ -230,7 +233,8 @@ final class RuleMigration implements MigrationPhase {
         // A plan that the merge has joined from parts may be the last before the deadline.
         for (PlanRecord plan : next.getRelaxedState().getPlansList()) {
             if (!repairedPlans.contains(plan)) {
-                gate.admitPlan(plan, new WorkBudget(MERGE_WORK + MERGE_WORK_PER_ITEM * fleet.getItemCount()));
+                gate.admitPlan(
+                        plan, new WorkBudget(MERGE_WORK + MERGE_WORK_PER_ITEM * migrationInstance.getItemCount()));
             }
         }
         MigrationState merged = completeState(gate, next);
@@ -247,12 +251,12 @@ final class RuleMigration implements MigrationPhase {
 
     private static boolean isMuchBetter(PlanRecord plan, PlanRecord previous) {
         return plan.getHostCount() < previous.getHostCount()
-                || Effort.isLargeGap(PlanGoal.computeMoveCost(previous), PlanGoal.computeMoveCost(plan));
+                || MigrationBudget.isLargeGap(PlanGoal.computeMoveCost(previous), PlanGoal.computeMoveCost(plan));
     }
 
     /** Gives {@code state} the plans of {@code gate}, of which there is then at least one, and the bounds of its relaxed state. */
     private MigrationState completeState(RuleGate gate, MigrationState.Builder state) {
-        // The shards of a large fleet leave out a host count that the limit on moves excludes.
+        // The shards of a large instance leave out a host count that the limit on moves excludes.
         if (gate.getPlans().plans().isEmpty()
                 || readPlans(state.getRelaxedState())
                         .findPlan(gate.getIncumbentObjective())
@@ -263,7 +267,7 @@ final class RuleMigration implements MigrationPhase {
         List<MoveCertificate> certificates = state.getRelaxedState().getCertificatesList().stream()
                 .map(this::removeVirtualItems)
                 .toList();
-        MoveBounds bounds = new MoveBounds(fleet, new MoveBound(fleet), certificates)
+        MoveBounds bounds = new MoveBounds(migrationInstance, new MoveBound(migrationInstance), certificates)
                 .retainBounds(gate.getPlans().plans().stream()
                         .mapToInt(PlanRecord::getHostCount)
                         .toArray());
@@ -274,19 +278,19 @@ final class RuleMigration implements MigrationPhase {
                 .build();
     }
 
-    /** Each pattern of the fleet is one of the relaxation that holds no virtual item, so the values of the hosts still hold. */
+    /** Each pattern of the instance is one of the relaxation that holds no virtual item, so the values of the hosts still hold. */
     private MoveCertificate removeVirtualItems(MoveCertificate certificate) {
         MoveCertificate.Builder builder = certificate.toBuilder();
         if (certificate.hasPrices()) {
-            if (certificate.getPrices().getItemPricesCount() > fleet.getItemCount()) {
+            if (certificate.getPrices().getItemPricesCount() > migrationInstance.getItemCount()) {
                 // The recorded trees have the virtual items among their positions.
                 builder.getPricesBuilder().clearRecordedForests();
             }
             builder.getPricesBuilder()
                     .clearItemPrices()
                     .addAllItemPrices(
-                            certificate.getPrices().getItemPricesList().subList(0, fleet.getItemCount()));
-        } else if (certificate.getBranching().getItem() >= fleet.getItemCount()) {
+                            certificate.getPrices().getItemPricesList().subList(0, migrationInstance.getItemCount()));
+        } else if (certificate.getBranching().getItem() >= migrationInstance.getItemCount()) {
             return removeVirtualItems(certificate.getBranching().getIfFalse());
         } else {
             builder.getBranchingBuilder()
@@ -314,7 +318,7 @@ final class RuleMigration implements MigrationPhase {
             return content;
         }
         RuleGate gate = createGate(incumbent, parsed, 0);
-        long work = Math.min(maxBudget, FALLBACK_WORK_PER_ITEM * fleet.getItemCount());
+        long work = Math.min(maxBudget, FALLBACK_WORK_PER_ITEM * migrationInstance.getItemCount());
         repairPlans(gate, readPlans(next.getRelaxedState()), new WorkBudget(work, isTimedOut));
         gate.repairBlockedPlan(new WorkBudget(work, isTimedOut));
         return completeState(gate, next).toByteString();
@@ -341,7 +345,8 @@ final class RuleMigration implements MigrationPhase {
     }
 
     private RuleGate createGate(Solution incumbent, MigrationState state, long seed) {
-        return new RuleGate(fleet, model.get(), toAssignment(incumbent), readPlans(state), new SeededRandom(seed));
+        return new RuleGate(
+                migrationInstance, model.get(), toAssignment(incumbent), readPlans(state), new SeededRandom(seed));
     }
 
     private static HostAssignment toAssignment(Solution incumbent) {
@@ -349,7 +354,7 @@ final class RuleMigration implements MigrationPhase {
     }
 
     private PlanSet readPlans(MigrationState state) {
-        return new PlanSet(state, fleet.getRecord());
+        return new PlanSet(state, migrationInstance.getRecord());
     }
 
     private static MigrationState parseState(ByteString content) {

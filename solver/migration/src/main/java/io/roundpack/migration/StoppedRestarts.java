@@ -2,7 +2,7 @@ package io.roundpack.migration;
 
 import com.google.common.collect.Maps;
 import com.google.common.primitives.ImmutableLongArray;
-import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.instance.MigrationInstance;
 import io.roundpack.migration.proto.HostSize;
 import io.roundpack.model.FailureRules;
 import io.roundpack.model.HostAssignment;
@@ -18,26 +18,26 @@ final class StoppedRestarts {
     private StoppedRestarts() {}
 
     /** Returns the model in which each host has only the storage that its stopped VMs leave. */
-    static RuleModel reserveStorage(Fleet fleet, RuleModel model) {
+    static RuleModel reserveStorage(MigrationInstance migrationInstance, RuleModel model) {
         return model.withLimits(Maps.transformValues(
-                indexSizes(fleet),
+                indexSizes(migrationInstance),
                 size -> new RuleModel.HostLimits(
                         ImmutableLongArray.copyOf(size.getUsableCapacitiesList()),
                         ImmutableLongArray.copyOf(size.getLoadLimitsList()))));
     }
 
-    private static Map<Integer, HostSize> indexSizes(Fleet fleet) {
-        return Maps.uniqueIndex(fleet.getRecord().getHostsWithStoppedVmsList(), HostSize::getHost);
+    private static Map<Integer, HostSize> indexSizes(MigrationInstance migrationInstance) {
+        return Maps.uniqueIndex(migrationInstance.getRecord().getHostsWithStoppedVmsList(), HostSize::getHost);
     }
 
     /** Returns the number of hosts on which a restart of the valid {@code assignment} takes the storage of a stopped VM. */
-    static int countOverfilledHosts(Fleet fleet, Instance instance, HostAssignment assignment) {
+    static int countOverfilledHosts(MigrationInstance migrationInstance, Instance instance, HostAssignment assignment) {
         FailureRules rules = instance.getFailureRules().orElseThrow();
-        if (!rules.toleratesFailure() || fleet.getRecord().getHostsWithStoppedVmsCount() == 0) {
+        if (!rules.toleratesFailure() || migrationInstance.getRecord().getHostsWithStoppedVmsCount() == 0) {
             return 0;
         }
         record Route(int failedHost, int target) {}
-        Map<Integer, HostSize> sizes = indexSizes(fleet);
+        Map<Integer, HostSize> sizes = indexSizes(migrationInstance);
         Map<Integer, long[]> loadsByHost = new HashMap<>();
         Map<Route, long[]> loadsByRoute = new HashMap<>();
         for (int item = 0; item < instance.getItemCount(); item++) {

@@ -3,8 +3,8 @@ package io.roundpack.migration;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.primitives.Ints;
-import io.roundpack.migration.fleet.Fleet;
-import io.roundpack.migration.fleet.HostTable;
+import io.roundpack.migration.instance.HostTable;
+import io.roundpack.migration.instance.MigrationInstance;
 import io.roundpack.migration.order.MoveOrder;
 import io.roundpack.migration.proto.HostSize;
 import io.roundpack.migration.proto.MigrationRecord;
@@ -28,7 +28,7 @@ final class StoppedStorage {
 
     private static final int NO_ITEM = -1;
 
-    private final Fleet fleet;
+    private final MigrationInstance migrationInstance;
     private final Instance instance;
     private final int[] hostByItem;
     private final int[] usedHosts;
@@ -38,16 +38,16 @@ final class StoppedStorage {
     /** With the capacities that leave the stopped VMs their storage. */
     private final HostTable hosts;
 
-    private StoppedStorage(Fleet fleet, int[] placement) {
-        this.fleet = fleet;
-        instance = fleet.getInstance();
+    private StoppedStorage(MigrationInstance migrationInstance, int[] placement) {
+        this.migrationInstance = migrationInstance;
+        instance = migrationInstance.getInstance();
         hostByItem = placement.clone();
-        usedHosts = fleet.getHosts().listActiveHosts(placement);
+        usedHosts = migrationInstance.getHosts().listActiveHosts(placement);
         int hostLimit = Math.max(
-                fleet.getHosts().getListedCount(),
+                migrationInstance.getHosts().getListedCount(),
                 Arrays.stream(usedHosts).max().orElseThrow() + 1);
         loads = new long[hostLimit][instance.getDimensionCount()];
-        hosts = fleet.reserveStoppedStorage().getHosts();
+        hosts = migrationInstance.reserveStoppedStorage().getHosts();
         for (int item = 0; item < placement.length; item++) {
             addItem(item, placement[item]);
         }
@@ -57,29 +57,35 @@ final class StoppedStorage {
      * As {@link MoveOrder#createPlan}, for a placement near the feasible {@code placement} on the same hosts. A plan for
      * {@code placement} itself follows if that one needs a missing host, or a limit on moves may exclude its exchanges.
      */
-    static List<PlanRecord> createPlans(Fleet fleet, int[] placement, SeededRandom random, WorkBudget budget) {
-        if (fleet.getRecord().getHostsWithStoppedVmsCount() == 0) {
-            return List.of(MoveOrder.createPlan(fleet, placement, random, budget));
+    static List<PlanRecord> createPlans(
+            MigrationInstance migrationInstance, int[] placement, SeededRandom random, WorkBudget budget) {
+        if (migrationInstance.getRecord().getHostsWithStoppedVmsCount() == 0) {
+            return List.of(MoveOrder.createPlan(migrationInstance, placement, random, budget));
         }
-        PlanRecord plan = createPlan(fleet, placement, WORK_PER_ITEM * placement.length, random, budget);
+        PlanRecord plan = createPlan(migrationInstance, placement, WORK_PER_ITEM * placement.length, random, budget);
         if (plan.getObstacle() == Obstacle.MISSING_HOST) {
-            PlanRecord unlimited = MoveOrder.createPlan(fleet, placement, random, budget);
+            PlanRecord unlimited = MoveOrder.createPlan(migrationInstance, placement, random, budget);
             // It may take the storage of stopped VMs, if only between two moves.
             return List.of(plan, addOverfilledHosts(unlimited, Math.max(1, plan.getOverfilledHostCount())));
         }
-        return new PlanGoal(fleet.getRecord()).hasLimit()
+        return new PlanGoal(migrationInstance.getRecord()).hasLimit()
                         && !plan.getHostsList().equals(Ints.asList(placement))
-                ? List.of(plan, createPlanWithoutExchanges(fleet, placement, random, budget))
+                ? List.of(plan, createPlanWithoutExchanges(migrationInstance, placement, random, budget))
                 : List.of(plan);
     }
 
-    static PlanRecord createPlanWithoutExchanges(Fleet fleet, int[] placement, SeededRandom random, WorkBudget budget) {
-        return createPlan(fleet, placement, 0, random, budget);
+    static PlanRecord createPlanWithoutExchanges(
+            MigrationInstance migrationInstance, int[] placement, SeededRandom random, WorkBudget budget) {
+        return createPlan(migrationInstance, placement, 0, random, budget);
     }
 
     private static PlanRecord createPlan(
-            Fleet fleet, int[] placement, long repairWork, SeededRandom random, WorkBudget budget) {
-        StoppedStorage storage = new StoppedStorage(fleet, placement);
+            MigrationInstance migrationInstance,
+            int[] placement,
+            long repairWork,
+            SeededRandom random,
+            WorkBudget budget) {
+        StoppedStorage storage = new StoppedStorage(migrationInstance, placement);
         WorkBudget repairBudget = new WorkBudget(repairWork);
         int overfilledCount = 0;
         for (int host : storage.usedHosts) {
@@ -87,15 +93,16 @@ final class StoppedStorage {
         }
         budget.charge(repairBudget.getUsed());
         return addOverfilledHosts(
-                MoveOrder.createPlan(limitLoads(fleet, storage.loads), storage.hostByItem, random, budget),
+                MoveOrder.createPlan(limitLoads(migrationInstance, storage.loads), storage.hostByItem, random, budget),
                 overfilledCount);
     }
 
-    /** Returns the fleet in which no move takes the storage of stopped VMs. */
-    static Fleet limitLoads(Fleet fleet) {
+    /** Returns the instance in which no move takes the storage of stopped VMs. */
+    static MigrationInstance limitLoads(MigrationInstance migrationInstance) {
         return limitLoads(
-                fleet,
-                new long[fleet.getHosts().getListedCount()][fleet.getInstance().getDimensionCount()]);
+                migrationInstance,
+                new long[migrationInstance.getHosts().getListedCount()]
+                        [migrationInstance.getInstance().getDimensionCount()]);
     }
 
     static PlanRecord addOverfilledHosts(PlanRecord ordered, int overfilledCount) {
@@ -122,10 +129,10 @@ final class StoppedStorage {
         double bestScore = Double.POSITIVE_INFINITY;
         int bestItem = NO_ITEM;
         int bestPartner = NO_ITEM;
-        int bestTarget = Fleet.NO_HOST;
+        int bestTarget = MigrationInstance.NO_HOST;
         // A plan that adds a host must not leave an existing one unused.
         boolean requiresPartner = itemsByHost.get(host).size() == 1
-                && Ints.max(usedHosts) >= fleet.getHosts().getListedCount();
+                && Ints.max(usedHosts) >= migrationInstance.getHosts().getListedCount();
         for (int item : itemsByHost.get(host)) {
             // An index after the items stands for a used host without a partner.
             for (int index = 0; index < hostByItem.length + usedHosts.length; index++) {
@@ -193,16 +200,18 @@ final class StoppedStorage {
         if (item == NO_ITEM) {
             return 0;
         }
-        int origin = fleet.getOrigin(item);
-        return fleet.getMoveCost(item) * ((hostByItem[item] == origin ? 1 : 0) - (target == origin ? 1 : 0));
+        int origin = migrationInstance.getOrigin(item);
+        return migrationInstance.getMoveCost(item)
+                * ((hostByItem[item] == origin ? 1 : 0) - (target == origin ? 1 : 0));
     }
 
     private boolean canMove(int item, int target, int leavingItem) {
         return item == NO_ITEM
-                || (!fleet.isPinned(item)
+                || (!migrationInstance.isPinned(item)
                         && hosts.acceptsItem(target, item)
                         && itemsByHost.get(target).stream()
-                                .noneMatch(other -> other != leavingItem && fleet.hasConflict(item, other)));
+                                .noneMatch(
+                                        other -> other != leavingItem && migrationInstance.hasConflict(item, other)));
     }
 
     private void addItem(int item, int host) {
@@ -218,24 +227,24 @@ final class StoppedStorage {
     }
 
     /**
-     * Returns the fleet with the stopped VMs subtracted from the load limits, but not below the final {@code loads}, which every
+     * Returns the instance with the stopped VMs subtracted from the load limits, but not below the final {@code loads}, which every
      * order must reach. A usable capacity falls only to such a limit, so the same moves count as using headroom.
      */
-    private static Fleet limitLoads(Fleet fleet, long[][] loads) {
+    private static MigrationInstance limitLoads(MigrationInstance migrationInstance, long[][] loads) {
         Map<Integer, HostSize> realSizes = new HashMap<>();
-        fleet.getRecord().getHostSizesList().forEach(size -> realSizes.put(size.getHost(), size));
-        MigrationRecord.Builder record = fleet.getRecord().toBuilder();
-        for (HostSize size : fleet.getRecord().getHostsWithStoppedVmsList()) {
+        migrationInstance.getRecord().getHostSizesList().forEach(size -> realSizes.put(size.getHost(), size));
+        MigrationRecord.Builder record = migrationInstance.getRecord().toBuilder();
+        for (HostSize size : migrationInstance.getRecord().getHostsWithStoppedVmsList()) {
             HostSize realSize = realSizes.get(size.getHost());
             HostSize.Builder limitedSize = record.addHostSizesBuilder().setHost(size.getHost());
             for (int dimension = 0; dimension < size.getLoadLimitsCount(); dimension++) {
                 long limit = Math.max(size.getLoadLimits(dimension), loads[size.getHost()][dimension]);
                 long usable = realSize == null
-                        ? fleet.getHosts().getCapacities(size.getHost())[dimension]
+                        ? migrationInstance.getHosts().getCapacities(size.getHost())[dimension]
                         : realSize.getUsableCapacities(dimension);
                 limitedSize.addLoadLimits(limit).addUsableCapacities(Math.min(limit, usable));
             }
         }
-        return fleet.withRecord(record.build());
+        return migrationInstance.withRecord(record.build());
     }
 }

@@ -109,7 +109,7 @@ final class TaskRunner {
             case REPACK ->
                 result.setIsTight(new RepackSearch(findings)
                         .searchPlan(model.get(), minHostCount, task.getMaxHostPrice(), budget));
-            case FLEET_REPAIR -> {
+            case INSTANCE_REPAIR -> {
                 annealing.repairPlacements(List.of(minHostCount), budget);
                 result.setIsTight(findings.hasNewPlan(minHostCount));
             }
@@ -135,17 +135,17 @@ final class TaskRunner {
 
     private void runOpening(MigrationTask task, WorkBudget budget) {
         TradeOffTable table = new TradeOffTable(findings.getBounds(), minHostCount);
-        boolean hasMemoryCost = findings.fleet.getRecord().getGoal().getMemoryCost() > 0;
+        boolean hasMemoryCost = findings.migrationInstance.getRecord().getGoal().getMemoryCost() > 0;
         double work = (double) budget.getRemaining();
         int[] hostCounts =
                 table.listHostCounts(task.getHostCountsList().stream().mapToInt(Integer::intValue));
         boolean hasChoice = table.isDecisive() && IntStream.of(hostCounts).anyMatch(count -> count > minHostCount);
-        double baseWork = Math.min(work, (double) new Effort(findings.fleet).computeBaseWork());
+        double baseWork = Math.min(work, (double) new MigrationBudget(findings.migrationInstance).computeBaseWork());
         long tradeOffWork = (long) (hasChoice ? DECISIVE_TRADE_OFF_SHARE * work : TRADE_OFF_SHARE * baseWork);
         long memoryWork = (long) (hasMemoryCost ? PRICED_MEMORY_SHARE * work : MEMORY_SHARE * baseWork);
         WorkBudget slice = budget.createSlice(budget.getRemaining() - tradeOffWork - (hasMemoryCost ? memoryWork : 0));
         boolean prefersProof = task.getPartIndex() == 0;
-        if (hasChoice && !findings.fleet.getRecord().getGoal().getSharesLimits()) {
+        if (hasChoice && !findings.migrationInstance.getRecord().getGoal().getSharesLimits()) {
             annealing.repairPlacements(Ints.asList(hostCounts), budget.createSlice(tradeOffWork));
             searchPricedRows(table, prefersProof, slice);
         } else if (prefersProof && !hasChoice && findings.getBounds().excludesHostCount(minHostCount)) {
@@ -174,20 +174,20 @@ final class TaskRunner {
         findings.ensurePlan(minHostCount, budget);
         searchWithinLimit(minHostCount, 0, sliceBudget(budget, LIMIT_SHARE));
         int hostCount = findings.getPlans().selectPlan().getHostCount();
-        int lowerCount =
-                Math.max(minHostCount, hostCount - findings.fleet.getHosts().getHostStep());
+        int lowerCount = Math.max(
+                minHostCount, hostCount - findings.migrationInstance.getHosts().getHostStep());
         closeGap(findings.getBounds().excludesHostCount(lowerCount) ? hostCount : lowerCount, true, budget);
     }
 
     private void searchWithinLimit(int lowestHostCount, int attempt, WorkBudget budget) {
-        if (findings.fleet.getHosts().countExistingHosts() > 0) {
+        if (findings.migrationInstance.getHosts().countExistingHosts() > 0) {
             PlanSet plans = findings.getPlans();
             int moveLimit = plans.goal().estimateMoveLimit(plans.selectPlan());
             Draft draft =
                     LimitAuction.findDraft(model.get(), moveLimit, lowestHostCount, attempt, findings.random, budget);
             // The auction uses up the budget.
             WorkBudget extra = new WorkBudget(Long.MAX_VALUE);
-            findings.offerWithinLimit(Drafts.completeDraft(findings.fleet, draft), extra);
+            findings.offerWithinLimit(Drafts.completeDraft(findings.migrationInstance, draft), extra);
             budget.charge(extra.getUsed());
         }
     }
@@ -195,7 +195,8 @@ final class TaskRunner {
     private void proveBoxBound(int hostCount, WorkBudget budget) {
         int moveLimit = findings.getPlans().goal().getMaxMoves();
         findings.addCertificate(MoveCertificate.newBuilder()
-                .setPrices(new BoxPricing(findings.fleet, hostCount, moveLimit, findings.random, budget).computeLeaf())
+                .setPrices(new BoxPricing(findings.migrationInstance, hostCount, moveLimit, findings.random, budget)
+                        .computeLeaf())
                 .build());
     }
 
@@ -213,7 +214,10 @@ final class TaskRunner {
         relaxation.limitHostPrice(task.getMaxHostPrice());
         double margin = LIMIT_MARGIN_SHARE * findings.getPlans().goal().getMaxMoves();
         result.setPartialLeaf(new ExactPricing(
-                        relaxation, margin, new Effort(findings.fleet).computeRecordBytes(task.getPartCount()), budget)
+                        relaxation,
+                        margin,
+                        new MigrationBudget(findings.migrationInstance).computeRecordBytes(task.getPartCount()),
+                        budget)
                 .computePart(task.getPartIndex(), task.getPartCount(), budget));
     }
 
@@ -232,10 +236,10 @@ final class TaskRunner {
     private void reduceMemory(TradeOffTable table, WorkBudget budget) {
         PlanSet plans = findings.getPlans();
         if (findings.hasPlan(minHostCount)) {
-            List<PlanRecord> candidates =
-                    table.isDecisive() && findings.fleet.getRecord().getGoal().getSharesLimits()
-                            ? plans.plans()
-                            : List.of(plans.selectPlan());
+            List<PlanRecord> candidates = table.isDecisive()
+                            && findings.migrationInstance.getRecord().getGoal().getSharesLimits()
+                    ? plans.plans()
+                    : List.of(plans.selectPlan());
             for (int index = 0; index < candidates.size(); index++) {
                 new MemorySearch(findings)
                         .reduceMemory(
@@ -247,10 +251,12 @@ final class TaskRunner {
 
     private void closeGap(int hostCount, boolean prefersProof, WorkBudget budget) {
         annealing.repairPlacements(List.of(hostCount), sliceBudget(budget, REPAIR_SHARE));
-        Effort effort = new Effort(findings.fleet);
+        MigrationBudget migrationBudget = new MigrationBudget(findings.migrationInstance);
         if (findings.isOptimal(hostCount)) {
             return;
-        } else if (prefersProof && effort.usesRelaxation() && !effort.isTooShortForPrices(budget.getRemaining())) {
+        } else if (prefersProof
+                && migrationBudget.usesRelaxation()
+                && !migrationBudget.isTooShortForPrices(budget.getRemaining())) {
             ColumnSearch search = new ColumnSearch(findings, loadRelaxation(hostCount));
             int estimate = search.estimateMoves(budget);
             if (findings.computeCost(hostCount) > estimate) {
@@ -277,7 +283,8 @@ final class TaskRunner {
     }
 
     private void runOpeningAuction(int hostCount, int moveBound, WorkBudget budget) {
-        long work = new Effort(findings.fleet).computeAuctionWork(findings.computeCost(hostCount) - moveBound);
+        long work = new MigrationBudget(findings.migrationInstance)
+                .computeAuctionWork(findings.computeCost(hostCount) - moveBound);
         runAuction(hostCount, OPENING_ATTEMPT, moveBound, budget.createSlice(work));
     }
 
@@ -334,16 +341,17 @@ final class TaskRunner {
         result.setPartialLeaf(search.createPricing(task.getPartCount(), budget)
                         .computePart(task.getPartIndex(), task.getPartCount(), budget))
                 .setWasLate(budget.getRemaining() < LATE_SHARE * availableWork);
-        if (new Effort(findings.fleet).usesRelaxation()) {
+        if (new MigrationBudget(findings.migrationInstance).usesRelaxation()) {
             result.setRelaxation(
                     RelaxationRecords.toRecord(relaxation).toBuilder().setEstimate((float) estimate));
         }
     }
 
     private Relaxation loadRelaxation(int hostCount) {
-        if (findings.fleet.getInstance().getHostSupply().hasCosts()) {
+        if (findings.migrationInstance.getInstance().getHostSupply().hasCosts()) {
             // A relaxation limits only the number of its hosts, so it gets no more than the cost pays for.
-            int[] hosts = BlockSearch.selectHosts(findings.fleet, findings.findPlacement(hostCount), hostCount);
+            int[] hosts =
+                    BlockSearch.selectHosts(findings.migrationInstance, findings.findPlacement(hostCount), hostCount);
             return RelaxationRecords.toRelaxation(model.get(), state.getRelaxation(), hostCount, hosts);
         }
         return RelaxationRecords.toRelaxation(model.get(), state.getRelaxation(), hostCount);

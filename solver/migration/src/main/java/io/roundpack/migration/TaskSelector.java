@@ -4,7 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.common.math.IntMath;
 import com.google.common.primitives.Ints;
 import io.roundpack.migration.bound.MoveBounds;
-import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.instance.MigrationInstance;
 import io.roundpack.migration.proto.MigrationState;
 import io.roundpack.migration.proto.MigrationTask;
 import io.roundpack.migration.proto.MigrationTask.Method;
@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 
 /** Chooses the tasks of one round of the migration phase. */
 final class TaskSelector {
-    /** A smaller part of the fleet leaves an item too few others to exchange with. */
+    /** A smaller part of the instance leaves an item too few others to exchange with. */
     private static final int MIN_ITEMS_PER_PART = 800;
     /** The last round that narrows down the host count for a limit on moves. */
     private static final int LAST_LIMIT_ROUND = 6;
@@ -30,7 +30,7 @@ final class TaskSelector {
     private static final int LAST_EXECUTABLE_ROUND = 3;
 
     private static final int EXECUTABLE_TASK_COUNT = 2;
-    /** The last round in which a fleet without prices gets repairs, and rows for its trade-off table. */
+    /** The last round in which an instance without prices gets repairs, and rows for its trade-off table. */
     private static final int LAST_TRADE_OFF_ROUND = 3;
     /** The last round that attends to every open row of a decisive table, and the rows that a round takes at least. */
     private static final int LAST_ROW_ROUND = 3;
@@ -38,7 +38,7 @@ final class TaskSelector {
     private static final int MIN_ROW_TASK_COUNT = 8;
     /** In moves: a row that only informs gets a task if it is this far above its bound. */
     private static final int MIN_ROW_GAP = 20;
-    /** An auction on a larger fleet has too few sweeps in one task. */
+    /** An auction on a larger instance has too few sweeps in one task. */
     private static final int MAX_AUCTION_ITEM_COUNT = 20_000;
     /** The last pass of the shards, from 0, that a further proof joins. */
     private static final int LAST_SHARD_PROOF_PASS = 1;
@@ -53,7 +53,7 @@ final class TaskSelector {
     private static final double MIN_REDUCTION_RATIO = 2;
     private static final int LAST_REDUCTION_ROUND = 8;
     /** Annealing moves fewer VMs, and the overload search fails less often. So later passes prefer that. */
-    private static final List<Method> REPAIR_METHODS = List.of(Method.FLEET_REPAIR, Method.OVERLOAD_REPAIR);
+    private static final List<Method> REPAIR_METHODS = List.of(Method.INSTANCE_REPAIR, Method.OVERLOAD_REPAIR);
 
     private static final int REPACK_PASS_COUNT = 3;
     /** Branching gains a move or two. */
@@ -70,8 +70,8 @@ final class TaskSelector {
     /** A gain that pays for fewer tasks does not pay for the time of a round. */
     private static final int MIN_PAYING_TASK_COUNT = 2;
 
-    private final Fleet fleet;
-    private final Effort effort;
+    private final MigrationInstance migrationInstance;
+    private final MigrationBudget migrationBudget;
     private final MigrationState state;
     private final PlanSet plans;
     private final MoveBounds bounds;
@@ -84,9 +84,9 @@ final class TaskSelector {
      * @param round from 1
      */
     TaskSelector(MigrationState state, MoveBounds bounds, int minHostCount, int round) {
-        fleet = bounds.fleet();
-        effort = new Effort(fleet);
-        plans = new PlanSet(state, fleet.getRecord());
+        migrationInstance = bounds.migrationInstance();
+        migrationBudget = new MigrationBudget(migrationInstance);
+        plans = new PlanSet(state, migrationInstance.getRecord());
         this.state = state;
         this.bounds = bounds;
         this.minHostCount = minHostCount;
@@ -108,7 +108,7 @@ final class TaskSelector {
     MigrationTask selectFallback() {
         IntStream steps = IntStream.concat(
                 IntStream.of(0),
-                new PlanGoal(fleet.getRecord()).hasLimit() || table.isDecisive()
+                new PlanGoal(migrationInstance.getRecord()).hasLimit() || table.isDecisive()
                         ? IntStream.of(table.listSteps())
                         : IntStream.empty());
         return createTask(Method.REPAIR, table.listHostCounts(steps));
@@ -118,13 +118,13 @@ final class TaskSelector {
         return (int) Math.max(
                 hostCount,
                 Math.min(
-                        fleet.getHosts().getMaxUsefulCount(),
-                        hostCount + (long) step * fleet.getHosts().getHostStep()));
+                        migrationInstance.getHosts().getMaxUsefulCount(),
+                        hostCount + (long) step * migrationInstance.getHosts().getHostStep()));
     }
 
     /** Returns a search for a plan without an obstacle, if one could be delivered instead of the known plans. */
     Optional<MigrationTask> selectExecutableSearch() {
-        return plans.findLastBlockedHostCount(minHostCount, fleet.getHosts()) >= minHostCount
+        return plans.findLastBlockedHostCount(minHostCount, migrationInstance.getHosts()) >= minHostCount
                 ? Optional.of(createTask(Method.EXECUTABLE, minHostCount))
                 : Optional.empty();
     }
@@ -132,7 +132,7 @@ final class TaskSelector {
     /** Returns up to about {@code taskCount} tasks, or none if further work is unlikely to pay. */
     List<MigrationTask> selectTasks(int taskCount) {
         if (plans.plans().isEmpty()) {
-            return selectOpenings(Effort.OPENING_COUNT);
+            return selectOpenings(MigrationBudget.OPENING_COUNT);
         }
         List<MigrationTask> rowTasks = selectRowTasks(taskCount);
         List<MigrationTask> tasks =
@@ -140,12 +140,12 @@ final class TaskSelector {
         tasks.addAll(rowTasks);
         tasks.addAll(selectLimitProofs());
         tasks.addAll(selectLateReductions());
-        if (round <= LAST_EXECUTABLE_ROUND || (hasSavedHosts() && effort.computeRemainingWork(state) > 0)) {
+        if (round <= LAST_EXECUTABLE_ROUND || (hasSavedHosts() && migrationBudget.computeRemainingWork(state) > 0)) {
             selectExecutableSearch().ifPresent(task -> tasks.addAll(Collections.nCopies(EXECUTABLE_TASK_COUNT, task)));
         }
         // Round 1 is planned again only if it was shortened. A small gap is final only after a round with its whole
         // budget.
-        return tasks.isEmpty() && round == 1 && hasGap() ? selectOpenings(Effort.OPENING_COUNT) : tasks;
+        return tasks.isEmpty() && round == 1 && hasGap() ? selectOpenings(MigrationBudget.OPENING_COUNT) : tasks;
     }
 
     /** Returns whether the last round has lowered the host count of the plan to deliver. */
@@ -166,7 +166,8 @@ final class TaskSelector {
         int stride = Math.max(
                 1, IntMath.divide(hostCounts.length, Math.max(taskCount, MIN_ROW_TASK_COUNT), RoundingMode.CEILING));
         return IntStream.of(selectEvery(hostCounts, round % stride, stride))
-                .mapToObj(hostCount -> createTask(effort.usesShards() ? Method.REPAIR : Method.TRADE_OFF, hostCount))
+                .mapToObj(hostCount ->
+                        createTask(migrationBudget.usesShards() ? Method.REPAIR : Method.TRADE_OFF, hostCount))
                 .toList();
     }
 
@@ -174,7 +175,7 @@ final class TaskSelector {
     private List<MigrationTask> selectPlanTasks(int taskCount) {
         PlanRecord selected = plans.selectPlan();
         if (round <= LAST_LIMIT_ROUND
-                && new PlanGoal(fleet.getRecord()).hasLimit()
+                && new PlanGoal(migrationInstance.getRecord()).hasLimit()
                 && (!plans.isWithinLimit(selected) || selected.getHostCount() > minHostCount)) {
             List<MigrationTask> tasks = selectLimitTasks(selected, taskCount);
             if (!tasks.isEmpty()) {
@@ -182,21 +183,23 @@ final class TaskSelector {
             }
         }
         int hostCount = Math.max(minHostCount, selected.getHostCount());
-        if (isSettledByShards(hostCount) || !hasLargeGap(hostCount) || effort.computeRemainingWork(state) <= 0) {
+        if (isSettledByShards(hostCount)
+                || !hasLargeGap(hostCount)
+                || migrationBudget.computeRemainingWork(state) <= 0) {
             return List.of();
         }
         boolean avoidsCycles = round == 2
-                && !effort.usesShards()
+                && !migrationBudget.usesShards()
                 && plans.findPlan(hostCount).orElseThrow().getTemporaryHostCount() == 1;
         Forecast forecast = new Forecast(state, round, computeCost(hostCount), bounds.computeBound(hostCount));
         int searchCount = (int) Math.min(
-                forecast.computeSearchWork() / effort.computeSearchBudget(round),
-                effort.usesShards() ? taskCount : SEARCH_TASK_COUNT);
+                forecast.computeSearchWork() / migrationBudget.computeSearchBudget(round),
+                migrationBudget.usesShards() ? taskCount : SEARCH_TASK_COUNT);
         // An auction finds a plan without a temporary host by chance, whatever its penalty for cycles.
         searchCount = avoidsCycles ? SEARCH_TASK_COUNT : searchCount;
         boolean haveAuctionsFailed = !state.hasAuctionHostCount() || state.getAuctionHostCount() > hostCount;
         if (round <= LAST_FAILED_AUCTION_ROUND
-                && !effort.usesShards()
+                && !migrationBudget.usesShards()
                 && haveAuctionsFailed
                 && forecast.cost() - forecast.bound() >= MIN_ROW_GAP) {
             // The estimate may then be far too high.
@@ -204,23 +207,23 @@ final class TaskSelector {
         }
         List<MigrationTask> tasks = new ArrayList<>(
                 Collections.nCopies(avoidsCycles ? ACYCLIC_TASK_COUNT : 0, createTask(Method.ACYCLIC, hostCount)));
-        boolean needsProof = effort.usesRelaxation() && forecast.needsProof(searchCount > 0);
+        boolean needsProof = migrationBudget.usesRelaxation() && forecast.needsProof(searchCount > 0);
         if (needsProof) {
             tasks.addAll(selectProof(hostCount));
         }
         // With prices, the forecast has already decided that the gain pays for a round.
         if (searchCount >= (forecast.estimate() > 0 ? 1 : MIN_PAYING_TASK_COUNT)) {
             if (!needsProof
-                    && effort.usesRelaxation()
-                    && fleet.getItemCount() <= MAX_BRANCHING_ITEM_COUNT
+                    && migrationBudget.usesRelaxation()
+                    && migrationInstance.getItemCount() <= MAX_BRANCHING_ITEM_COUNT
                     && forecast.cost() - forecast.bound() <= MAX_BRANCHING_GAP) {
                 tasks.add(createTask(Method.BRANCHING, hostCount));
             }
             tasks.addAll(
-                    effort.usesShards()
+                    migrationBudget.usesShards()
                             ? selectAnnealings(hostCount, searchCount)
                             : selectAuctions(hostCount, searchCount, haveAuctionsFailed, forecast.isPoorPlan()));
-            if (fleet.getRecord().getGoal().getMemoryCost() > 0) {
+            if (migrationInstance.getRecord().getGoal().getMemoryCost() > 0) {
                 tasks.addAll(Collections.nCopies(searchCount, createTask(Method.MEMORY, hostCount)));
             }
         }
@@ -232,7 +235,7 @@ final class TaskSelector {
         return state.getShardSearch().getIsComplete()
                 && !state.getShardSearch().getIsRestarted()
                 && state.getShardSearch().getHostCount() == hostCount
-                && fleet.getRecord().getGoal().getMemoryCost() == 0;
+                && migrationInstance.getRecord().getGoal().getMemoryCost() == 0;
     }
 
     private int computeCost(int hostCount) {
@@ -240,7 +243,7 @@ final class TaskSelector {
     }
 
     private boolean hasLargeGap(int hostCount) {
-        return Effort.isLargeGap(computeCost(hostCount), bounds.computeBound(hostCount));
+        return MigrationBudget.isLargeGap(computeCost(hostCount), bounds.computeBound(hostCount));
     }
 
     private List<MigrationTask> selectAuctions(int hostCount, int searchCount, boolean haveFailed, boolean isPoor) {
@@ -258,7 +261,7 @@ final class TaskSelector {
                     .setPartIndex(index + (haveFailed ? round : 1))
                     .build());
         }
-        if (haveFailed || isPoor || (round > 2 && !effort.usesRelaxation())) {
+        if (haveFailed || isPoor || (round > 2 && !migrationBudget.usesRelaxation())) {
             // These keep the tight patterns of the best plan, which an auction from the current placement rarely finds.
             tasks.add(createTask(Method.PLAN_AUCTION, hostCount).toBuilder()
                     .setPartIndex(haveFailed ? round : round - 1)
@@ -271,7 +274,7 @@ final class TaskSelector {
     /** Only stable prices can be divided among tasks, since a part cannot adjust them. */
     private List<MigrationTask> selectProof(int hostCount) {
         int partCount = state.getRelaxation().getHostCount() == hostCount
-                ? effort.countProofParts(state.getRelaxation().getPassWork(), round)
+                ? migrationBudget.countProofParts(state.getRelaxation().getPassWork(), round)
                 : 0;
         // After a whole round of adjustments, a further one gains less than the round that it may lose.
         return partCount > 1 || (partCount == 1 && round > 2)
@@ -279,27 +282,30 @@ final class TaskSelector {
                 : List.of(createTask(Method.PRICING, hostCount));
     }
 
-    /** Returns the tasks on the whole fleet that join a pass of the shards, unless an earlier pass has had them. */
+    /** Returns the tasks on the whole instance that join a pass of the shards, unless an earlier pass has had them. */
     List<MigrationTask> selectPassTasks(boolean hasMoveLimit) {
         List<MigrationTask> tasks = new ArrayList<>();
         boolean isFirst = plans.plans().isEmpty();
-        if (isFirst && effort.isRegion() && !bounds.excludesHostCount(minHostCount)) {
+        if (isFirst && migrationBudget.isRegion() && !bounds.excludesHostCount(minHostCount)) {
             // The merge would otherwise order the moves to the incumbent itself, which takes seconds.
             tasks.add(createTask(Method.INCUMBENT, minHostCount));
         }
-        if (isFirst && fleet.getRecord().getSchedule().hasWindowSeconds()) {
+        if (isFirst && migrationInstance.getRecord().getSchedule().hasWindowSeconds()) {
             tasks.add(createTask(Method.WINDOW, minHostCount));
         }
         if (isFirst || bounds.certificates().isEmpty()) {
             tasks.add(createTask(Method.BOXES, minHostCount));
         }
-        if (hasMoveLimit && fleet.getRecord().hasMaxMoves() && effort.canProveBound() && !state.hasLimitRelaxation()) {
+        if (hasMoveLimit
+                && migrationInstance.getRecord().hasMaxMoves()
+                && migrationBudget.canProveBound()
+                && !state.hasLimitRelaxation()) {
             tasks.add(createTask(Method.LIMIT_PRICES, minHostCount));
         }
         return tasks;
     }
 
-    /** Returns at most {@code slotCount} searches on the whole fleet for a pass of the shards. They reach host counts that its auctions miss. */
+    /** Returns at most {@code slotCount} searches on the whole instance for a pass of the shards. They reach host counts that its auctions miss. */
     List<MigrationTask> selectRepacks(int slotCount) {
         return state.getShardSearch().getWholePassCount() < REPACK_PASS_COUNT
                 ? selectRepacks(state.getShardSearch().getPassCount(), slotCount)
@@ -309,11 +315,11 @@ final class TaskSelector {
     /** One task saves only a few hosts, so a region's reductions go on after its passes, while they could save many moves. */
     private List<MigrationTask> selectLateReductions() {
         List<PlanRecord> front = plans.plans();
-        if (!effort.isRegion()
+        if (!migrationBudget.isRegion()
                 || round > LAST_REDUCTION_ROUND
-                || new PlanGoal(fleet.getRecord()).hasLimit()
-                || !effort.suitsPatternLp(
-                        minHostCount / fleet.getInstance().getHostSupply().getMeanCost())
+                || new PlanGoal(migrationInstance.getRecord()).hasLimit()
+                || !migrationBudget.suitsPatternLp(minHostCount
+                        / migrationInstance.getInstance().getHostSupply().getMeanCost())
                 || front.size() < 2
                 || front.get(1).getHostCount() <= minHostCount
                 || front.get(1).getHostCount() > (1 + MAX_REDUCED_SHARE) * minHostCount
@@ -340,14 +346,15 @@ final class TaskSelector {
     }
 
     private List<MigrationTask> selectRepacks(int pass, int slotCount) {
-        double hostCount = minHostCount / fleet.getInstance().getHostSupply().getMeanCost();
+        double hostCount =
+                minHostCount / migrationInstance.getInstance().getHostSupply().getMeanCost();
         List<MigrationTask.Builder> tasks = new ArrayList<>();
-        if (!effort.isRegion() && effort.suitsPatternLp(hostCount)) {
+        if (!migrationBudget.isRegion() && migrationBudget.suitsPatternLp(hostCount)) {
             for (float price : pass == 0 ? FIRST_REPACK_PRICES : LATER_REPACK_PRICES) {
                 tasks.add(createTask(Method.REPACK, minHostCount).toBuilder().setMaxHostPrice(price));
             }
         }
-        if (pass > 0 && effort.suitsPatternLp(hostCount)) {
+        if (pass > 0 && migrationBudget.suitsPatternLp(hostCount)) {
             for (int index = 0; index < REDUCTION_PRICES.size(); index++) {
                 tasks.add(
                         Math.min(tasks.size(), 2 * index + 1),
@@ -355,7 +362,7 @@ final class TaskSelector {
                                 .setMaxHostPrice(REDUCTION_PRICES.get(index)));
             }
         }
-        if (pass > 0 || !effort.suitsPatternLp(hostCount)) {
+        if (pass > 0 || !migrationBudget.suitsPatternLp(hostCount)) {
             for (Method method : pass == 0 ? REPAIR_METHODS : Lists.reverse(REPAIR_METHODS)) {
                 tasks.add(createTask(method, minHostCount).toBuilder());
             }
@@ -370,24 +377,25 @@ final class TaskSelector {
     private List<MigrationTask> selectLimitProofs() {
         PlanRecord selected = plans.selectPlan();
         int hostCount = selected.getHostCount();
-        if (round != 2 || !fleet.getRecord().hasMaxMoves() || !plans.isWithinLimit(selected)) {
+        if (round != 2 || !migrationInstance.getRecord().hasMaxMoves() || !plans.isWithinLimit(selected)) {
             return List.of();
         }
-        int bound = Math.max(effort.usesShards() ? 0 : minHostCount, bounds.computeHostBound(hostCount));
-        if (effort.isNearLimitBound(hostCount, bound, fleet.getHosts().getHostStep())) {
+        int bound = Math.max(migrationBudget.usesShards() ? 0 : minHostCount, bounds.computeHostBound(hostCount));
+        if (migrationBudget.isNearLimitBound(
+                hostCount, bound, migrationInstance.getHosts().getHostStep())) {
             return List.of();
         }
         List<MigrationTask> tasks = new ArrayList<>();
-        if (!effort.usesShards()) {
+        if (!migrationBudget.usesShards()) {
             tasks.add(createTask(Method.BOXES, minHostCount));
         }
-        float maxPrice = effort.computeCheapHostPrice(hostCount);
-        if (effort.usesShards()
+        float maxPrice = migrationBudget.computeCheapHostPrice(hostCount);
+        if (migrationBudget.usesShards()
                 ? state.hasLimitRelaxation() && state.getLimitRelaxation().getHostPrice() <= maxPrice
-                : effort.canProveBound()) {
+                : migrationBudget.canProveBound()) {
             tasks.addAll(createParts(
                     createTask(Method.LIMIT_PROOF, hostCount - 1).toBuilder().setMaxHostPrice(maxPrice),
-                    effort.countProofParts()));
+                    migrationBudget.countProofParts()));
         }
         return tasks;
     }
@@ -399,11 +407,11 @@ final class TaskSelector {
             return List.of();
         }
         float price = isFirst
-                ? effort.computeCheapHostPrice(minHostCount)
+                ? migrationBudget.computeCheapHostPrice(minHostCount)
                 : state.getProofEffort().getMaxHostPrice();
         return createParts(
                 createTask(Method.PROOF, minHostCount).toBuilder().setMaxHostPrice(price),
-                effort.countShardProofParts(minHostCount, price, freeSlotCount));
+                migrationBudget.countShardProofParts(minHostCount, price, freeSlotCount));
     }
 
     private List<MigrationTask> selectAnnealings(int hostCount, int taskCount) {
@@ -426,15 +434,18 @@ final class TaskSelector {
         int high = plans.isWithinLimit(selected) ? selected.getHostCount() - 1 : table.computeMaxUsefulHostCount();
         int low = plans.findPlan(high).orElseThrow().getHostCount();
         while (low <= high && bounds.computeBound(low) > plans.goal().getMaxMoves()) {
-            low += fleet.getHosts().getHostStep();
+            low += migrationInstance.getHosts().getHostStep();
         }
         List<MigrationTask> tasks = new ArrayList<>();
         if (plans.isWithinLimit(selected) && round > LAST_LIMIT_AUCTION_ROUND && !hasSavedHosts()) {
             return List.of();
-        } else if (plans.isWithinLimit(selected) && low == high && !effort.usesShards()) {
+        } else if (plans.isWithinLimit(selected) && low == high && !migrationBudget.usesShards()) {
             return List.of(createTask(Method.TRADE_OFF, high), createTask(Method.AUCTION, high));
         }
-        if (low < high && round <= LAST_LIMIT_AUCTION_ROUND && !effort.usesShards() && plans.isWithinLimit(selected)) {
+        if (low < high
+                && round <= LAST_LIMIT_AUCTION_ROUND
+                && !migrationBudget.usesShards()
+                && plans.isWithinLimit(selected)) {
             for (int attempt = 0; attempt < LIMIT_TASK_COUNT; attempt++) {
                 tasks.add(createTask(Method.LIMIT, low).toBuilder()
                         .setPartIndex(attempt + LIMIT_TASK_COUNT * round)
@@ -443,8 +454,9 @@ final class TaskSelector {
         }
         // Each host count gets two methods. Rounds alternate, so that few tasks try more counts.
         int levelCount = (taskCount + 1) / 2;
-        Method firstMethod = effort.usesShards() ? Method.REPAIR : Method.TRADE_OFF;
-        Method secondMethod = fleet.getItemCount() > MAX_AUCTION_ITEM_COUNT ? Method.IMPROVEMENT : Method.AUCTION;
+        Method firstMethod = migrationBudget.usesShards() ? Method.REPAIR : Method.TRADE_OFF;
+        Method secondMethod =
+                migrationInstance.getItemCount() > MAX_AUCTION_ITEM_COUNT ? Method.IMPROVEMENT : Method.AUCTION;
         for (int task = 0; task < taskCount && low <= high; task++) {
             int hostCount = high - (int) ((high - low + 1L) * (task / 2 * 2 + round % 2) / (2 * levelCount));
             tasks.add(createTask(task % 2 == 0 ? firstMethod : secondMethod, hostCount));
@@ -452,9 +464,9 @@ final class TaskSelector {
         return tasks;
     }
 
-    /** The tasks divide the fleet among themselves. Otherwise each of them tries the whole. */
+    /** The tasks divide the instance among themselves. Otherwise each of them tries the whole. */
     private List<MigrationTask> createImprovements(int hostCount, int count) {
-        int partCount = Ints.constrainToRange(fleet.getItemCount() / MIN_ITEMS_PER_PART, 1, count);
+        int partCount = Ints.constrainToRange(migrationInstance.getItemCount() / MIN_ITEMS_PER_PART, 1, count);
         return new ArrayList<>(createParts(createTask(Method.IMPROVEMENT, hostCount).toBuilder(), partCount));
     }
 

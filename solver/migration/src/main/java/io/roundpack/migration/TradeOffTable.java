@@ -2,7 +2,7 @@ package io.roundpack.migration;
 
 import com.google.common.math.IntMath;
 import io.roundpack.migration.bound.MoveBounds;
-import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.instance.MigrationInstance;
 import io.roundpack.migration.proto.GoalRecord;
 import io.roundpack.migration.proto.PlanRecord;
 import java.math.RoundingMode;
@@ -30,22 +30,22 @@ record TradeOffTable(MoveBounds bounds, int minHostCount) {
     }
 
     private GoalRecord getGoal() {
-        return bounds.fleet().getRecord().getGoal();
+        return bounds.migrationInstance().getRecord().getGoal();
     }
 
     private int getHostStep() {
-        return bounds.fleet().getHosts().getHostStep();
+        return bounds.migrationInstance().getHosts().getHostStep();
     }
 
     private boolean hasLimit() {
-        return new PlanGoal(bounds.fleet().getRecord()).hasLimit();
+        return new PlanGoal(bounds.migrationInstance().getRecord()).hasLimit();
     }
 
     /** Returns whether a price or a site may select any row, so that the table needs them all. */
     boolean isDecisive() {
         GoalRecord goal = getGoal();
         return goal.getSharesLimits()
-                ? goal.hasHostPrice() || bounds.fleet().getRecord().hasMaxMoves()
+                ? goal.hasHostPrice() || bounds.migrationInstance().getRecord().hasMaxMoves()
                 : goal.hasHostPrice() && !goal.getFewestMoves();
     }
 
@@ -66,7 +66,7 @@ record TradeOffTable(MoveBounds bounds, int minHostCount) {
     int[] listHostCounts(IntStream steps) {
         int maxHostCount = isDecisive()
                 ? computeMaxHostCount()
-                : Math.max(minHostCount, bounds.fleet().getHosts().getMaxUsefulCount());
+                : Math.max(minHostCount, bounds.migrationInstance().getHosts().getMaxUsefulCount());
         return steps.map(step -> (int) Math.min(maxHostCount, minHostCount + (long) step * getHostStep()))
                 .distinct()
                 .toArray();
@@ -99,7 +99,7 @@ record TradeOffTable(MoveBounds bounds, int minHostCount) {
                     int bound = bounds.computeBound(hostCount);
                     if (getGoal().getSharesLimits()) {
                         return bound <= plans.goal().getMaxMoves()
-                                && Effort.isLargeGap(
+                                && MigrationBudget.isLargeGap(
                                         PlanGoal.computeMoveCost(
                                                 plans.findPlan(hostCount).orElseThrow()),
                                         bound);
@@ -119,18 +119,22 @@ record TradeOffTable(MoveBounds bounds, int minHostCount) {
 
     /** Returns a host count with which each item that must move, or is new, can have a host to itself. */
     int computeMaxUsefulHostCount() {
-        Fleet fleet = bounds.fleet();
-        if (fleet.getInstance().getHostSupply().hasCosts()) {
-            return Math.max(minHostCount, fleet.getHosts().getMaxUsefulCount());
+        MigrationInstance migrationInstance = bounds.migrationInstance();
+        if (migrationInstance.getInstance().getHostSupply().hasCosts()) {
+            return Math.max(minHostCount, migrationInstance.getHosts().getMaxUsefulCount());
         }
-        long usedHostCount = fleet.getHosts()
-                .listActiveHosts(fleet.getVms().stream().mapToInt(vm -> vm.host).toArray())
+        long usedHostCount = migrationInstance
+                .getHosts()
+                .listActiveHosts(migrationInstance.getVms().stream()
+                        .mapToInt(vm -> vm.host)
+                        .toArray())
                 .length;
-        long newItemCount = IntStream.range(0, fleet.getItemCount())
-                .filter(item -> fleet.getMoveCost(item) == 0)
+        long newItemCount = IntStream.range(0, migrationInstance.getItemCount())
+                .filter(item -> migrationInstance.getMoveCost(item) == 0)
                 .count();
         long hostCount =
                 usedHostCount + newItemCount + 2L * bounds.countingBound().computeBound(Integer.MAX_VALUE);
-        return (int) Math.max(minHostCount, Math.min(fleet.getHosts().getMaxUsefulCount(), hostCount));
+        return (int)
+                Math.max(minHostCount, Math.min(migrationInstance.getHosts().getMaxUsefulCount(), hostCount));
     }
 }

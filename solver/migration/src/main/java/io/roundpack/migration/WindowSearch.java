@@ -1,6 +1,6 @@
 package io.roundpack.migration;
 
-import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.instance.MigrationInstance;
 import io.roundpack.migration.proto.PlanRecord;
 import io.roundpack.migration.proto.ScheduleRecord;
 import io.roundpack.migration.search.DirectEvacuation;
@@ -23,18 +23,18 @@ record WindowSearch(Findings findings, int minHostCount) {
 
     /** Does nothing unless there is a window, and it may cost hosts or be exceeded. */
     void searchPlans(WorkBudget budget) {
-        ScheduleRecord schedule = findings.fleet.getRecord().getSchedule();
+        ScheduleRecord schedule = findings.migrationInstance.getRecord().getSchedule();
         if (!schedule.hasWindowSeconds()) {
             return;
         }
-        Fleet fleet = findings.fleet.reserveStoppedStorage();
+        MigrationInstance migrationInstance = findings.migrationInstance.reserveStoppedStorage();
         for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT && canImprove() && !budget.isExhausted(); attempt++) {
             double share = attempt < FULL_ATTEMPT_COUNT
                     ? 1
                     : MIN_BUSY_SHARE + (1 - MIN_BUSY_SHARE) * findings.random.nextDouble();
-            budget.charge(SETUP_WORK_PER_ITEM * fleet.getItemCount());
+            budget.charge(SETUP_WORK_PER_ITEM * migrationInstance.getItemCount());
             DirectEvacuation.evacuateQuickestHosts(
-                            fleet,
+                            migrationInstance,
                             share * (double) schedule.getWindowSeconds(),
                             /* hasEqualSteps= */ attempt % 2 == 0,
                             budget.createSlice(budget.getRemaining() / 2))

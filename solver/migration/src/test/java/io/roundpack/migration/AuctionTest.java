@@ -6,7 +6,7 @@ import io.roundpack.migration.columns.Auction;
 import io.roundpack.migration.columns.Draft;
 import io.roundpack.migration.columns.Drafts;
 import io.roundpack.migration.columns.HostModel;
-import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.instance.MigrationInstance;
 import io.roundpack.migration.order.MoveOrder;
 import io.roundpack.migration.proto.HostState;
 import io.roundpack.migration.proto.MigrationRecord;
@@ -25,7 +25,7 @@ class AuctionTest {
     /** The first host is overloaded. An exchange with the second repairs it, but no host has room for one of those two VMs. */
     private static final long[][] DEMANDS_BY_HOST = {{60, 45}, {55, 40}, {60, 20}, {80}};
 
-    private static Fleet createFleet() {
+    private static MigrationInstance createInstance() {
         ProblemRecord.Builder problem = ProblemRecord.newBuilder().addCapacities(CAPACITY);
         MigrationRecord.Builder migration =
                 MigrationRecord.newBuilder().addLoadLimits(CAPACITY).setMaxParallelMoves(2);
@@ -42,23 +42,24 @@ class AuctionTest {
                         .addDemands(demand);
             }
         }
-        return new Fleet(problem.setMigration(migration.build().toByteString()).build());
+        return new MigrationInstance(
+                problem.setMigration(migration.build().toByteString()).build());
     }
 
     private static PlanRecord findPlan(int seed, boolean countsOrder) {
-        Fleet fleet = createFleet();
+        MigrationInstance migrationInstance = createInstance();
         SeededRandom random = new SeededRandom(seed);
         Draft start = Drafts.keepItems(
-                fleet, IntStream.range(0, DEMANDS_BY_HOST.length).toArray());
-        Draft draft = new Auction(new HostModel(fleet), start, random, new WorkBudget(BUDGET))
+                migrationInstance, IntStream.range(0, DEMANDS_BY_HOST.length).toArray());
+        Draft draft = new Auction(new HostModel(migrationInstance), start, random, new WorkBudget(BUDGET))
                 .findDraft(
                         Auction.Pressure.forAttempt(0),
                         0,
                         countsOrder
                                 ? (candidate, budget) -> PlanGoal.computeMoveCost(
-                                        MoveOrder.createPlan(fleet, candidate.hostByItem, random, budget))
+                                        MoveOrder.createPlan(migrationInstance, candidate.hostByItem, random, budget))
                                 : Auction.CostFunction.MOVED_VMS);
-        return MoveOrder.createPlan(fleet, draft.hostByItem, random, new WorkBudget(BUDGET));
+        return MoveOrder.createPlan(migrationInstance, draft.hostByItem, random, new WorkBudget(BUDGET));
     }
 
     @ParameterizedTest

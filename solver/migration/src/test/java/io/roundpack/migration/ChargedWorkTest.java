@@ -7,8 +7,8 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import io.roundpack.migration.bound.MoveBounds;
 import io.roundpack.migration.columns.HostModel;
-import io.roundpack.migration.fleet.Fleet;
-import io.roundpack.migration.fleet.MoveBound;
+import io.roundpack.migration.instance.MigrationInstance;
+import io.roundpack.migration.instance.MoveBound;
 import io.roundpack.migration.order.MoveOrder;
 import io.roundpack.migration.proto.MigrationState;
 import io.roundpack.migration.proto.MigrationTask;
@@ -107,34 +107,37 @@ class ChargedWorkTest {
                 Method.PROOF,
                 Method.PRICING,
                 Method.BRANCHING);
-        return Lists.<Object>cartesianProduct(List.of(GroupedFleet.values()), kinds).stream()
+        return Lists.<Object>cartesianProduct(List.of(GroupedInstance.values()), kinds).stream()
                 .map(pair -> Arguments.of(pair.toArray()));
     }
 
     @ParameterizedTest
     @MethodSource("listTasks")
-    void taskChargesItsConflictTestsAndStopsNearItsBudget(GroupedFleet fleet, Object kind) throws Exception {
+    void taskChargesItsConflictTestsAndStopsNearItsBudget(GroupedInstance migrationInstance, Object kind)
+            throws Exception {
         ConflictCounter counter = new ConflictCounter();
         WorkBudget budget = new WorkBudget(TASK_BUDGET);
 
-        createTask(fleet, kind, counter).accept(budget);
+        createTask(migrationInstance, kind, counter).accept(budget);
 
-        assertThat(budget.getUsed()).as("%s, %s", fleet, kind).isBetween(counter.testCount, MAX_CHARGED_WORK);
+        assertThat(budget.getUsed())
+                .as("%s, %s", migrationInstance, kind)
+                .isBetween(counter.testCount, MAX_CHARGED_WORK);
     }
 
     static Stream<Arguments> listPricingTasks() {
         return Stream.of(
-                Arguments.of(GroupedFleet.DENSE, Method.AUCTION),
-                Arguments.of(GroupedFleet.SMALL_VMS, Method.AUCTION),
-                Arguments.of(GroupedFleet.SMALL_VMS, "root_lp"),
-                Arguments.of(GroupedFleet.MANY_PAIRS, "local_search"));
+                Arguments.of(GroupedInstance.DENSE, Method.AUCTION),
+                Arguments.of(GroupedInstance.SMALL_VMS, Method.AUCTION),
+                Arguments.of(GroupedInstance.SMALL_VMS, "root_lp"),
+                Arguments.of(GroupedInstance.MANY_PAIRS, "local_search"));
     }
 
     @ParameterizedTest
     @MethodSource("listPricingTasks")
-    void taskStopsSoonAfterItsInterrupt(GroupedFleet fleet, Object kind) throws Exception {
+    void taskStopsSoonAfterItsInterrupt(GroupedInstance migrationInstance, Object kind) throws Exception {
         ConflictCounter counter = new ConflictCounter();
-        Consumer<WorkBudget> task = createTask(fleet, kind, counter);
+        Consumer<WorkBudget> task = createTask(migrationInstance, kind, counter);
         counter.interruptingTestCount = INTERRUPTING_TEST_COUNT;
 
         try {
@@ -145,7 +148,7 @@ class ChargedWorkTest {
         }
 
         assertThat(counter.testCount - INTERRUPTING_TEST_COUNT)
-                .as("%s, %s", fleet, kind)
+                .as("%s, %s", migrationInstance, kind)
                 .isLessThan(MAX_TEST_COUNT_AFTER_INTERRUPT);
     }
 
@@ -168,7 +171,7 @@ class ChargedWorkTest {
     @ParameterizedTest
     @MethodSource("listUnbudgetedLoops")
     void interruptDuringAnUnbudgetedLoopEndsTheTask(Object kind, String methodName) throws Exception {
-        Consumer<WorkBudget> task = createTask(GroupedFleet.DENSE, kind, new ConflictCounter());
+        Consumer<WorkBudget> task = createTask(GroupedInstance.DENSE, kind, new ConflictCounter());
         FutureTask<Boolean> result = new FutureTask<>(() -> task.accept(new WorkBudget(3 * TASK_BUDGET)), true);
 
         new Thread(result) {
@@ -186,12 +189,14 @@ class ChargedWorkTest {
     }
 
     /** {@code kind} is {@link #ORDER_KIND}, a method of the migration phase, or the name of a kind of the search. */
-    private static Consumer<WorkBudget> createTask(GroupedFleet fleet, Object kind, ConflictCounter counter)
+    private static Consumer<WorkBudget> createTask(
+            GroupedInstance migrationInstance, Object kind, ConflictCounter counter)
             throws ReflectiveOperationException {
-        ProblemRecord record = fleet.createRecord();
+        ProblemRecord record = migrationInstance.createRecord();
         if (kind.equals(ORDER_KIND)) {
             int[] hostByItem = IntStream.range(0, record.getItemsCount()).toArray();
-            return budget -> MoveOrder.createPlan(new Fleet(record), hostByItem, new SeededRandom(1), budget);
+            return budget ->
+                    MoveOrder.createPlan(new MigrationInstance(record), hostByItem, new SeededRandom(1), budget);
         }
         RootTypes types = new RootTypes(PackingRecords.toInstance(record));
         PackingNode root = types.getNode();
@@ -201,12 +206,12 @@ class ChargedWorkTest {
         int hostCount = incumbent.getHostCount();
         SeededRandom random = new SeededRandom(1);
         if (kind instanceof Method method) {
-            HostModel model = new HostModel(new Fleet(record));
+            HostModel model = new HostModel(new MigrationInstance(record));
             counter.instrumentNode(model.node);
             MigrationState state = MigrationState.getDefaultInstance();
             Findings findings = new Findings(
-                    new PlanSet(state, model.fleet.getRecord()),
-                    new MoveBounds(model.fleet, new MoveBound(model.fleet), List.of()),
+                    new PlanSet(state, model.migrationInstance.getRecord()),
+                    new MoveBounds(model.migrationInstance, new MoveBound(model.migrationInstance), List.of()),
                     new Placement(types.assignItems(incumbent.getHosts())),
                     random);
             MigrationTask task = MigrationTask.newBuilder()

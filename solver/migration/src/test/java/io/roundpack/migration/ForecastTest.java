@@ -61,7 +61,7 @@ class ForecastTest {
     }
 
     @Test
-    void fleetWithoutPricesStopsAfterOneRoundWithoutAGain() {
+    void instanceWithoutPricesStopsAfterOneRoundWithoutAGain() {
         assertThat(createForecast(2, 0, 200, 50).computeSearchWork()).isPositive();
         assertThat(createForecast(3, 0, 200, 50, 200, 50).computeSearchWork()).isZero();
     }

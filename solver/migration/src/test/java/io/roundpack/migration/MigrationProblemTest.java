@@ -7,8 +7,8 @@ import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.roundpack.migration.bound.MoveBounds;
-import io.roundpack.migration.fleet.Fleet;
-import io.roundpack.migration.fleet.MoveBound;
+import io.roundpack.migration.instance.MigrationInstance;
+import io.roundpack.migration.instance.MoveBound;
 import io.roundpack.migration.order.MoveTimes;
 import io.roundpack.migration.proto.HostState;
 import io.roundpack.migration.proto.MigrationRecord;
@@ -44,14 +44,14 @@ class MigrationProblemTest {
 
     /** One run of the phase. */
     private static final class Phase {
-        final Fleet fleet;
+        final MigrationInstance migrationInstance;
         final MigrationProblem problem;
         final Solution incumbent;
         ByteString content = ByteString.EMPTY;
         int roundCount;
 
         Phase(ProblemRecord record) {
-            fleet = new Fleet(record);
+            migrationInstance = new MigrationInstance(record);
             problem = new MigrationProblem(record);
             incumbent = new PackingProblem(record).createInitialState().state().incumbent();
         }
@@ -90,13 +90,16 @@ class MigrationProblemTest {
         }
 
         int computeBound() throws InvalidProtocolBufferException {
-            return new MoveBounds(fleet, new MoveBound(fleet), parseState().getCertificatesList())
+            return new MoveBounds(
+                            migrationInstance,
+                            new MoveBound(migrationInstance),
+                            parseState().getCertificatesList())
                     .computeBound(incumbent.objective());
         }
     }
 
     /** Every sixth VM avoids two others, and the first is pinned. */
-    static ProblemRecord createFleet(int vmCount, int hostCount, int maxDemand) {
+    static ProblemRecord createInstance(int vmCount, int hostCount, int maxDemand) {
         SeededRandom random = new SeededRandom(1);
         List<Long> capacities = Collections.nCopies(DIMENSION_COUNT, CAPACITY);
         ProblemRecord.Builder problem = ProblemRecord.newBuilder().addAllCapacities(capacities);
@@ -128,7 +131,7 @@ class MigrationProblemTest {
     @ParameterizedTest
     @ValueSource(ints = {2, 400})
     void instanceThatMeetsTheCountingBoundEndsAfterAShortOpening(int slotCount) throws Exception {
-        Phase phase = new Phase(createFleet(200, 10, 50));
+        Phase phase = new Phase(createInstance(200, 10, 50));
 
         phase.runAllRounds(slotCount);
 
@@ -166,7 +169,7 @@ class MigrationProblemTest {
 
         phase.runRound(tasks.stream().filter(task -> !task.isStandalone()).toList());
 
-        MoveTimes times = new MoveTimes(phase.fleet.getRecord());
+        MoveTimes times = new MoveTimes(phase.migrationInstance.getRecord());
         assertThat(tasks).anyMatch(HeuristicTask::isStandalone);
         assertThat(phase.parseState().getPlansList())
                 .filteredOn(plan -> times.computeExcessSeconds(plan) == 0)
@@ -177,7 +180,7 @@ class MigrationProblemTest {
     /** The opening has next to no work here, so the later rounds must close the gap. */
     @Test
     void roundsCloseALargeGapFromBothSidesAndThenEnd() throws Exception {
-        Phase phase = new Phase(createFleet(150, 50, 450));
+        Phase phase = new Phase(createInstance(150, 50, 450));
         phase.runRound(phase.planRound(4).stream()
                 .map(task -> new HeuristicTask(task.kind(), task.input(), 1))
                 .toList());
@@ -193,7 +196,8 @@ class MigrationProblemTest {
                 .isLessThan(initialMoveCount)
                 .isBetween(phase.computeBound(), phase.computeBound() + 5);
         assertThat(phase.parseState().getPlansList()).hasSizeGreaterThan(2).allSatisfy(row -> {
-            assertThat(new Placement(Ints.toArray(row.getHostsList())).findViolation(phase.fleet.getInstance()))
+            assertThat(new Placement(Ints.toArray(row.getHostsList()))
+                            .findViolation(phase.migrationInstance.getInstance()))
                     .isEmpty();
             assertThat(row.getHosts(0)).as("the host of the pinned VM").isZero();
         });
@@ -202,7 +206,7 @@ class MigrationProblemTest {
     /** The engine does not count a shortened round, so it plans round 1 again. */
     @Test
     void smallGapEndsThePhaseOnlyAfterARoundWithItsWholeBudget() throws Exception {
-        Phase phase = new Phase(createFleet(30, 10, 450));
+        Phase phase = new Phase(createInstance(30, 10, 450));
         phase.runRound(phase.planRound(4).stream()
                 .map(task -> new HeuristicTask(task.kind(), task.input(), 200_000))
                 .toList());
@@ -219,8 +223,8 @@ class MigrationProblemTest {
     }
 
     @Test
-    void largeFleetHasAPlanOnTheIncumbentsHostsAfterALostShardAndFewMovesAfterTheNextPass() throws Exception {
-        Phase phase = new Phase(createFleet(5000, 700, 200));
+    void largeInstanceHasAPlanOnTheIncumbentsHostsAfterALostShardAndFewMovesAfterTheNextPass() throws Exception {
+        Phase phase = new Phase(createInstance(5000, 700, 200));
         List<HeuristicTask> shards = shortenTasks(phase.planRound(2)).stream()
                 .filter(HeuristicTask::isStandalone)
                 .toList();
@@ -236,7 +240,8 @@ class MigrationProblemTest {
         PlanRecord plan = phase.parseState().getPlans(0);
         assertThat(phase.roundCount).isLessThan(6);
         assertThat(plan.getHostCount()).isLessThanOrEqualTo(phase.incumbent.objective());
-        assertThat(phase.fleet.isFeasible(Ints.toArray(plan.getHostsList()))).isTrue();
+        assertThat(phase.migrationInstance.isFeasible(Ints.toArray(plan.getHostsList())))
+                .isTrue();
         assertThat(plan.getMovesCount()).isBetween(phase.computeBound(), phase.computeBound() * 3 / 2);
 
         phase.roundCount = 0;
@@ -253,7 +258,7 @@ class MigrationProblemTest {
     @ValueSource(ints = {600, 3000, 13_000})
     void limitOnMovesIsMetAtOnceWithinAFewHostsOfItsBound(int vmCount) throws Exception {
         int maxMoves = vmCount / 20;
-        ProblemRecord record = createFleet(vmCount, vmCount / 6, 170);
+        ProblemRecord record = createInstance(vmCount, vmCount / 6, 170);
         Phase phase = new Phase(record.toBuilder()
                 .setMigration(MigrationRecord.parseFrom(record.getMigration()).toBuilder()
                         .setMaxMoves(maxMoves)
@@ -265,18 +270,20 @@ class MigrationProblemTest {
         phase.runRound(shortenTasks(phase.planRound(1)));
 
         MigrationState state = phase.parseState();
-        PlanRecord plan = new PlanSet(state, phase.fleet.getRecord()).selectPlan();
-        int hostBound = new MoveBounds(phase.fleet, new MoveBound(phase.fleet), state.getCertificatesList())
+        PlanRecord plan = new PlanSet(state, phase.migrationInstance.getRecord()).selectPlan();
+        int hostBound = new MoveBounds(
+                        phase.migrationInstance, new MoveBound(phase.migrationInstance), state.getCertificatesList())
                 .computeHostBound(plan.getHostCount());
         assertThat(plan.getMovesCount()).isLessThanOrEqualTo(maxMoves);
-        assertThat(phase.fleet.isFeasible(Ints.toArray(plan.getHostsList()))).isTrue();
+        assertThat(phase.migrationInstance.isFeasible(Ints.toArray(plan.getHostsList())))
+                .isTrue();
         assertThat(plan.getHostCount()).isBetween(hostBound, hostBound + 1 + hostBound / 300);
     }
 
     /** Each task claims its whole budget and has none, so no pass places an item. */
     @Test
     void stalledShardsGoOnFromTheIncumbent() throws Exception {
-        Phase phase = new Phase(createFleet(3000, 420, 200));
+        Phase phase = new Phase(createInstance(3000, 420, 200));
         for (int pass = 0; pass < 10 && !phase.parseState().getShardSearch().getIsFinished(); pass++) {
             HeuristicTask task = Iterables.getLast(phase.planRound(1));
             ShardTask input = ShardTask.parseFrom(task.input()).toBuilder()
@@ -288,7 +295,8 @@ class MigrationProblemTest {
         MigrationState state = phase.parseState();
         assertThat(state.getShardSearch().getIsRestarted()).isTrue();
         assertThat(state.getPlans(0).getHostCount()).isEqualTo(phase.incumbent.objective());
-        assertThat(phase.fleet.isFeasible(Ints.toArray(state.getPlans(0).getHostsList())))
+        assertThat(phase.migrationInstance.isFeasible(
+                        Ints.toArray(state.getPlans(0).getHostsList())))
                 .isTrue();
         assertThat(phase.planRound(4)).as("the tasks that anneal its plan").isNotEmpty();
     }
@@ -299,7 +307,7 @@ class MigrationProblemTest {
 
     @Test
     void proofThatLosesAPartRaisesNoBound() throws Exception {
-        Phase phase = new Phase(createFleet(150, 50, 450));
+        Phase phase = new Phase(createInstance(150, 50, 450));
         phase.runRound(
                 List.of(new HeuristicTask("opening", phase.planRound(4).get(0).input(), 1)));
         int initialBound = phase.computeBound();
@@ -327,7 +335,7 @@ class MigrationProblemTest {
 
     @Test
     void passThatAdjustsItsPricesProvesAlmostTheirEstimate() throws Exception {
-        Phase phase = new Phase(createFleet(150, 50, 450));
+        Phase phase = new Phase(createInstance(150, 50, 450));
 
         phase.runRound(List.of(createTask(phase, Method.PRICING, 0, 1).withBudget(4 * PROOF_BUDGET)));
 

@@ -1,17 +1,17 @@
 package io.roundpack.migration;
 
-import static io.roundpack.migration.SmallFleet.INFEASIBLE;
-import static io.roundpack.migration.SmallFleet.ITEM_COUNT;
-import static io.roundpack.migration.SmallFleet.LISTED_HOST_COUNT;
-import static io.roundpack.migration.SmallFleet.MAX_HOST_COUNT;
+import static io.roundpack.migration.SmallInstance.INFEASIBLE;
+import static io.roundpack.migration.SmallInstance.ITEM_COUNT;
+import static io.roundpack.migration.SmallInstance.LISTED_HOST_COUNT;
+import static io.roundpack.migration.SmallInstance.MAX_HOST_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.roundpack.migration.bound.MoveBounds;
-import io.roundpack.migration.fleet.Fleet;
-import io.roundpack.migration.fleet.MoveBound;
+import io.roundpack.migration.instance.MigrationInstance;
+import io.roundpack.migration.instance.MoveBound;
 import io.roundpack.migration.proto.MigrationState;
 import io.roundpack.migration.proto.MigrationTask;
 import io.roundpack.migration.proto.MigrationTask.Method;
@@ -34,7 +34,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Compares the certificates of each kind of task with brute force. */
 class MoveCertificateTest {
-    private static final int FLEET_COUNT = 150;
+    private static final int INSTANCE_COUNT = 150;
 
     /** A budget of 1 leaves the prices far from their optimum, and gives every tree the widest margins. */
     @ParameterizedTest
@@ -58,16 +58,17 @@ class MoveCertificateTest {
         int caseCount = 0;
         int tightCount = 0;
         int branchingCount = 0;
-        for (int seed = 0; seed < FLEET_COUNT; seed++) {
-            SmallFleet small = new SmallFleet(new SeededRandom(seed), hasTypes);
+        for (int seed = 0; seed < INSTANCE_COUNT; seed++) {
+            SmallInstance small = new SmallInstance(new SeededRandom(seed), hasTypes);
             int[] minMoveCounts = small.computeMinMoveCounts();
             int minHostCount = Ints.lastIndexOf(minMoveCounts, INFEASIBLE) + 1;
             if (minHostCount > MAX_HOST_COUNT) {
                 continue;
             }
             MigrationState state = runRound(small, minHostCount, method, partCount, budget);
-            Fleet fleet = new Fleet(small.record);
-            MoveBounds bounds = new MoveBounds(fleet, new MoveBound(fleet), state.getCertificatesList());
+            MigrationInstance migrationInstance = new MigrationInstance(small.record);
+            MoveBounds bounds =
+                    new MoveBounds(migrationInstance, new MoveBound(migrationInstance), state.getCertificatesList());
             for (int hostCount = minHostCount; hostCount <= MAX_HOST_COUNT; hostCount++) {
                 assertThat(bounds.computeBound(hostCount))
                         .as("the bound of seed %d on %d hosts", seed, hostCount)
@@ -88,7 +89,8 @@ class MoveCertificateTest {
         assertThat(branchingCount).isGreaterThanOrEqualTo(method == Method.BRANCHING ? 3 : 0);
     }
 
-    private static MigrationState runRound(SmallFleet small, int hostCount, Method method, int partCount, long budget)
+    private static MigrationState runRound(
+            SmallInstance small, int hostCount, Method method, int partCount, long budget)
             throws InvalidProtocolBufferException {
         MigrationProblem problem = new MigrationProblem(small.record);
         PlacementRecord incumbent = PackingRecords.toRecord(small.findPlacement(hostCount));
@@ -108,7 +110,7 @@ class MoveCertificateTest {
     }
 
     private static void checkClaims(
-            SmallFleet small,
+            SmallInstance small,
             MoveCertificate certificate,
             BiPredicate<Integer, Integer> allowsItem,
             IntPredicate isExcluded) {
@@ -136,7 +138,7 @@ class MoveCertificateTest {
 
     /** The host after the listed ones is a new one. */
     private static void checkClaim(
-            SmallFleet small, MovePrices leaf, int host, BiPredicate<Integer, Integer> allowsItem) {
+            SmallInstance small, MovePrices leaf, int host, BiPredicate<Integer, Integer> allowsItem) {
         boolean isListed = host < LISTED_HOST_COUNT;
         long[] values = new long[ITEM_COUNT];
         Arrays.setAll(
@@ -145,11 +147,11 @@ class MoveCertificateTest {
                         ? leaf.getItemPrices(item) + (isListed ? leaf.getStayPrice() * small.stayCounts[item][host] : 0)
                         : 0);
         long bestValue = 0;
-        for (int pattern = 0; pattern < SmallFleet.PATTERN_COUNT; pattern++) {
+        for (int pattern = 0; pattern < SmallInstance.PATTERN_COUNT; pattern++) {
             if (small.isFeasible[host][pattern]) {
                 bestValue = Math.max(
                         bestValue,
-                        SmallFleet.streamItems(pattern)
+                        SmallInstance.streamItems(pattern)
                                 .mapToLong(item -> Math.max(0, values[item]))
                                 .sum());
             }

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.primitives.Ints;
 import io.roundpack.migration.bound.MoveBounds;
 import io.roundpack.migration.columns.HostModel;
-import io.roundpack.migration.fleet.Fleet;
-import io.roundpack.migration.fleet.MoveBound;
+import io.roundpack.migration.instance.MigrationInstance;
+import io.roundpack.migration.instance.MoveBound;
 import io.roundpack.migration.proto.MigrationState;
 import io.roundpack.migration.proto.PlanRecord;
 import io.roundpack.model.PackingRecords;
@@ -23,29 +23,30 @@ class RepackSearchTest {
     private static final int VM_COUNT = 480;
     private static final long WORK = 400_000_000;
 
-    private final ProblemRecord record = MigrationProblemTest.createFleet(VM_COUNT, 110, 330);
-    private final Fleet fleet = new Fleet(record);
+    private final ProblemRecord record = MigrationProblemTest.createInstance(VM_COUNT, 110, 330);
+    private final MigrationInstance migrationInstance = new MigrationInstance(record);
     private final Placement incumbent = PackingRecords.toPlacement(
             new PackingProblem(record).createInitialState().state().incumbent().content());
     private final int hostCount = incumbent.getHostCount();
     private final Findings findings = new Findings(
-            new PlanSet(MigrationState.getDefaultInstance(), fleet.getRecord()),
-            new MoveBounds(fleet, new MoveBound(fleet), List.of()),
+            new PlanSet(MigrationState.getDefaultInstance(), migrationInstance.getRecord()),
+            new MoveBounds(migrationInstance, new MoveBound(migrationInstance), List.of()),
             incumbent,
             new SeededRandom(1));
 
     private void assertFewMoves(double maxShare) {
         PlanRecord plan = findings.getPlans().plans().get(0);
         assertThat(plan.getHostCount()).isLessThanOrEqualTo(hostCount);
-        assertThat(fleet.isFeasible(Ints.toArray(plan.getHostsList()))).isTrue();
+        assertThat(migrationInstance.isFeasible(Ints.toArray(plan.getHostsList())))
+                .isTrue();
         assertThat(plan.getHosts(0)).as("the host of the pinned VM").isZero();
         assertThat(plan.getMovesCount()).isLessThan((int) (maxShare * VM_COUNT));
     }
 
     @Test
     void repackGivesBackTheHostsThatItSavesBeyondItsCount() {
-        boolean isTight =
-                new RepackSearch(findings).searchPlan(new HostModel(fleet), hostCount, 400, new WorkBudget(WORK));
+        boolean isTight = new RepackSearch(findings)
+                .searchPlan(new HostModel(migrationInstance), hostCount, 400, new WorkBudget(WORK));
 
         assertThat(isTight).isFalse();
         assertThat(findings.getPlans().plans().get(0).getHostCount()).isEqualTo(hostCount);

@@ -6,8 +6,8 @@ import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.roundpack.migration.bound.MoveBounds;
-import io.roundpack.migration.fleet.Fleet;
-import io.roundpack.migration.fleet.MoveBound;
+import io.roundpack.migration.instance.MigrationInstance;
+import io.roundpack.migration.instance.MoveBound;
 import io.roundpack.migration.proto.HostState;
 import io.roundpack.migration.proto.MigrationRecord;
 import io.roundpack.migration.proto.MigrationState;
@@ -45,7 +45,7 @@ class RuleMigrationTest {
     private static final int MAX_ROUND = 40;
 
     /** Hosts are about 70% full. The first third of the VMs are in spread groups of three, which the current placement meets. */
-    private static ProblemRecord createFleet(int hostCount, long restartCapacity) {
+    private static ProblemRecord createInstance(int hostCount, long restartCapacity) {
         SeededRandom random = new SeededRandom(hostCount);
         List<Long> capacities = Collections.nCopies(DIMENSION_COUNT, CAPACITY);
         List<Long> restartCapacities = Collections.nCopies(restartCapacity == 0 ? 0 : DIMENSION_COUNT, restartCapacity);
@@ -114,7 +114,7 @@ class RuleMigrationTest {
     /** Unreported work makes tasks seem slow, so every round is shortened for the deadline and repeated. */
     @Test
     void repairsForTheStorageOfStoppedVmsAreCharged() throws InvalidProtocolBufferException {
-        ProblemRecord plain = createFleet(DOMAIN_COUNT, 2 * CAPACITY);
+        ProblemRecord plain = createInstance(DOMAIN_COUNT, 2 * CAPACITY);
         MigrationRecord.Builder migration = MigrationRecord.parseFrom(plain.getMigration()).toBuilder();
         List<Long> limits = Collections.nCopies(DIMENSION_COUNT, CAPACITY);
         IntStream.range(0, DOMAIN_COUNT)
@@ -129,16 +129,17 @@ class RuleMigrationTest {
                         createIncumbent(record).content())
                 .getAssignment()
                 .orElseThrow();
-        Fleet fleet = new Fleet(record);
-        WorkBudget orderingBudget = new WorkBudget(Findings.ORDERING_WORK_PER_ITEM * fleet.getItemCount());
-        var unused = StoppedStorage.createPlans(fleet, incumbent.copyHosts(), new SeededRandom(0), orderingBudget);
+        MigrationInstance migrationInstance = new MigrationInstance(record);
+        WorkBudget orderingBudget = new WorkBudget(Findings.ORDERING_WORK_PER_ITEM * migrationInstance.getItemCount());
+        var unused = StoppedStorage.createPlans(
+                migrationInstance, incumbent.copyHosts(), new SeededRandom(0), orderingBudget);
         RuleGate gate = new RuleGate(
-                fleet,
+                migrationInstance,
                 new RuleModel(
                         PackingRecords.toInstance(record),
-                        fleet.copyOrigins(),
-                        IntStream.range(0, fleet.getItemCount())
-                                .map(fleet::getMoveCost)
+                        migrationInstance.copyOrigins(),
+                        IntStream.range(0, migrationInstance.getItemCount())
+                                .map(migrationInstance::getMoveCost)
                                 .toArray()),
                 incumbent,
                 new PlanSet(MigrationState.getDefaultInstance(), migration.build()),
@@ -154,9 +155,10 @@ class RuleMigrationTest {
     private static PlanRecord checkPlans(ProblemRecord record, Solution incumbent, ByteString content)
             throws InvalidProtocolBufferException {
         Instance instance = PackingRecords.toInstance(record);
-        Fleet fleet = new Fleet(record);
+        MigrationInstance migrationInstance = new MigrationInstance(record);
         MigrationState state = MigrationState.parseFrom(content);
-        MoveBounds bounds = new MoveBounds(fleet, new MoveBound(fleet), state.getCertificatesList());
+        MoveBounds bounds =
+                new MoveBounds(migrationInstance, new MoveBound(migrationInstance), state.getCertificatesList());
         for (PlanRecord plan : state.getPlansList()) {
             HostAssignment assignment =
                     new HostAssignment(Ints.toArray(plan.getHostsList()), Ints.toArray(plan.getRestartHostsList()));
@@ -172,11 +174,11 @@ class RuleMigrationTest {
         return state.getPlans(0);
     }
 
-    /** A restart capacity of 0 tolerates no failure. The largest fleet is divided into shards. */
+    /** A restart capacity of 0 tolerates no failure. The largest instance is divided into shards. */
     @ParameterizedTest
     @CsvSource({"25, 0", "25, 1000", "25, 1060", "510, 1000"})
     void everyPlanMeetsTheRulesAndMovesFewVms(int hostCount, long restartCapacity) throws Exception {
-        ProblemRecord record = createFleet(hostCount, restartCapacity);
+        ProblemRecord record = createInstance(hostCount, restartCapacity);
         Solution incumbent = createIncumbent(record);
 
         PlanRecord plan = checkPlans(record, incumbent, runAllRounds(record, incumbent));
@@ -188,7 +190,7 @@ class RuleMigrationTest {
 
     @Test
     void fallbackWithoutTimeHasAValidPlan() throws Exception {
-        ProblemRecord record = createFleet(25, CAPACITY);
+        ProblemRecord record = createInstance(25, CAPACITY);
         Solution incumbent = createIncumbent(record);
 
         ByteString content =

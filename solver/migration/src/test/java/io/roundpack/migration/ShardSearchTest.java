@@ -3,7 +3,7 @@ package io.roundpack.migration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.instance.MigrationInstance;
 import io.roundpack.migration.proto.MigrationResult;
 import io.roundpack.migration.shards.ShardFunction;
 import io.roundpack.migration.shards.ShardSearch;
@@ -17,9 +17,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Runs the passes of the search by shards on {@link SmallFleet}s. */
+/** Runs the passes of the search by shards on {@link SmallInstance}s. */
 class ShardSearchTest {
-    private static final int FLEET_COUNT = 150;
+    private static final int INSTANCE_COUNT = 150;
     private static final long TASK_BUDGET = 3_000_000;
 
     @ParameterizedTest
@@ -27,32 +27,35 @@ class ShardSearchTest {
     void everyPassYieldsAValidPlacementWhicheverTasksAreLost(boolean hasTypes) throws Exception {
         SeededRandom random = new SeededRandom(1);
         int completeCount = 0;
-        for (int index = 0; index < FLEET_COUNT; index++) {
-            SmallFleet small = new SmallFleet(random, hasTypes);
-            Fleet fleet = new Fleet(small.record);
-            int[] hosts = IntStream.range(0, SmallFleet.LISTED_HOST_COUNT + random.nextInt(2))
-                    .filter(fleet.getHosts()::acceptsVms)
+        for (int index = 0; index < INSTANCE_COUNT; index++) {
+            SmallInstance small = new SmallInstance(random, hasTypes);
+            MigrationInstance migrationInstance = new MigrationInstance(small.record);
+            int[] hosts = IntStream.range(0, SmallInstance.LISTED_HOST_COUNT + random.nextInt(2))
+                    .filter(migrationInstance.getHosts()::acceptsVms)
                     .toArray();
-            int hostCount = fleet.getHosts().countHosts(hosts);
-            ShardSearch search = ShardSearch.startSearch(fleet, hostCount, hosts);
+            int hostCount = migrationInstance.getHosts().countHosts(hosts);
+            ShardSearch search = ShardSearch.startSearch(migrationInstance, hostCount, hosts);
             while (!search.getRecord().getIsFinished()) {
                 List<MigrationResult> results = runPass(search, 1 + random.nextInt(3), random);
                 search = search.mergeResults(results.subList(random.nextInt(results.size()), results.size()));
 
                 int[] placement = search.createPlacement();
-                assertThat(fleet.isFeasible(placement)).as("fleet %d", index).isTrue();
+                assertThat(migrationInstance.isFeasible(placement))
+                        .as("instance %d", index)
+                        .isTrue();
                 for (int item = 0; item < placement.length; item++) {
                     assertThat(small.pinnedHosts[item]).isIn(-1, placement[item]);
-                    assertThat(fleet.getHosts().acceptsVms(placement[item])).isTrue();
+                    assertThat(migrationInstance.getHosts().acceptsVms(placement[item]))
+                            .isTrue();
                 }
             }
             if (search.getRecord().getIsComplete()) {
                 completeCount++;
-                assertThat(fleet.getHosts().countHosts(search.createPlacement()))
+                assertThat(migrationInstance.getHosts().countHosts(search.createPlacement()))
                         .isLessThanOrEqualTo(hostCount);
             }
         }
-        assertThat(completeCount).isGreaterThan(FLEET_COUNT / 2);
+        assertThat(completeCount).isGreaterThan(INSTANCE_COUNT / 2);
     }
 
     private static List<MigrationResult> runPass(ShardSearch search, int shardCount, SeededRandom random)

@@ -2,7 +2,7 @@ package io.roundpack.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.instance.MigrationInstance;
 import io.roundpack.migration.order.MoveOrder;
 import io.roundpack.migration.order.MoveTimes;
 import io.roundpack.migration.proto.HostState;
@@ -36,13 +36,14 @@ class WindowStepsTest {
             problem.addCurrentHosts(0).addItemsBuilder().addDemands(1);
             migration.addVmsBuilder().setItem(vm).setUnit(vm).addDemands(1).setMemoryMebibytes(1024 * GIBIBYTES[vm]);
         }
-        Fleet fleet =
-                new Fleet(problem.setMigration(migration.build().toByteString()).build());
+        MigrationInstance migrationInstance = new MigrationInstance(
+                problem.setMigration(migration.build().toByteString()).build());
 
-        PlanRecord plan =
-                MoveOrder.createPlan(fleet, new int[] {1, 1, 1}, new SeededRandom(1), new WorkBudget(1_000_000));
+        PlanRecord plan = MoveOrder.createPlan(
+                migrationInstance, new int[] {1, 1, 1}, new SeededRandom(1), new WorkBudget(1_000_000));
 
-        assertThat(new MoveTimes(fleet.getRecord()).computeExcessSeconds(plan)).isZero();
+        assertThat(new MoveTimes(migrationInstance.getRecord()).computeExcessSeconds(plan))
+                .isZero();
         assertThat(plan.getMovesList())
                 .extracting(MoveRecord::getStep)
                 .filteredOn(step -> step == 1)

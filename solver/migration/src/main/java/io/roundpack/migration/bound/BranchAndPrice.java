@@ -3,7 +3,7 @@ package io.roundpack.migration.bound;
 import io.roundpack.migration.columns.Column;
 import io.roundpack.migration.columns.ColumnGeneration;
 import io.roundpack.migration.columns.Relaxation;
-import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.instance.MigrationInstance;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.records.moves.MoveBranching;
 import io.roundpack.records.moves.MoveCertificate;
@@ -54,7 +54,8 @@ public final class BranchAndPrice {
                     .setPrices(new ExactPricing(relaxation, surplus / 4, /* maxRecordBytes= */ 0, budget)
                             .computeLeaf(budget.createSlice(budget.getRemaining() / 2)))
                     .build();
-            if (Certificates.computeBound(relaxation.model.fleet, relaxation.restrictions, leaf, relaxation.hostLimit)
+            if (Certificates.computeBound(
+                            relaxation.model.migrationInstance, relaxation.restrictions, leaf, relaxation.hostLimit)
                     >= bound) {
                 return Optional.of(leaf);
             }
@@ -80,10 +81,10 @@ public final class BranchAndPrice {
 
     /** Returns the most fractional decision, weighted by its price, or nothing if the solution is nearly integral. */
     private static Optional<MoveBranching> selectBranching(Relaxation relaxation) {
-        Fleet fleet = relaxation.model.fleet;
+        MigrationInstance migrationInstance = relaxation.model.migrationInstance;
         Optional<MoveBranching> best = Optional.empty();
         double bestScore = 0;
-        for (int host = 0; host < fleet.getHosts().getListedCount(); host++) {
+        for (int host = 0; host < migrationInstance.getHosts().getListedCount(); host++) {
             if (relaxation.model.getOwnItems(host).length == 0) {
                 // A new host would take its place in the other child.
                 continue;
@@ -105,7 +106,7 @@ public final class BranchAndPrice {
                 int item = entry.getKey();
                 double score = computeFraction(entry.getValue())
                         * (1 + Math.max(0, relaxation.getPrice(item)))
-                        * (fleet.getOrigin(item) == host ? 1 : FOREIGN_ITEM_PRIORITY);
+                        * (migrationInstance.getOrigin(item) == host ? 1 : FOREIGN_ITEM_PRIORITY);
                 if (score > bestScore && !relaxation.restrictions.isFixed(item)) {
                     bestScore = score;
                     best = Optional.of(branching.setItem(item).build());

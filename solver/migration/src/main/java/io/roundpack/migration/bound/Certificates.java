@@ -3,8 +3,8 @@ package io.roundpack.migration.bound;
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Longs;
 import io.roundpack.migration.columns.Restrictions;
-import io.roundpack.migration.fleet.Fleet;
-import io.roundpack.migration.fleet.HostTable;
+import io.roundpack.migration.instance.HostTable;
+import io.roundpack.migration.instance.MigrationInstance;
 import io.roundpack.records.moves.MoveBranching;
 import io.roundpack.records.moves.MoveCertificate;
 import io.roundpack.records.moves.MovePrices;
@@ -19,19 +19,31 @@ final class Certificates {
     private Certificates() {}
 
     /** Returns the number of VMs that {@code certificate} proves to move on at most {@code hostCount} hosts. */
-    static int computeBound(Fleet fleet, Restrictions restrictions, MoveCertificate certificate, int hostCount) {
+    static int computeBound(
+            MigrationInstance migrationInstance,
+            Restrictions restrictions,
+            MoveCertificate certificate,
+            int hostCount) {
         if (certificate.hasPrices()) {
             MovePrices leaf = certificate.getPrices();
             long bound = LongMath.divide(
-                    computeScaledBound(fleet, restrictions, leaf, hostCount),
+                    computeScaledBound(migrationInstance, restrictions, leaf, hostCount),
                     leaf.getStayPrice(),
                     RoundingMode.CEILING);
             return (int) Math.max(0, Math.min(Integer.MAX_VALUE, bound));
         }
         MoveBranching branching = certificate.getBranching();
         return Math.min(
-                computeBound(fleet, restrictChild(restrictions, branching, true), branching.getIfTrue(), hostCount),
-                computeBound(fleet, restrictChild(restrictions, branching, false), branching.getIfFalse(), hostCount));
+                computeBound(
+                        migrationInstance,
+                        restrictChild(restrictions, branching, true),
+                        branching.getIfTrue(),
+                        hostCount),
+                computeBound(
+                        migrationInstance,
+                        restrictChild(restrictions, branching, false),
+                        branching.getIfFalse(),
+                        hostCount));
     }
 
     static Restrictions restrictChild(Restrictions parent, MoveBranching branching, boolean isTrue) {
@@ -41,16 +53,18 @@ final class Certificates {
     }
 
     /** Returns the bound of {@code leaf} before rounding, times its stay price. */
-    private static long computeScaledBound(Fleet fleet, Restrictions restrictions, MovePrices leaf, int hostCount) {
-        long total = Math.multiplyExact(leaf.getStayPrice(), fleet.getVms().size());
+    private static long computeScaledBound(
+            MigrationInstance migrationInstance, Restrictions restrictions, MovePrices leaf, int hostCount) {
+        long total = Math.multiplyExact(
+                leaf.getStayPrice(), migrationInstance.getVms().size());
         for (int item = 0; item < leaf.getItemPricesCount(); item++) {
             total = Math.addExact(total, leaf.getItemPrices(item));
         }
-        if (fleet.getInstance().getHostSupply().hasCosts()) {
-            return total - sumValuesWithinCost(fleet, restrictions, leaf, hostCount);
+        if (migrationInstance.getInstance().getHostSupply().hasCosts()) {
+            return total - sumValuesWithinCost(migrationInstance, restrictions, leaf, hostCount);
         }
-        int freeCount = Math.min(hostCount, fleet.getHosts().getMaxActiveCount());
-        int newCount = fleet.getHosts().computeUnlimitedTypeLimit(hostCount);
+        int freeCount = Math.min(hostCount, migrationInstance.getHosts().getMaxActiveCount());
+        int newCount = migrationInstance.getHosts().computeUnlimitedTypeLimit(hostCount);
         long[] values = new long[leaf.getHostValuesCount()];
         for (int host = 0; host < values.length; host++) {
             long value = restrictions.isExcluded(host) ? 0 : leaf.getHostValues(host);
@@ -76,9 +90,11 @@ final class Certificates {
     }
 
     /** Returns at least the value of any hosts that cost {@code maxCost}: a fractional knapsack. */
-    private static long sumValuesWithinCost(Fleet fleet, Restrictions restrictions, MovePrices leaf, int maxCost) {
-        HostTable table = fleet.getHosts();
-        long sum = leaf.getNewHostValue() * Math.min(table.computeUnlimitedTypeLimit(maxCost), fleet.getItemCount());
+    private static long sumValuesWithinCost(
+            MigrationInstance migrationInstance, Restrictions restrictions, MovePrices leaf, int maxCost) {
+        HostTable table = migrationInstance.getHosts();
+        long sum = leaf.getNewHostValue()
+                * Math.min(table.computeUnlimitedTypeLimit(maxCost), migrationInstance.getItemCount());
         long freeCost = maxCost;
         List<Integer> optionalHosts = new ArrayList<>();
         for (int host = 0; host < leaf.getHostValuesCount(); host++) {

@@ -10,7 +10,7 @@ import io.roundpack.migration.columns.Column;
 import io.roundpack.migration.columns.HostModel;
 import io.roundpack.migration.columns.Relaxation;
 import io.roundpack.migration.columns.Restrictions;
-import io.roundpack.migration.fleet.HostTable;
+import io.roundpack.migration.instance.HostTable;
 import io.roundpack.model.HostSupply;
 import io.roundpack.model.Instance;
 import io.roundpack.packing.count.CountKnapsacks;
@@ -70,12 +70,12 @@ public final class ExactPricing {
         records = new TreeRecords(maxRecordBytes);
         this.relaxation = relaxation;
         model = relaxation.model;
-        table = model.fleet.getHosts();
+        table = model.migrationInstance.getHosts();
         restrictions = relaxation.restrictions;
         double hostValue = Math.max(0, relaxation.getHostPrice())
-                + (double) (model.fleet.getVms().size() + 1) / relaxation.hostLimit;
+                + (double) (model.migrationInstance.getVms().size() + 1) / relaxation.hostLimit;
         stayPrice = Math.max(1, (long) (HOST_DUAL_VALUE / hostValue));
-        itemPrices = new long[model.fleet.getItemCount()];
+        itemPrices = new long[model.migrationInstance.getItemCount()];
         knownValues = new long[table.getListedCount() + 1];
         values = new long[knownValues.length];
         representatives = findRepresentatives();
@@ -238,7 +238,7 @@ public final class ExactPricing {
     }
 
     private CountKnapsacks createKnapsacks(WorkBudget budget) {
-        Instance instance = model.fleet.getInstance();
+        Instance instance = model.migrationInstance.getInstance();
         boolean isUnlimited = knapsacksType == HostSupply.UNLIMITED_TYPE;
         budget.charge(isUnlimited ? 0 : NODE_WORK_PER_ITEM * itemPrices.length);
         return new CountKnapsacks(

@@ -4,8 +4,8 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import io.roundpack.migration.columns.Restrictions;
-import io.roundpack.migration.fleet.Fleet;
-import io.roundpack.migration.fleet.MoveBound;
+import io.roundpack.migration.instance.MigrationInstance;
+import io.roundpack.migration.instance.MoveBound;
 import io.roundpack.migration.proto.MigrationRecord;
 import io.roundpack.records.moves.MoveCertificate;
 import java.util.Arrays;
@@ -14,7 +14,8 @@ import java.util.List;
 import java.util.Set;
 
 /** All that is proven about the moves: the counting bound and some certificates. */
-public record MoveBounds(Fleet fleet, MoveBound countingBound, List<MoveCertificate> certificates) {
+public record MoveBounds(
+        MigrationInstance migrationInstance, MoveBound countingBound, List<MoveCertificate> certificates) {
     /** Returns a number of VMs that every placement on at most {@code hostCount} hosts moves. */
     public int computeBound(int hostCount) {
         return certificates.stream()
@@ -24,12 +25,13 @@ public record MoveBounds(Fleet fleet, MoveBound countingBound, List<MoveCertific
 
     /** Returns the bound of {@code certificate} alone. */
     public int computeBound(MoveCertificate certificate, int hostCount) {
-        return Certificates.computeBound(fleet, Restrictions.createRoot(fleet), certificate, hostCount);
+        return Certificates.computeBound(
+                migrationInstance, Restrictions.createRoot(migrationInstance), certificate, hostCount);
     }
 
     /** Returns whether every placement on at most {@code hostCount} hosts exceeds the limit on moves, which another may meet. */
     public boolean excludesHostCount(int hostCount) {
-        MigrationRecord record = fleet.getRecord();
+        MigrationRecord record = migrationInstance.getRecord();
         return record.hasMaxMoves()
                 && computeBound(hostCount) > record.getMaxMoves()
                 && countingBound.computeBound(Integer.MAX_VALUE) <= record.getMaxMoves();
@@ -50,7 +52,8 @@ public record MoveBounds(Fleet fleet, MoveBound countingBound, List<MoveCertific
     }
 
     public MoveBounds addCertificates(List<MoveCertificate> added) {
-        return new MoveBounds(fleet, countingBound, ImmutableList.copyOf(Iterables.concat(certificates, added)));
+        return new MoveBounds(
+                migrationInstance, countingBound, ImmutableList.copyOf(Iterables.concat(certificates, added)));
     }
 
     /** Keeps the certificates that the bounds for {@code hostCounts} and for the limit on moves need, since a full verification searches each again. */
@@ -71,6 +74,6 @@ public record MoveBounds(Fleet fleet, MoveBound countingBound, List<MoveCertific
                 needed.add(best);
             }
         }
-        return new MoveBounds(fleet, countingBound, List.copyOf(needed));
+        return new MoveBounds(migrationInstance, countingBound, List.copyOf(needed));
     }
 }

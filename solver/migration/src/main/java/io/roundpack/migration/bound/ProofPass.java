@@ -112,7 +112,7 @@ public final class ProofPass {
                 || projectedLoss < Math.max(MIN_LOSS, MIN_LOSS_SHARE * estimate)) {
             return false;
         } else if (WORK_SAFETY_FACTOR * (double) estimateWork() < (double) budget.getRemaining()) {
-            return projectedLoss * WORK_PER_MOVE * relaxation.model.fleet.getItemCount()
+            return projectedLoss * WORK_PER_MOVE * relaxation.model.migrationInstance.getItemCount()
                     > (double) estimateWork() * provenCount / hosts.length;
         }
         // A restart leaves the proof to a later round.

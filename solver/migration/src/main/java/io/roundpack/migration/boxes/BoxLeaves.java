@@ -14,7 +14,7 @@ final class BoxLeaves {
 
     private BoxLeaves() {}
 
-    /** {@code sizes} and {@code prices} are by box. The work is linear in the fleet, and comes on top of {@code budget}. */
+    /** {@code sizes} and {@code prices} are by box. The work is linear in the instance, and comes on top of {@code budget}. */
     static MovePrices createLeaf(BoxModel model, List<long[]> sizes, int[] prices, WorkBudget budget) {
         int[] boxes =
                 IntStream.range(0, sizes.size()).filter(box -> prices[box] > 0).toArray();
@@ -27,7 +27,7 @@ final class BoxLeaves {
         };
         BoxPrices.Builder record = BoxPrices.newBuilder();
         for (int box : boxes) {
-            long[] allSizes = new long[model.fleet.getInstance().getDimensionCount()];
+            long[] allSizes = new long[model.migrationInstance.getInstance().getDimensionCount()];
             for (int index = 0; index < model.dimensions.length; index++) {
                 allSizes[model.dimensions[index]] = sizes.get(box)[index];
             }

@@ -1,20 +1,20 @@
 package io.roundpack.migration.boxes;
 
 import io.roundpack.migration.columns.Restrictions;
-import io.roundpack.migration.fleet.Fleet;
-import io.roundpack.migration.fleet.HostTable;
-import io.roundpack.migration.fleet.Indexes;
-import io.roundpack.migration.fleet.RunningVm;
+import io.roundpack.migration.instance.HostTable;
+import io.roundpack.migration.instance.Indexes;
+import io.roundpack.migration.instance.MigrationInstance;
+import io.roundpack.migration.instance.RunningVm;
 import io.roundpack.model.Instance;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.stream.IntStream;
 
-/** A fleet in its fullest dimensions, which are those that boxes use. Callers must not modify its arrays. */
+/** An instance in its fullest dimensions, which are those that boxes use. Callers must not modify its arrays. */
 final class BoxModel {
     private static final int MAX_DIMENSION_COUNT = 8;
 
-    final Fleet fleet;
+    final MigrationInstance migrationInstance;
     final Restrictions restrictions;
     /** The instance's index of each dimension. */
     final int[] dimensions;
@@ -29,17 +29,17 @@ final class BoxModel {
     /** The VMs of each of those. */
     final int[][] stayCounts;
 
-    BoxModel(Fleet fleet) {
-        this.fleet = fleet;
-        restrictions = Restrictions.createRoot(fleet);
-        Instance instance = fleet.getInstance();
-        HostTable table = fleet.getHosts();
+    BoxModel(MigrationInstance migrationInstance) {
+        this.migrationInstance = migrationInstance;
+        restrictions = Restrictions.createRoot(migrationInstance);
+        Instance instance = migrationInstance.getInstance();
+        HostTable table = migrationInstance.getHosts();
         double[] loads = table.computeMeanCapacities(table.streamAvailableHosts()
                 .limit(1L + table.countExistingHosts())
                 .toArray());
         Arrays.setAll(
                 loads,
-                dimension -> IntStream.range(0, fleet.getItemCount())
+                dimension -> IntStream.range(0, migrationInstance.getItemCount())
                                 .mapToDouble(item -> (double) instance.getDemand(item, dimension))
                                 .reduce(0, Double::sum)
                         / loads[dimension]);
@@ -50,17 +50,20 @@ final class BoxModel {
                 .mapToInt(Integer::intValue)
                 .toArray();
         maxCapacities = selectDimensions(instance.copyCapacities());
-        demands = new long[fleet.getItemCount()][];
+        demands = new long[migrationInstance.getItemCount()][];
         Arrays.setAll(demands, item -> selectDimensions(instance.copyDemands(item)));
         capacities = new long[table.getListedCount()][];
         Arrays.setAll(capacities, host -> selectDimensions(table.getCapacities(host)));
         ownItems = new int[capacities.length][];
         stayCounts = new int[capacities.length][];
         int[][] vmsByHost = Indexes.groupIndexes(
-                fleet.getVms().stream().mapToInt(this::findStayingHost).toArray(), capacities.length);
+                migrationInstance.getVms().stream()
+                        .mapToInt(this::findStayingHost)
+                        .toArray(),
+                capacities.length);
         for (int host = 0; host < vmsByHost.length; host++) {
             int[] items = Arrays.stream(vmsByHost[host])
-                    .map(vm -> fleet.getVms().get(vm).item)
+                    .map(vm -> migrationInstance.getVms().get(vm).item)
                     .toArray();
             ownItems[host] = Arrays.stream(items).sorted().distinct().toArray();
             stayCounts[host] = new int[ownItems[host].length];
@@ -71,7 +74,9 @@ final class BoxModel {
     }
 
     private int findStayingHost(RunningVm vm) {
-        return !restrictions.isExcluded(vm.host) && restrictions.allowsItem(vm.item, vm.host) ? vm.host : Fleet.NO_HOST;
+        return !restrictions.isExcluded(vm.host) && restrictions.allowsItem(vm.item, vm.host)
+                ? vm.host
+                : MigrationInstance.NO_HOST;
     }
 
     private long[] selectDimensions(long[] quantities) {

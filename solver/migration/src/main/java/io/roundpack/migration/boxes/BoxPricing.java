@@ -6,8 +6,8 @@ import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.ImmutableLongArray;
-import io.roundpack.migration.fleet.Fleet;
-import io.roundpack.migration.fleet.HostTable;
+import io.roundpack.migration.instance.HostTable;
+import io.roundpack.migration.instance.MigrationInstance;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.records.moves.MovePrices;
 import io.roundpack.search.WorkBudget;
@@ -85,17 +85,18 @@ public final class BoxPricing {
     private int[] surpluses = {};
 
     /** The prices are for {@code hostCount} hosts, or for the fewest above that which {@code moveLimit} moves reach. */
-    public BoxPricing(Fleet fleet, int hostCount, int moveLimit, SeededRandom random, WorkBudget budget) {
+    public BoxPricing(
+            MigrationInstance migrationInstance, int hostCount, int moveLimit, SeededRandom random, WorkBudget budget) {
         this.hostCount = hostCount;
         this.moveLimit = moveLimit;
         this.random = random;
         this.budget = budget;
-        model = new BoxModel(fleet);
-        table = fleet.getHosts();
+        model = new BoxModel(migrationInstance);
+        table = migrationInstance.getHosts();
         hosts = IntStream.range(0, table.getListedCount())
                 .filter(table::acceptsVms)
                 .toArray();
-        boolean[] hasHost = new boolean[fleet.getItemCount()];
+        boolean[] hasHost = new boolean[migrationInstance.getItemCount()];
         Arrays.stream(model.ownItems).flatMapToInt(Arrays::stream).forEach(item -> hasHost[item] = true);
         homelessItems = IntStream.range(0, hasHost.length)
                 .filter(item -> !hasHost[item])

@@ -1,8 +1,8 @@
 package io.roundpack.migration.columns;
 
 import com.google.common.primitives.Doubles;
-import io.roundpack.migration.fleet.Fleet;
-import io.roundpack.migration.fleet.Indexes;
+import io.roundpack.migration.instance.Indexes;
+import io.roundpack.migration.instance.MigrationInstance;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
@@ -111,7 +111,7 @@ public final class Auction {
     }
 
     private final Relaxation relaxation;
-    private final Fleet fleet;
+    private final MigrationInstance migrationInstance;
     private final WorkBudget budget;
     private final Bidding bidding;
     private long completionWork;
@@ -133,16 +133,17 @@ public final class Auction {
     /** The auction uses the listed hosts and those of {@code start}, whose number of active ones it keeps for each cost. */
     public Auction(HostModel model, Draft start, SeededRandom random, WorkBudget totalBudget) {
         budget = totalBudget.createSlice(totalBudget.getRemaining());
-        fleet = model.fleet;
+        migrationInstance = model.migrationInstance;
         best = start;
         relaxation = new Relaxation(
                 model,
-                Restrictions.createRoot(fleet),
+                Restrictions.createRoot(migrationInstance),
                 IntStream.range(
                                 0,
                                 Indexes.findHostLimit(
-                                        start.activeHosts, fleet.getHosts().getListedCount()))
-                        .filter(fleet.getHosts()::acceptsVms)
+                                        start.activeHosts,
+                                        migrationInstance.getHosts().getListedCount()))
+                        .filter(migrationInstance.getHosts()::acceptsVms)
                         .toArray(),
                 start.activeHosts.length);
         bidding = new Bidding(relaxation, start, random, budget);
@@ -176,7 +177,7 @@ public final class Auction {
         return budget.isExhausted() || (best.isComplete() && bestCost <= moveBound);
     }
 
-    /** The hosts to empty are selected here, which takes longer and a lower penalty than the repair of a fleet that keeps its hosts. */
+    /** The hosts to empty are selected here, which takes longer and a lower penalty than the repair of an instance that keeps its hosts. */
     private void warmUp(double totalWork) {
         long usedCount = Arrays.stream(relaxation.hosts)
                 .filter(host -> relaxation.model.getOwnItems(host).length > 0)
@@ -226,7 +227,9 @@ public final class Auction {
                 scale * setting.stepSize,
                 setting.scaleGain,
                 setting.reserveShare
-                        * Math.min(MAX_RESERVE / relaxation.hostLimit, reserve / (meanPrice * fleet.getItemCount())),
+                        * Math.min(
+                                MAX_RESERVE / relaxation.hostLimit,
+                                reserve / (meanPrice * migrationInstance.getItemCount())),
                 pressure.maxMeanPrice));
     }
 
@@ -235,11 +238,11 @@ public final class Auction {
         int unplacedCount = 0;
         double unplacedSize = 0;
         double deficit = 0;
-        for (int item = 0; item < fleet.getItemCount(); item++) {
+        for (int item = 0; item < migrationInstance.getItemCount(); item++) {
             if (bidding.coverCounts[item] == 0) {
                 unplacedCount++;
                 deficit += relaxation.prices[item];
-                unplacedSize += Draft.computeSize(fleet.getInstance(), item);
+                unplacedSize += Draft.computeSize(migrationInstance.getInstance(), item);
             }
         }
         minDeficit = Math.min(minDeficit, deficit);
@@ -251,13 +254,13 @@ public final class Auction {
             offerDraft(completeDraft(bidding.createPlacement(), bidding.listActiveHosts(), 1));
             completionWork += budget.getUsed() - initialWork;
         } else if (isInCycle && unplacedSize < best.unplacedSize) {
-            offerDraft(new Draft(fleet, bidding.createPlacement(), bidding.listActiveHosts()));
+            offerDraft(new Draft(migrationInstance, bidding.createPlacement(), bidding.listActiveHosts()));
         }
         return unplacedCount == 0;
     }
 
     private void offerDraft(Draft draft) {
-        budget.charge(10L * fleet.getItemCount());
+        budget.charge(10L * migrationInstance.getItemCount());
         if (!draft.isComplete()) {
             best = Draft.ORDER.compare(draft, best) < 0 ? draft : best;
         } else if (draft.movedCount < bestCost) {
@@ -273,7 +276,7 @@ public final class Auction {
         EjectionChains chains = new EjectionChains(relaxation, activeHosts, hostByItem, budget);
         int failedCount = 0;
         for (int item : IntStream.range(0, hostByItem.length)
-                .filter(item -> hostByItem[item] == Fleet.NO_HOST)
+                .filter(item -> hostByItem[item] == MigrationInstance.NO_HOST)
                 .boxed()
                 .sorted(Comparator.comparingDouble(item -> -relaxation.prices[item]))
                 .toList()) {
@@ -281,6 +284,6 @@ public final class Auction {
                 failedCount++;
             }
         }
-        return new Draft(fleet, hostByItem, activeHosts);
+        return new Draft(migrationInstance, hostByItem, activeHosts);
     }
 }

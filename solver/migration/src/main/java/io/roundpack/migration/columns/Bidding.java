@@ -1,7 +1,7 @@
 package io.roundpack.migration.columns;
 
-import io.roundpack.migration.fleet.Fleet;
-import io.roundpack.migration.fleet.Indexes;
+import io.roundpack.migration.instance.Indexes;
+import io.roundpack.migration.instance.MigrationInstance;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
@@ -45,7 +45,7 @@ final class Bidding {
 
     private final Relaxation relaxation;
     private final HostModel model;
-    private final Fleet fleet;
+    private final MigrationInstance migrationInstance;
     private final SeededRandom random;
     private final WorkBudget budget;
     /** The hosts in the order of the present sweep. */
@@ -70,13 +70,13 @@ final class Bidding {
         this.random = random;
         this.budget = budget;
         model = relaxation.model;
-        fleet = model.fleet;
+        migrationInstance = model.migrationInstance;
         hostOrder = relaxation.hosts.clone();
         int hostLimit = Indexes.findHostLimit(hostOrder, 0);
         patterns = Indexes.groupIndexes(start.hostByItem, hostLimit);
         stayCounts = new int[hostLimit];
         isActive = new boolean[hostLimit];
-        coverCounts = new int[fleet.getItemCount()];
+        coverCounts = new int[migrationInstance.getItemCount()];
         offers = new double[coverCounts.length];
         for (int host : start.activeHosts) {
             toggleHost(host);
@@ -250,7 +250,10 @@ final class Bidding {
     }
 
     private int getCost(int host) {
-        return fleet.getInstance().getHostSupply().getCost(fleet.getHosts().getType(host));
+        return migrationInstance
+                .getInstance()
+                .getHostSupply()
+                .getCost(migrationInstance.getHosts().getType(host));
     }
 
     private void toggleHost(int host) {
@@ -262,7 +265,7 @@ final class Bidding {
 
     /** Returns the VMs that no active host keeps. */
     int countMovedVms() {
-        int movedCount = fleet.getVms().size();
+        int movedCount = migrationInstance.getVms().size();
         for (int host : hostOrder) {
             movedCount -= isActive[host] ? stayCounts[host] : 0;
         }
@@ -276,11 +279,11 @@ final class Bidding {
     /** An item that several hosts hold goes to its origin if that is among them. */
     int[] createPlacement() {
         int[] hostByItem = new int[coverCounts.length];
-        Arrays.fill(hostByItem, Fleet.NO_HOST);
+        Arrays.fill(hostByItem, MigrationInstance.NO_HOST);
         for (int host : hostOrder) {
             for (int index = 0; isActive[host] && index < patterns[host].length; index++) {
                 int item = patterns[host][index];
-                if (hostByItem[item] == Fleet.NO_HOST || fleet.getOrigin(item) == host) {
+                if (hostByItem[item] == MigrationInstance.NO_HOST || migrationInstance.getOrigin(item) == host) {
                     hostByItem[item] = host;
                 }
             }

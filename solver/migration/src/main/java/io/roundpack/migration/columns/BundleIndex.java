@@ -146,7 +146,7 @@ final class BundleIndex {
         for (int host : relaxation.hosts) {
             for (Column column : relaxation.getColumns(host)) {
                 for (int item : column.items) {
-                    boolean stays = relaxation.model.fleet.getOrigin(item) == host;
+                    boolean stays = relaxation.model.migrationInstance.getOrigin(item) == host;
                     mobilities[item] += stays ? 0 : column.weight + COLUMN_MOBILITY;
                     coverages[item] += column.weight;
                 }

@@ -1,6 +1,6 @@
 package io.roundpack.migration.columns;
 
-import io.roundpack.migration.fleet.HostTable;
+import io.roundpack.migration.instance.HostTable;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
 import java.util.ArrayList;
@@ -76,7 +76,7 @@ final class BundlePricer {
         this.random = random;
         this.budget = budget;
         model = relaxation.model;
-        table = model.fleet.getHosts();
+        table = model.migrationInstance.getHosts();
         column = new MutableColumn(model);
         isBarred = new boolean[relaxation.prices.length];
         profits = prices;
@@ -230,7 +230,7 @@ final class BundlePricer {
                         && (attempt < minRemovedCount || !PackedDemands.fitsResidual(forcedDemand, residual));
                 attempt++, bits >>>= 16) {
             int item = column.members[fixedItems.length + scaleBits(bits, movableCount)];
-            if (model.fleet.getOrigin(item) == currentHost) {
+            if (model.migrationInstance.getOrigin(item) == currentHost) {
                 item = column.members[fixedItems.length + scaleBits(bits << 8, movableCount)];
             }
             if (!isRemoved(item)) {

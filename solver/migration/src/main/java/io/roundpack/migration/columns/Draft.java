@@ -1,6 +1,6 @@
 package io.roundpack.migration.columns;
 
-import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.instance.MigrationInstance;
 import io.roundpack.model.Instance;
 import java.util.Comparator;
 
@@ -13,7 +13,7 @@ public final class Draft {
     /** Keeps an item without demands from counting as placed. */
     private static final double MIN_SIZE = 1e-3;
 
-    /** {@link Fleet#NO_HOST} for an item that is left out. */
+    /** {@link MigrationInstance#NO_HOST} for an item that is left out. */
     public final int[] hostByItem;
     /** Ascending. They include every host with an item, and those that are kept on. */
     public final int[] activeHosts;
@@ -22,15 +22,17 @@ public final class Draft {
 
     public final int movedCount;
 
-    public Draft(Fleet fleet, int[] hostByItem, int[] activeHosts) {
+    public Draft(MigrationInstance migrationInstance, int[] hostByItem, int[] activeHosts) {
         this.hostByItem = hostByItem;
         this.activeHosts = activeHosts;
         double size = 0;
         for (int item = 0; item < hostByItem.length; item++) {
-            size += hostByItem[item] == Fleet.NO_HOST ? computeSize(fleet.getInstance(), item) : 0;
+            size += hostByItem[item] == MigrationInstance.NO_HOST
+                    ? computeSize(migrationInstance.getInstance(), item)
+                    : 0;
         }
         unplacedSize = size;
-        movedCount = fleet.countMovedVms(hostByItem);
+        movedCount = migrationInstance.countMovedVms(hostByItem);
     }
 
     public boolean isComplete() {

@@ -3,10 +3,10 @@ package io.roundpack.migration.columns;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import io.roundpack.migration.fleet.Assignment;
-import io.roundpack.migration.fleet.Fleet;
-import io.roundpack.migration.fleet.HostTable;
-import io.roundpack.migration.fleet.Indexes;
+import io.roundpack.migration.instance.Assignment;
+import io.roundpack.migration.instance.HostTable;
+import io.roundpack.migration.instance.Indexes;
+import io.roundpack.migration.instance.MigrationInstance;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -22,53 +22,56 @@ public final class Drafts {
     private Drafts() {}
 
     /** Returns the draft in which each of the ascending {@code activeHosts} keeps as many of its items as fit. */
-    public static Draft keepItems(Fleet fleet, int[] activeHosts) {
-        Assignment assignment = new Assignment(fleet);
+    public static Draft keepItems(MigrationInstance migrationInstance, int[] activeHosts) {
+        Assignment assignment = new Assignment(migrationInstance);
         int[][] itemsByOrigin = Indexes.groupIndexes(
-                fleet.copyOrigins(),
-                Indexes.findHostLimit(activeHosts, fleet.getHosts().getListedCount()));
+                migrationInstance.copyOrigins(),
+                Indexes.findHostLimit(activeHosts, migrationInstance.getHosts().getListedCount()));
         for (int host : activeHosts) {
-            for (int item : sortItems(fleet, Arrays.stream(itemsByOrigin[host]))) {
+            for (int item : sortItems(migrationInstance, Arrays.stream(itemsByOrigin[host]))) {
                 var unused = assignment.tryMove(item, host);
             }
         }
-        return new Draft(fleet, assignment.copyHosts(), activeHosts);
+        return new Draft(migrationInstance, assignment.copyHosts(), activeHosts);
     }
 
     /** As {@link #keepItems}, for all listed hosts that accept VMs. */
-    public static Draft keepAllItems(Fleet fleet) {
-        HostTable table = fleet.getHosts();
+    public static Draft keepAllItems(MigrationInstance migrationInstance) {
+        HostTable table = migrationInstance.getHosts();
         return keepItems(
-                fleet,
+                migrationInstance,
                 IntStream.range(0, table.getListedCount())
                         .filter(table::acceptsVms)
                         .toArray());
     }
 
     /** Returns the complete draft of the feasible {@code placement}. */
-    public static Draft fromPlacement(Fleet fleet, int[] placement) {
+    public static Draft fromPlacement(MigrationInstance migrationInstance, int[] placement) {
         return new Draft(
-                fleet,
+                migrationInstance,
                 placement,
-                Arrays.stream(fleet.getHosts().listActiveHosts(placement))
+                Arrays.stream(migrationInstance.getHosts().listActiveHosts(placement))
                         .sorted()
                         .toArray());
     }
 
     /** Returns the pinned items, and then the others from the largest on. */
-    private static int[] sortItems(Fleet fleet, IntStream items) {
+    private static int[] sortItems(MigrationInstance migrationInstance, IntStream items) {
         record SizedItem(int item, double size) {}
         return items.mapToObj(item -> new SizedItem(
-                        item, fleet.isPinned(item) ? Double.MAX_VALUE : Draft.computeSize(fleet.getInstance(), item)))
+                        item,
+                        migrationInstance.isPinned(item)
+                                ? Double.MAX_VALUE
+                                : Draft.computeSize(migrationInstance.getInstance(), item)))
                 .sorted(Comparator.comparingDouble(sized -> -sized.size()))
                 .mapToInt(SizedItem::item)
                 .toArray();
     }
 
     /** Returns a feasible placement. It has the items which {@code draft} leaves out on active hosts with room, or else on further hosts, existing ones first. */
-    public static int[] completeDraft(Fleet fleet, Draft draft) {
-        HostTable table = fleet.getHosts();
-        Assignment assignment = new Assignment(fleet, draft.hostByItem);
+    public static int[] completeDraft(MigrationInstance migrationInstance, Draft draft) {
+        HostTable table = migrationInstance.getHosts();
+        Assignment assignment = new Assignment(migrationInstance, draft.hostByItem);
         BitSet usedHosts = new BitSet();
         Arrays.stream(draft.activeHosts).forEach(usedHosts::set);
         double[] rooms = new double[usedHosts.length()];
@@ -78,14 +81,15 @@ public final class Drafts {
                 .collect(Comparators.greatest(MAX_TRIED_HOST_COUNT, Comparator.comparingDouble(host -> rooms[host])));
         List<Integer> addedHosts = new ArrayList<>();
         for (int item : sortItems(
-                fleet,
-                IntStream.range(0, fleet.getItemCount()).filter(item -> assignment.getHost(item) == Fleet.NO_HOST))) {
+                migrationInstance,
+                IntStream.range(0, migrationInstance.getItemCount())
+                        .filter(item -> assignment.getHost(item) == MigrationInstance.NO_HOST))) {
             List<Integer> lastHosts =
                     addedHosts.subList(Math.max(0, addedHosts.size() - MAX_TRIED_HOST_COUNT), addedHosts.size());
             if (!Iterables.any(
                     Iterables.concat(Lists.reverse(roomyHosts), lastHosts), host -> assignment.tryMove(item, host))) {
-                int host = fleet.getOrigin(item);
-                if (host == Fleet.NO_HOST || usedHosts.get(host)) {
+                int host = migrationInstance.getOrigin(item);
+                if (host == MigrationInstance.NO_HOST || usedHosts.get(host)) {
                     host = usedHosts.nextClearBit(0);
                 }
                 while (!table.canHold(host, item)) {

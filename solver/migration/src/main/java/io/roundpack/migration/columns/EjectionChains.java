@@ -1,8 +1,8 @@
 package io.roundpack.migration.columns;
 
 import com.google.common.primitives.Ints;
-import io.roundpack.migration.fleet.Fleet;
-import io.roundpack.migration.fleet.Indexes;
+import io.roundpack.migration.instance.Indexes;
+import io.roundpack.migration.instance.MigrationInstance;
 import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
 import java.util.PriorityQueue;
@@ -20,7 +20,7 @@ final class EjectionChains {
 
     private final Relaxation relaxation;
     private final HostModel model;
-    private final Fleet fleet;
+    private final MigrationInstance migrationInstance;
     private final int[] hosts;
     private final int[] hostByItem;
     private final int[][] patterns;
@@ -43,7 +43,7 @@ final class EjectionChains {
         this.hostByItem = hostByItem;
         this.budget = budget;
         model = relaxation.model;
-        fleet = model.fleet;
+        migrationInstance = model.migrationInstance;
         patterns = Indexes.groupIndexes(hostByItem, Indexes.findHostLimit(hosts, 0));
         residuals = new long[patterns.length][];
         packedResiduals = new long[patterns.length];
@@ -57,7 +57,7 @@ final class EjectionChains {
     }
 
     private void updateHost(int host) {
-        long[] residual = fleet.getHosts().getCapacities(host).clone();
+        long[] residual = migrationInstance.getHosts().getCapacities(host).clone();
         for (int item : patterns[host]) {
             for (int dimension = 0; dimension < residual.length; dimension++) {
                 residual[dimension] -= model.demands[item * residual.length + dimension];
@@ -66,14 +66,15 @@ final class EjectionChains {
         residuals[host] = residual;
         packedResiduals[host] = model.packed.packResiduals(residual);
         for (int item : patterns[host]) {
-            rooms[item] =
-                    fleet.isPinned(item) ? 0 : packedResiduals[host] + model.packed.demands[item] + PackedDemands.UNIT;
+            rooms[item] = migrationInstance.isPinned(item)
+                    ? 0
+                    : packedResiduals[host] + model.packed.demands[item] + PackedDemands.UNIT;
         }
     }
 
     /** Returns whether it has placed {@code item}. Otherwise nothing has changed. */
     boolean placeItem(int item) {
-        if (fleet.isPinned(item)) {
+        if (migrationInstance.isPinned(item)) {
             return false;
         }
         Arrays.fill(predecessors, NONE);
@@ -125,7 +126,7 @@ final class EjectionChains {
                 return false;
             }
         }
-        return fleet.getHosts().acceptsItem(host, item);
+        return migrationInstance.getHosts().acceptsItem(host, item);
     }
 
     private void applyChain(int lastItem, int lastHost) {

@@ -3,8 +3,8 @@ package io.roundpack.migration.columns;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.primitives.Ints;
-import io.roundpack.migration.fleet.Fleet;
-import io.roundpack.migration.fleet.HostTable;
+import io.roundpack.migration.instance.HostTable;
+import io.roundpack.migration.instance.MigrationInstance;
 import io.roundpack.packing.node.ItemNode;
 import io.roundpack.packing.node.PackingNode;
 import java.util.List;
@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 public final class HostModel {
     private static final int[] NO_ITEMS = {};
 
-    public final Fleet fleet;
+    public final MigrationInstance migrationInstance;
     /** Has the capacities of a new host, which no other exceeds. */
     public final PackingNode node;
 
@@ -37,15 +37,15 @@ public final class HostModel {
     private final int[][] ownItems;
     private final int[][] stayCounts;
 
-    public HostModel(Fleet fleet) {
-        this.fleet = fleet;
-        node = ItemNode.createNode(fleet.getInstance());
-        packed = new PackedDemands(fleet.getInstance());
+    public HostModel(MigrationInstance migrationInstance) {
+        this.migrationInstance = migrationInstance;
+        node = ItemNode.createNode(migrationInstance.getInstance());
+        packed = new PackedDemands(migrationInstance.getInstance());
         dimensionCount = node.getDimensionCount();
 
-        demands = new long[fleet.getItemCount() * dimensionCount];
+        demands = new long[migrationInstance.getItemCount() * dimensionCount];
         shares = new double[demands.length];
-        HostTable hosts = fleet.getHosts();
+        HostTable hosts = migrationInstance.getHosts();
         double[] meanCapacities = hosts.computeMeanCapacities(hosts.streamAvailableHosts()
                 .limit(Math.max(1, hosts.countExistingHosts()))
                 .toArray());
@@ -55,9 +55,9 @@ public final class HostModel {
         }
         classes = new ItemClasses(shares, dimensionCount);
         List<Multiset<Integer>> itemsByHost = Stream.<Multiset<Integer>>generate(LinkedHashMultiset::create)
-                .limit(fleet.getHosts().getListedCount())
+                .limit(migrationInstance.getHosts().getListedCount())
                 .toList();
-        fleet.getVms().stream()
+        migrationInstance.getVms().stream()
                 .filter(vm -> hosts.canHold(vm.host, vm.item))
                 .forEach(vm -> itemsByHost.get(vm.host).add(vm.item));
         ownItems = itemsByHost.stream()
@@ -66,7 +66,7 @@ public final class HostModel {
         stayCounts = itemsByHost.stream()
                 .map(items -> items.elementSet().stream().mapToInt(items::count).toArray())
                 .toArray(int[][]::new);
-        minPrices = new double[fleet.getItemCount()];
+        minPrices = new double[migrationInstance.getItemCount()];
         int[] maxCounts = new int[minPrices.length];
         for (int host = 0; host < ownItems.length; host++) {
             for (int index = 0; index < ownItems[host].length; index++) {

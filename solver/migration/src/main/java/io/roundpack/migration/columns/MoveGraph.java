@@ -1,6 +1,6 @@
 package io.roundpack.migration.columns;
 
-import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.instance.MigrationInstance;
 import java.util.Arrays;
 
 /**
@@ -12,7 +12,7 @@ final class MoveGraph {
     private final HostModel model;
     /** By item, its relative penalty. A large item is less likely to find a host to wait on. */
     private final double[] weights;
-    /** By item: a host other than its origin that holds it, or {@link Fleet#NO_HOST}. */
+    /** By item: a host other than its origin that holds it, or {@link MigrationInstance#NO_HOST}. */
     private final int[] targetHosts;
 
     private final boolean[] isReached;
@@ -27,7 +27,7 @@ final class MoveGraph {
         this.model = model;
         weights = Arrays.stream(sizeFactors).map(Math::sqrt).toArray();
         targetHosts = new int[sizeFactors.length];
-        Arrays.fill(targetHosts, Fleet.NO_HOST);
+        Arrays.fill(targetHosts, MigrationInstance.NO_HOST);
         isReached = new boolean[hostLimit];
         reachedHosts = new int[hostLimit];
     }
@@ -35,14 +35,14 @@ final class MoveGraph {
     /** Sets what an item of the mean size loses, in moves, on a host on which it closes a cycle. The graph ignores all patterns while that is 0. */
     void setPenalty(double newPenalty) {
         if (newPenalty == 0 && penalty > 0) {
-            Arrays.fill(targetHosts, Fleet.NO_HOST);
+            Arrays.fill(targetHosts, MigrationInstance.NO_HOST);
         }
         penalty = newPenalty;
     }
 
     void addPattern(int host, int[] pattern) {
         for (int index = 0; penalty > 0 && index < pattern.length; index++) {
-            if (model.fleet.getOrigin(pattern[index]) != host) {
+            if (model.migrationInstance.getOrigin(pattern[index]) != host) {
                 targetHosts[pattern[index]] = host;
             }
         }
@@ -51,7 +51,7 @@ final class MoveGraph {
     void removePattern(int host, int[] pattern) {
         for (int index = 0; penalty > 0 && index < pattern.length; index++) {
             if (targetHosts[pattern[index]] == host) {
-                targetHosts[pattern[index]] = Fleet.NO_HOST;
+                targetHosts[pattern[index]] = MigrationInstance.NO_HOST;
             }
         }
     }
@@ -65,7 +65,7 @@ final class MoveGraph {
             for (int item : model.getOwnItems(reachedHosts[index])) {
                 values[item] -= index > 0 ? penalty * weights[item] : 0;
                 int target = targetHosts[item];
-                if (target != Fleet.NO_HOST && !isReached[target]) {
+                if (target != MigrationInstance.NO_HOST && !isReached[target]) {
                     isReached[target] = true;
                     reachedHosts[reachedCount++] = target;
                 }

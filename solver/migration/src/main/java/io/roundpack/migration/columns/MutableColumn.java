@@ -22,7 +22,7 @@ final class MutableColumn {
         this.model = model;
         dimensionCount = model.dimensionCount;
         residuals = new long[dimensionCount];
-        isMember = new boolean[model.fleet.getItemCount()];
+        isMember = new boolean[model.migrationInstance.getItemCount()];
     }
 
     boolean contains(int item) {
@@ -34,7 +34,7 @@ final class MutableColumn {
         while (size > 0) {
             isMember[members[--size]] = false;
         }
-        System.arraycopy(model.fleet.getHosts().getCapacities(host), 0, residuals, 0, dimensionCount);
+        System.arraycopy(model.migrationInstance.getHosts().getCapacities(host), 0, residuals, 0, dimensionCount);
     }
 
     boolean canAdd(int item) {

@@ -63,7 +63,8 @@ public final class PriceAveraging {
                 .limit(relaxation.hostLimit)
                 .sorted()
                 .toArray();
-        return new Bidding(relaxation, Drafts.keepItems(relaxation.model.fleet, activeHosts), random, budget);
+        return new Bidding(
+                relaxation, Drafts.keepItems(relaxation.model.migrationInstance, activeHosts), random, budget);
     }
 
     private static double averagePrices(

@@ -1,8 +1,8 @@
 package io.roundpack.migration.columns;
 
 import com.google.common.primitives.Ints;
-import io.roundpack.migration.fleet.HostTable;
-import io.roundpack.migration.fleet.Indexes;
+import io.roundpack.migration.instance.HostTable;
+import io.roundpack.migration.instance.Indexes;
 import io.roundpack.model.HostSupply;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
@@ -51,7 +51,7 @@ public final class Relaxation {
     /** By host; null for one that does not take part. */
     private final List<@Nullable List<Column>> columnsByHost;
 
-    /** Creates the relaxation of the whole fleet, with no column and prices of 0. */
+    /** Creates the relaxation of the whole instance, with no column and prices of 0. */
     public Relaxation(HostModel model, Restrictions restrictions, int hostLimit) {
         this(model, restrictions, listHosts(model, restrictions, hostLimit), hostLimit);
     }
@@ -60,11 +60,11 @@ public final class Relaxation {
     Relaxation(HostModel model, Restrictions restrictions, int[] hosts, int hostLimit) {
         this.model = model;
         this.restrictions = restrictions;
-        items = IntStream.range(0, model.fleet.getItemCount()).toArray();
+        items = IntStream.range(0, model.migrationInstance.getItemCount()).toArray();
         this.hosts = hosts;
         this.hostLimit = hostLimit;
         objective = hostLimit;
-        prices = new double[model.fleet.getItemCount()];
+        prices = new double[model.migrationInstance.getItemCount()];
         columnsByHost =
                 new ArrayList<>(Collections.nCopies(Arrays.stream(hosts).max().orElse(0) + 1, null));
         for (int host : hosts) {
@@ -74,7 +74,7 @@ public final class Relaxation {
 
     /** An empty host is no better than an unused one of its type that runs VMs and bars no item, so few empty hosts take part. */
     private static int[] listHosts(HostModel model, Restrictions restrictions, int hostLimit) {
-        HostTable table = model.fleet.getHosts();
+        HostTable table = model.migrationInstance.getHosts();
         IntPredicate isDistinct = host -> restrictions.isRequired(host) || model.getOwnItems(host).length > 0;
         int[] emptyCounts = new int[table.getTypeCount()];
         Arrays.fill(emptyCounts, hostLimit);
@@ -95,7 +95,7 @@ public final class Relaxation {
         return hosts.build().toArray();
     }
 
-    /** Returns the relaxation of the whole fleet with these prices, and what the arguments allow of these columns. */
+    /** Returns the relaxation of the whole instance with these prices, and what the arguments allow of these columns. */
     public Relaxation deriveRelaxation(Restrictions newRestrictions, int newHostLimit) {
         Relaxation derived = new Relaxation(model, newRestrictions, newHostLimit);
         System.arraycopy(prices, 0, derived.prices, 0, prices.length);
@@ -219,8 +219,8 @@ public final class Relaxation {
         int target = findColumns(host) != null
                 ? host
                 : Arrays.stream(hosts)
-                        .filter(other -> model.fleet.getHosts().getType(other)
-                                == model.fleet.getHosts().getType(host))
+                        .filter(other -> model.migrationInstance.getHosts().getType(other)
+                                == model.migrationInstance.getHosts().getType(host))
                         .boxed()
                         .min(Comparator.comparingDouble(this::findBestValue))
                         .orElse(host);
@@ -315,8 +315,8 @@ public final class Relaxation {
         return count;
     }
 
-    /** Returns the bound on the moves of the whole fleet that the prices would prove if no better column existed. */
+    /** Returns the bound on the moves of the whole instance that the prices would prove if no better column existed. */
     public double estimateBound() {
-        return model.fleet.getVms().size() - estimateStayCount();
+        return model.migrationInstance.getVms().size() - estimateStayCount();
     }
 }

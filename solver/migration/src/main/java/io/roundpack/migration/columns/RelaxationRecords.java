@@ -43,13 +43,13 @@ public final class RelaxationRecords {
 
     /** Returns the relaxation on {@code hostCount} hosts that starts from {@code record}, which may be empty. */
     public static Relaxation toRelaxation(HostModel model, RelaxationRecord record, int hostCount) {
-        return loadRecord(new Relaxation(model, Restrictions.createRoot(model.fleet), hostCount), record);
+        return loadRecord(new Relaxation(model, Restrictions.createRoot(model.migrationInstance), hostCount), record);
     }
 
     /** As {@link #toRelaxation(HostModel, RelaxationRecord, int)}, on exactly {@code hosts}, which cost at most {@code objective}. It proves no bound. */
     public static Relaxation toRelaxation(HostModel model, RelaxationRecord record, int objective, int[] hosts) {
-        Relaxation relaxation =
-                new Relaxation(model, Restrictions.createRoot(model.fleet).limitHosts(hosts), hosts.length);
+        Relaxation relaxation = new Relaxation(
+                model, Restrictions.createRoot(model.migrationInstance).limitHosts(hosts), hosts.length);
         relaxation.objective = objective;
         return loadRecord(relaxation, record);
     }

@@ -1,8 +1,8 @@
 package io.roundpack.migration.columns;
 
 import com.google.common.collect.ImmutableSetMultimap;
-import io.roundpack.migration.fleet.Fleet;
-import io.roundpack.migration.fleet.HostTable;
+import io.roundpack.migration.instance.HostTable;
+import io.roundpack.migration.instance.MigrationInstance;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Set;
@@ -30,17 +30,24 @@ public final class Restrictions {
     }
 
     /** Returns the pins, the restrictions of the items, and the hosts that are kept on or in maintenance. */
-    public static Restrictions createRoot(Fleet fleet) {
-        int[] fixedHosts = new int[fleet.getItemCount()];
-        Arrays.setAll(fixedHosts, item -> fleet.isPinned(item) ? fleet.getOrigin(item) : Fleet.NO_HOST);
+    public static Restrictions createRoot(MigrationInstance migrationInstance) {
+        int[] fixedHosts = new int[migrationInstance.getItemCount()];
+        Arrays.setAll(
+                fixedHosts,
+                item -> migrationInstance.isPinned(item)
+                        ? migrationInstance.getOrigin(item)
+                        : MigrationInstance.NO_HOST);
         BitSet requiredHosts = new BitSet();
-        Arrays.stream(fixedHosts).filter(host -> host != Fleet.NO_HOST).forEach(requiredHosts::set);
-        fleet.getHosts().streamKeepOnHosts().forEach(requiredHosts::set);
+        Arrays.stream(fixedHosts)
+                .filter(host -> host != MigrationInstance.NO_HOST)
+                .forEach(requiredHosts::set);
+        migrationInstance.getHosts().streamKeepOnHosts().forEach(requiredHosts::set);
         BitSet excludedHosts = new BitSet();
-        IntStream.range(0, fleet.getHosts().getListedCount())
-                .filter(host -> !fleet.getHosts().acceptsVms(host))
+        IntStream.range(0, migrationInstance.getHosts().getListedCount())
+                .filter(host -> !migrationInstance.getHosts().acceptsVms(host))
                 .forEach(excludedHosts::set);
-        return new Restrictions(fleet.getHosts(), fixedHosts, ImmutableSetMultimap.of(), requiredHosts, excludedHosts);
+        return new Restrictions(
+                migrationInstance.getHosts(), fixedHosts, ImmutableSetMultimap.of(), requiredHosts, excludedHosts);
     }
 
     /** Returns the restrictions that also exclude every listed host but {@code hosts}. */
@@ -80,7 +87,7 @@ public final class Restrictions {
     }
 
     public boolean isFixed(int item) {
-        return fixedHosts[item] != Fleet.NO_HOST;
+        return fixedHosts[item] != MigrationInstance.NO_HOST;
     }
 
     public boolean allowsItem(int item, int host) {

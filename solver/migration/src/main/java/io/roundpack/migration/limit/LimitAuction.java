@@ -18,7 +18,7 @@ public final class LimitAuction {
     private LimitAuction() {}
 
     /**
-     * Returns a draft for a fleet in which a listed host accepts VMs. It may move a few more than {@code moveLimit} VMs.
+     * Returns a draft for an instance in which a listed host accepts VMs. It may move a few more than {@code moveLimit} VMs.
      *
      * @param minObjective it empties no hosts below that
      * @param attempt from 0
@@ -29,7 +29,7 @@ public final class LimitAuction {
         var unused = prices.computePrices(
                 moveLimit, random, budget.createSlice((long) (PRICE_SHARE * budget.getRemaining())));
         int[] hosts = prices.selectHosts(AIM_SHARES[attempt % AIM_SHARES.length] * moveLimit);
-        return new Auction(model, Drafts.keepItems(model.fleet, hosts), random, budget)
+        return new Auction(model, Drafts.keepItems(model.migrationInstance, hosts), random, budget)
                 .findDraft(Auction.Pressure.forAttempt(PRESSURE_ATTEMPT), 0, Auction.CostFunction.MOVED_VMS);
     }
 }

@@ -9,8 +9,8 @@ import io.roundpack.migration.columns.HostModel;
 import io.roundpack.migration.columns.PriceAveraging;
 import io.roundpack.migration.columns.Relaxation;
 import io.roundpack.migration.columns.Restrictions;
-import io.roundpack.migration.fleet.Fleet;
-import io.roundpack.migration.fleet.HostTable;
+import io.roundpack.migration.instance.HostTable;
+import io.roundpack.migration.instance.MigrationInstance;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
@@ -39,7 +39,7 @@ public final class LimitPrices {
     private static final double MIN_PROOF_PRICE = 0.08;
 
     private final HostModel model;
-    private final Fleet fleet;
+    private final MigrationInstance migrationInstance;
     private final HostTable table;
     private final Restrictions restrictions;
     private final int minObjective;
@@ -53,21 +53,23 @@ public final class LimitPrices {
     public LimitPrices(HostModel model, int minObjective) {
         this.model = model;
         this.minObjective = minObjective;
-        fleet = model.fleet;
-        table = fleet.getHosts();
-        restrictions = Restrictions.createRoot(fleet);
-        values = new double[countCandidateHosts(fleet)];
+        migrationInstance = model.migrationInstance;
+        table = migrationInstance.getHosts();
+        restrictions = Restrictions.createRoot(migrationInstance);
+        values = new double[countCandidateHosts(migrationInstance)];
         Arrays.setAll(values, host -> IntStream.of(model.getStayCounts(host)).sum());
-        baseMoveCount = fleet.getVms().size() - Arrays.stream(values).sum();
+        baseMoveCount =
+                migrationInstance.getVms().size() - Arrays.stream(values).sum();
     }
 
     /** Returns the hosts among which to select: the listed ones, and where hosts may be added, enough new ones for the overloads. */
-    public static int countCandidateHosts(Fleet fleet) {
-        HostTable table = fleet.getHosts();
-        if (table.hasTypes() || fleet.getRecord().getGoal().hasExistingHostLimit()) {
+    public static int countCandidateHosts(MigrationInstance migrationInstance) {
+        HostTable table = migrationInstance.getHosts();
+        if (table.hasTypes() || migrationInstance.getRecord().getGoal().hasExistingHostLimit()) {
             return table.getListedCount();
         }
-        return table.getListedCount() + (int) Math.ceil(ADDED_HOST_FACTOR * Drafts.keepAllItems(fleet).unplacedSize);
+        return table.getListedCount()
+                + (int) Math.ceil(ADDED_HOST_FACTOR * Drafts.keepAllItems(migrationInstance).unplacedSize);
     }
 
     /** Converges the prices for the hosts that {@code moveCount} moves leave, and returns their relaxation. */

@@ -2,9 +2,9 @@ package io.roundpack.migration.limit;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import io.roundpack.migration.fleet.Assignment;
-import io.roundpack.migration.fleet.Fleet;
-import io.roundpack.migration.fleet.Indexes;
+import io.roundpack.migration.instance.Assignment;
+import io.roundpack.migration.instance.Indexes;
+import io.roundpack.migration.instance.MigrationInstance;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -20,7 +20,7 @@ public final class PlanTrimmer {
 
     private record Move(int item, int sourceHost) {}
 
-    private final Fleet fleet;
+    private final MigrationInstance migrationInstance;
     private final Assignment assignment;
     private final int[][] itemsByOrigin;
     /** The emptied hosts, by what they saved when they were last tried. */
@@ -35,17 +35,17 @@ public final class PlanTrimmer {
     private int movedCount;
 
     /** {@code placement} must be feasible. */
-    public PlanTrimmer(Fleet fleet, int[] placement) {
-        this.fleet = fleet;
-        assignment = new Assignment(fleet, placement);
-        itemsByOrigin =
-                Indexes.groupIndexes(fleet.copyOrigins(), fleet.getHosts().getListedCount());
-        movedCount = fleet.countMovedVms(placement);
-        fleet.getVms().stream()
-                .filter(vm -> vm.host != fleet.getOrigin(vm.item))
+    public PlanTrimmer(MigrationInstance migrationInstance, int[] placement) {
+        this.migrationInstance = migrationInstance;
+        assignment = new Assignment(migrationInstance, placement);
+        itemsByOrigin = Indexes.groupIndexes(
+                migrationInstance.copyOrigins(), migrationInstance.getHosts().getListedCount());
+        movedCount = migrationInstance.countMovedVms(placement);
+        migrationInstance.getVms().stream()
+                .filter(vm -> vm.host != migrationInstance.getOrigin(vm.item))
                 .forEach(vm -> spreadCounts.add(new Move(vm.item, vm.host)));
         for (int host = 0; host < itemsByOrigin.length; host++) {
-            if (!assignment.isEmpty(host) || fleet.getHosts().isKeptOn(host)) {
+            if (!assignment.isEmpty(host) || migrationInstance.getHosts().isKeptOn(host)) {
                 movedCount -= returnItems(host);
             }
         }
@@ -77,8 +77,8 @@ public final class PlanTrimmer {
     public int[] restoreHosts(int maxCost) {
         for (int freeCost = maxCost; freeCost > 0 && canTrim(); ) {
             int host = removeBestHost();
-            if (fleet.getHosts().getCost(host) <= freeCost) {
-                freeCost -= fleet.getHosts().getCost(host);
+            if (migrationInstance.getHosts().getCost(host) <= freeCost) {
+                freeCost -= migrationInstance.getHosts().getCost(host);
                 movedCount -= returnItems(host);
             }
         }
@@ -101,7 +101,8 @@ public final class PlanTrimmer {
             Move move = undoLog.pop();
             assignment.moveItem(move.item, move.sourceHost);
         }
-        return new Candidate(host, (double) savedCount / fleet.getHosts().getCost(host));
+        return new Candidate(
+                host, (double) savedCount / migrationInstance.getHosts().getCost(host));
     }
 
     /** Returns the moves that this saves. */
@@ -117,7 +118,7 @@ public final class PlanTrimmer {
                 if (source != host && assignment.tryMove(item, host)) {
                     undoLog.push(new Move(item, source));
                     // An affinity group that is spread over hosts has VMs that stay on the others too.
-                    savedCount += fleet.getMoveCost(item) - spreadCounts.count(new Move(item, source));
+                    savedCount += migrationInstance.getMoveCost(item) - spreadCounts.count(new Move(item, source));
                     if (source < itemsByOrigin.length) {
                         hosts.add(source);
                     }

@@ -4,9 +4,9 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.primitives.Longs;
-import io.roundpack.migration.fleet.Fleet;
-import io.roundpack.migration.fleet.HostTable;
-import io.roundpack.migration.fleet.RunningVm;
+import io.roundpack.migration.instance.HostTable;
+import io.roundpack.migration.instance.MigrationInstance;
+import io.roundpack.migration.instance.RunningVm;
 import io.roundpack.migration.proto.HostSize;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,7 +20,7 @@ final class HostLoads {
     private static final int GROUPS_PER_CHECK = 32;
 
     private static final int CHECK_WORK = 40;
-    /** In a larger fleet, most checks miss the processor's caches. */
+    /** In a larger instance, most checks miss the processor's caches. */
     private static final int MAX_CACHED_VM_COUNT = 10_000;
 
     private static final int UNCACHED_CHECK_WORK = 300;
@@ -32,7 +32,7 @@ final class HostLoads {
     private final long[][] usableCapacities;
 
     private final long[][] loadLimits;
-    /** By host, its VMs that are in a conflict group. Most tests of a large fleet end here, so it is no multimap. */
+    /** By host, its VMs that are in a conflict group. Most tests of a large instance end here, so it is no multimap. */
     private final List<List<RunningVm>> groupedVms = new ArrayList<>();
 
     private final SetMultimap<Integer, RunningVm> loweredVms = LinkedHashMultimap.create();
@@ -47,23 +47,23 @@ final class HostLoads {
     private int markedVmIndex = -1;
     private long checkCount;
 
-    HostLoads(Fleet fleet) {
-        checkWork = fleet.getVms().size() > MAX_CACHED_VM_COUNT ? UNCACHED_CHECK_WORK : CHECK_WORK;
-        hosts = fleet.getHosts();
-        dimensionCount = fleet.getInstance().getDimensionCount();
-        usableCapacities = new long[fleet.getHosts().getListedCount() + 1][];
+    HostLoads(MigrationInstance migrationInstance) {
+        checkWork = migrationInstance.getVms().size() > MAX_CACHED_VM_COUNT ? UNCACHED_CHECK_WORK : CHECK_WORK;
+        hosts = migrationInstance.getHosts();
+        dimensionCount = migrationInstance.getInstance().getDimensionCount();
+        usableCapacities = new long[migrationInstance.getHosts().getListedCount() + 1][];
         loadLimits = new long[usableCapacities.length][];
         Arrays.setAll(usableCapacities, hosts::getCapacities);
-        Arrays.fill(loadLimits, Longs.toArray(fleet.getRecord().getLoadLimitsList()));
-        for (HostSize size : fleet.getRecord().getHostSizesList()) {
+        Arrays.fill(loadLimits, Longs.toArray(migrationInstance.getRecord().getLoadLimitsList()));
+        for (HostSize size : migrationInstance.getRecord().getHostSizesList()) {
             usableCapacities[size.getHost()] = Longs.toArray(size.getUsableCapacitiesList());
             loadLimits[size.getHost()] = Longs.toArray(size.getLoadLimitsList());
         }
     }
 
-    static HostLoads createCurrentLoads(Fleet fleet) {
-        HostLoads loads = new HostLoads(fleet);
-        fleet.getVms().forEach(vm -> loads.addVm(vm, vm.host));
+    static HostLoads createCurrentLoads(MigrationInstance migrationInstance) {
+        HostLoads loads = new HostLoads(migrationInstance);
+        migrationInstance.getVms().forEach(vm -> loads.addVm(vm, vm.host));
         return loads;
     }
 

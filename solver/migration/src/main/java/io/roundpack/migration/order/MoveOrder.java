@@ -3,8 +3,8 @@ package io.roundpack.migration.order;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
-import io.roundpack.migration.fleet.Fleet;
-import io.roundpack.migration.fleet.HostTable;
+import io.roundpack.migration.instance.HostTable;
+import io.roundpack.migration.instance.MigrationInstance;
 import io.roundpack.migration.order.MovePriorities.Goal;
 import io.roundpack.migration.proto.GoalRecord;
 import io.roundpack.migration.proto.MoveRecord;
@@ -32,40 +32,52 @@ public final class MoveOrder {
     private MoveOrder() {}
 
     /** Returns the plan that leads to the feasible placement {@code hostByItem}, whatever the {@code budget}. */
-    public static PlanRecord createPlan(Fleet fleet, int[] hostByItem, SeededRandom random, WorkBudget budget) {
-        return createPlan(fleet, hostByItem, SequenceSearch.findSequence(fleet, hostByItem, random, budget), budget);
+    public static PlanRecord createPlan(
+            MigrationInstance migrationInstance, int[] hostByItem, SeededRandom random, WorkBudget budget) {
+        return createPlan(
+                migrationInstance,
+                hostByItem,
+                SequenceSearch.findSequence(migrationInstance, hostByItem, random, budget),
+                budget);
     }
 
     /** Returns the plan of {@code transfers}, which are valid one after the other and lead to {@code hostByItem}. */
-    static PlanRecord createPlan(Fleet fleet, int[] hostByItem, List<Transfer> transfers, WorkBudget budget) {
-        List<Transfer> sequence =
-                new MovePriorities(fleet, hostByItem, transfers, Goal.EARLY_EMPTY_HOSTS, budget).getSequence();
-        PlanRecord.Builder plan = createSteps(fleet, sequence, OptionalLong.empty(), budget);
-        MoveTimes times = new MoveTimes(fleet.getRecord());
+    static PlanRecord createPlan(
+            MigrationInstance migrationInstance, int[] hostByItem, List<Transfer> transfers, WorkBudget budget) {
+        List<Transfer> sequence = new MovePriorities(
+                        migrationInstance, hostByItem, transfers, Goal.EARLY_EMPTY_HOSTS, budget)
+                .getSequence();
+        PlanRecord.Builder plan = createSteps(migrationInstance, sequence, OptionalLong.empty(), budget);
+        MoveTimes times = new MoveTimes(migrationInstance.getRecord());
         long excessSeconds = times.computeExcessSeconds(plan);
         if (excessSeconds > 0) {
-            sequence = new MovePriorities(fleet, hostByItem, transfers, Goal.EARLY_END, budget).getSequence();
+            sequence =
+                    new MovePriorities(migrationInstance, hostByItem, transfers, Goal.EARLY_END, budget).getSequence();
         }
         for (int index = 0; index < SHARING_LIMITS.size() && excessSeconds > 0; index++) {
-            PlanRecord.Builder compact = createSteps(fleet, sequence, SHARING_LIMITS.get(index), budget);
+            PlanRecord.Builder compact = createSteps(migrationInstance, sequence, SHARING_LIMITS.get(index), budget);
             long compactExcessSeconds = times.computeExcessSeconds(compact);
             if (compactExcessSeconds < excessSeconds) {
                 plan = compact;
                 excessSeconds = compactExcessSeconds;
             }
         }
-        plan.setHostCount(fleet.getHosts().countHosts(hostByItem));
+        plan.setHostCount(migrationInstance.getHosts().countHosts(hostByItem));
         Arrays.stream(hostByItem).forEach(plan::addHosts);
-        return plan.setObstacle(needsMissingHost(fleet, plan) ? Obstacle.MISSING_HOST : Obstacle.NO_OBSTACLE)
-                .setTemporaryHostCount(countTemporaryHosts(fleet.getHosts(), plan))
+        return plan.setObstacle(
+                        needsMissingHost(migrationInstance, plan) ? Obstacle.MISSING_HOST : Obstacle.NO_OBSTACLE)
+                .setTemporaryHostCount(countTemporaryHosts(migrationInstance.getHosts(), plan))
                 .build();
     }
 
     private static PlanRecord.Builder createSteps(
-            Fleet fleet, List<Transfer> sequence, OptionalLong maxSharingSeconds, WorkBudget budget) {
+            MigrationInstance migrationInstance,
+            List<Transfer> sequence,
+            OptionalLong maxSharingSeconds,
+            WorkBudget budget) {
         PlanRecord.Builder plan = PlanRecord.newBuilder();
-        StepBuilder.addMoves(fleet, sequence, maxSharingSeconds, plan, budget);
-        budget.charge(1000L * fleet.getVms().size());
+        StepBuilder.addMoves(migrationInstance, sequence, maxSharingSeconds, plan, budget);
+        budget.charge(1000L * migrationInstance.getVms().size());
         return plan;
     }
 
@@ -81,24 +93,25 @@ public final class MoveOrder {
     }
 
     /** A cost does not show how many hosts a plan leaves. */
-    private static boolean lacksSpares(Fleet fleet, PlanRecord.Builder plan) {
-        int spareCount = fleet.getRecord().getGoal().getSpareHostCount();
+    private static boolean lacksSpares(MigrationInstance migrationInstance, PlanRecord.Builder plan) {
+        int spareCount = migrationInstance.getRecord().getGoal().getSpareHostCount();
         if (spareCount == 0) {
             return false;
         }
-        HostSupply supply = fleet.getInstance().getHostSupply();
-        int[] counts = fleet.getHosts()
+        HostSupply supply = migrationInstance.getInstance().getHostSupply();
+        int[] counts = migrationInstance
+                .getHosts()
                 .countTypes(Ints.toArray(
                         Lists.newArrayList(Iterables.concat(plan.getHostsList(), plan.getRestartHostsList()))));
         return Arrays.stream(supply.completeCounts(counts)).sum() > supply.getExistingHostCount() - spareCount;
     }
 
-    public static boolean needsMissingHost(Fleet fleet, PlanRecord.Builder plan) {
-        GoalRecord goal = fleet.getRecord().getGoal();
-        int listedCount = fleet.getHosts().getListedCount();
+    public static boolean needsMissingHost(MigrationInstance migrationInstance, PlanRecord.Builder plan) {
+        GoalRecord goal = migrationInstance.getRecord().getGoal();
+        int listedCount = migrationInstance.getHosts().getListedCount();
         return goal.hasExistingHostLimit()
                 && (plan.getHostCount() > goal.getExistingHostLimit()
-                        || lacksSpares(fleet, plan)
+                        || lacksSpares(migrationInstance, plan)
                         || Collections.max(plan.getHostsList()) >= listedCount
                         || plan.getRestartHostsList().stream().anyMatch(host -> host >= listedCount)
                         || plan.getMovesList().stream().anyMatch(move -> move.getTargetHost() >= listedCount));

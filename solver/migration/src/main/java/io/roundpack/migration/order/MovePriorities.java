@@ -1,7 +1,7 @@
 package io.roundpack.migration.order;
 
-import io.roundpack.migration.fleet.Fleet;
-import io.roundpack.migration.fleet.RunningVm;
+import io.roundpack.migration.instance.MigrationInstance;
+import io.roundpack.migration.instance.RunningVm;
 import io.roundpack.search.WorkBudget;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
  * empties one host after another, the quickest first. A transfer brings forward only those that it needs.
  */
 final class MovePriorities {
-    private final Fleet fleet;
+    private final MigrationInstance migrationInstance;
     private final PendingTransfers pending;
     private final List<Transfer> ordered = new ArrayList<>();
     /** The hosts that may be above their usable capacity. */
@@ -35,9 +35,14 @@ final class MovePriorities {
     }
 
     /** {@code sequence} leads to {@code hostByItem}. */
-    MovePriorities(Fleet fleet, int[] hostByItem, List<Transfer> sequence, Goal goal, WorkBudget budget) {
-        this.fleet = fleet;
-        pending = new PendingTransfers(fleet, sequence);
+    MovePriorities(
+            MigrationInstance migrationInstance,
+            int[] hostByItem,
+            List<Transfer> sequence,
+            Goal goal,
+            WorkBudget budget) {
+        this.migrationInstance = migrationInstance;
+        pending = new PendingTransfers(migrationInstance, sequence);
         sequence.forEach(transfer -> transfer.vms().forEach(vm -> loadedHosts.add(vm.host)));
         relieveOverloads();
         for (int index = 0; index < sequence.size(); index++) {
@@ -94,7 +99,8 @@ final class MovePriorities {
         HostLoads loads = pending.getLoads();
         for (RunningVm vm : transfer.vms()) {
             if (pending.getHost(vm) == vm.host) {
-                if (vm.host != fleet.getOrigin(vm.item) || !fleet.getHosts().acceptsVms(vm.host)) {
+                if (vm.host != migrationInstance.getOrigin(vm.item)
+                        || !migrationInstance.getHosts().acceptsVms(vm.host)) {
                     return true;
                 } else if (vm.groups.length > 0) {
                     loads.removeVm(vm, vm.host);
@@ -111,7 +117,7 @@ final class MovePriorities {
 
     private void makeRoomForNewItems(int[] hostByItem) {
         BitSet runningItems = new BitSet();
-        fleet.getVms().forEach(vm -> runningItems.set(vm.item));
+        migrationInstance.getVms().forEach(vm -> runningItems.set(vm.item));
         for (int item = runningItems.nextClearBit(0);
                 item < hostByItem.length;
                 item = runningItems.nextClearBit(item + 1)) {
@@ -133,7 +139,7 @@ final class MovePriorities {
         }
         return secondsByHost.entrySet().stream()
                 .sorted(Comparator.<Map.Entry<Integer, Long>, Boolean>comparing(
-                                entry -> fleet.getHosts().isKeptOn(entry.getKey()))
+                                entry -> migrationInstance.getHosts().isKeptOn(entry.getKey()))
                         .thenComparing(Map.Entry::getValue))
                 .map(Map.Entry::getKey)
                 .toList();

@@ -4,9 +4,9 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import com.google.common.collect.Lists;
-import io.roundpack.migration.fleet.Fleet;
-import io.roundpack.migration.fleet.HostTable;
-import io.roundpack.migration.fleet.RunningVm;
+import io.roundpack.migration.instance.HostTable;
+import io.roundpack.migration.instance.MigrationInstance;
+import io.roundpack.migration.instance.RunningVm;
 import io.roundpack.migration.proto.PlanRecord;
 import io.roundpack.model.Instance;
 import io.roundpack.packing.node.SeededRandom;
@@ -39,7 +39,7 @@ public final class MoveSearch {
     private static final long WORK_PER_STATE = 300;
     private static final long WORK_PER_ITEM = 10;
 
-    private final Fleet fleet;
+    private final MigrationInstance migrationInstance;
     private final Instance instance;
     private final HostTable finalHosts;
     private final int maxHostCount;
@@ -49,7 +49,7 @@ public final class MoveSearch {
 
     // The state that is being expanded.
     private final int[] hostByVm;
-    /** {@link Fleet#NO_HOST} for a new item that has no host yet, and for an unpinned one whose VMs are on several. */
+    /** {@link MigrationInstance#NO_HOST} for a new item that has no host yet, and for an unpinned one whose VMs are on several. */
     private final int[] hostByItem;
 
     private final int[] moveCountByUnit;
@@ -72,31 +72,32 @@ public final class MoveSearch {
     /**
      * Creates a search for a plan on at most {@code maxHostCount} hosts.
      *
-     * @param fleet limits the loads while VMs move
+     * @param migrationInstance limits the loads while VMs move
      * @param finalHosts limits the loads after the last move
      */
-    public MoveSearch(Fleet fleet, HostTable finalHosts, int maxHostCount, SeededRandom random) {
-        this.fleet = fleet;
+    public MoveSearch(
+            MigrationInstance migrationInstance, HostTable finalHosts, int maxHostCount, SeededRandom random) {
+        this.migrationInstance = migrationInstance;
         this.finalHosts = finalHosts;
         this.maxHostCount = maxHostCount;
-        instance = fleet.getInstance();
+        instance = migrationInstance.getInstance();
         int listedCount = finalHosts.getListedCount();
         targetHosts =
                 IntStream.range(0, listedCount).filter(finalHosts::acceptsVms).toArray();
         BitSet runningItems = new BitSet();
-        fleet.getVms().stream()
+        migrationInstance.getVms().stream()
                 .collect(groupingBy(vm -> vm.unit, LinkedHashMap::new, toList()))
                 .values()
                 .forEach(vms -> {
                     runningItems.set(vms.get(0).item);
                     addUnit(vms.get(0).item, vms, random);
                 });
-        IntStream.range(0, fleet.getItemCount())
+        IntStream.range(0, migrationInstance.getItemCount())
                 .filter(item -> !runningItems.get(item))
                 .forEach(item -> addUnit(item, List.of(), random));
-        loads = HostLoads.createCurrentLoads(fleet);
-        hostByVm = fleet.getVms().stream().mapToInt(vm -> vm.host).toArray();
-        hostByItem = new int[fleet.getItemCount()];
+        loads = HostLoads.createCurrentLoads(migrationInstance);
+        hostByVm = migrationInstance.getVms().stream().mapToInt(vm -> vm.host).toArray();
+        hostByItem = new int[migrationInstance.getItemCount()];
         moveCountByUnit = new int[units.size()];
     }
 
@@ -116,8 +117,8 @@ public final class MoveSearch {
             WorkBudget.checkInterrupt();
             long previousWork = loads.getWorkUnits();
             List<Transfer> transfers = restoreState(state);
-            if (state != null && state.violation() == 0 && fleet.isFeasible(hostByItem)) {
-                return Optional.of(MoveOrder.createPlan(fleet, hostByItem, transfers, budget));
+            if (state != null && state.violation() == 0 && migrationInstance.isFeasible(hostByItem)) {
+                return Optional.of(MoveOrder.createPlan(migrationInstance, hostByItem, transfers, budget));
             }
             int previousCount = openStates.size();
             expandState(state, visitedHashes, openStates);
@@ -132,10 +133,12 @@ public final class MoveSearch {
 
     /** Replays the moves of {@code state} from the current hosts, and returns them. */
     private List<Transfer> restoreState(@Nullable State state) {
-        fleet.getVms().forEach(vm -> moveVm(vm, vm.host));
+        migrationInstance.getVms().forEach(vm -> moveVm(vm, vm.host));
         Arrays.fill(moveCountByUnit, 0);
         for (Unit unit : units) {
-            hostByItem[unit.item] = fleet.isPinned(unit.item) ? fleet.getOrigin(unit.item) : findCommonHost(unit);
+            hostByItem[unit.item] = migrationInstance.isPinned(unit.item)
+                    ? migrationInstance.getOrigin(unit.item)
+                    : findCommonHost(unit);
         }
         List<State> path = new ArrayList<>();
         for (State ancestor = state; ancestor != null; ancestor = ancestor.parent()) {
@@ -164,15 +167,15 @@ public final class MoveSearch {
     }
 
     private int findCommonHost(Unit unit) {
-        int host = unit.vms.isEmpty() ? Fleet.NO_HOST : hostByVm[unit.vms.get(0).index];
-        return listMovingVms(unit, host).isEmpty() ? host : Fleet.NO_HOST;
+        int host = unit.vms.isEmpty() ? MigrationInstance.NO_HOST : hostByVm[unit.vms.get(0).index];
+        return listMovingVms(unit, host).isEmpty() ? host : MigrationInstance.NO_HOST;
     }
 
     private List<RunningVm> listMovingVms(Unit unit, int host) {
         return unit.vms.stream().filter(vm -> hostByVm[vm.index] != host).toList();
     }
 
-    /** Returns the host of all VMs of {@code unit}, or that selected for a new item, or {@link Fleet#NO_HOST}. */
+    /** Returns the host of all VMs of {@code unit}, or that selected for a new item, or {@link MigrationInstance#NO_HOST}. */
     private int findUnitHost(Unit unit) {
         return unit.vms.isEmpty() ? hostByItem[unit.item] : findCommonHost(unit);
     }
@@ -187,8 +190,8 @@ public final class MoveSearch {
             int itemHost = hostByItem[unit.item];
             int otherStrayCount = strayCount - (isStray(unit) ? 1 : 0);
             long otherHash = (state == null ? 0 : state.hash())
-                    ^ (sourceHost == Fleet.NO_HOST ? 0 : unit.hashByHost[sourceHost]);
-            for (int host : fleet.isPinned(unit.item) ? new int[] {itemHost} : targetHosts) {
+                    ^ (sourceHost == MigrationInstance.NO_HOST ? 0 : unit.hashByHost[sourceHost]);
+            for (int host : migrationInstance.isPinned(unit.item) ? new int[] {itemHost} : targetHosts) {
                 List<RunningVm> vms = listMovingVms(unit, host);
                 long hash = otherHash ^ unit.hashByHost[host];
                 if (host != sourceHost
@@ -205,7 +208,7 @@ public final class MoveSearch {
 
     /** Returns whether the item of {@code unit} has no host, or VMs of the unit are elsewhere. */
     private boolean isStray(Unit unit) {
-        return hostByItem[unit.item] == Fleet.NO_HOST || findUnitHost(unit) != hostByItem[unit.item];
+        return hostByItem[unit.item] == MigrationInstance.NO_HOST || findUnitHost(unit) != hostByItem[unit.item];
     }
 
     /** Estimates the moves that the items with a host still need. It is 0 only if they are feasible on few enough hosts. */
@@ -216,7 +219,7 @@ public final class MoveSearch {
         double violation = 0;
         for (int item = 0; item < hostByItem.length; item++) {
             int host = hostByItem[item];
-            if (host != Fleet.NO_HOST) {
+            if (host != MigrationInstance.NO_HOST) {
                 itemCounts[host]++;
                 violation += !finalHosts.acceptsVms(host) || !finalHosts.acceptsItem(host, item) || hasConflict(item)
                         ? 1
@@ -257,8 +260,8 @@ public final class MoveSearch {
 
     /** Returns whether {@code item} shares its host and a conflict group with an earlier item. */
     private boolean hasConflict(int item) {
-        for (int other = 0; other < item && fleet.countConflictGroups(item) > 0; other++) {
-            if (hostByItem[other] == hostByItem[item] && fleet.hasConflict(item, other)) {
+        for (int other = 0; other < item && migrationInstance.countConflictGroups(item) > 0; other++) {
+            if (hostByItem[other] == hostByItem[item] && migrationInstance.hasConflict(item, other)) {
                 return true;
             }
         }

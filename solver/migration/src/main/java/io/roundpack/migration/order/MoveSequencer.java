@@ -3,8 +3,8 @@ package io.roundpack.migration.order;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
-import io.roundpack.migration.fleet.Fleet;
-import io.roundpack.migration.fleet.RunningVm;
+import io.roundpack.migration.instance.MigrationInstance;
+import io.roundpack.migration.instance.RunningVm;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
 import java.util.ArrayDeque;
@@ -56,7 +56,7 @@ final class MoveSequencer {
     /** The hosts with room that are compared for each unit. */
     private static final int MAX_TRANSIENT_HOST_COUNT = 4;
 
-    private final Fleet fleet;
+    private final MigrationInstance migrationInstance;
     private final SeededRandom random;
     private final HostLoads loads;
     /** The running VMs on their final hosts, and the staged ones. */
@@ -77,7 +77,7 @@ final class MoveSequencer {
     /** These receive no arrival for now. The last one is released first. */
     private List<Integer> delayedHosts = List.of();
 
-    /** Whether an attempt to stage a unit uses headroom. A fleet without any needs only one attempt. */
+    /** Whether an attempt to stage a unit uses headroom. An instance without any needs only one attempt. */
     private final boolean[] headroomOptions;
 
     private int nextNewHost;
@@ -90,7 +90,7 @@ final class MoveSequencer {
     private static final class Unit {
         final List<RunningVm> vms = new ArrayList<>();
         final int target;
-        int stagingHost = Fleet.NO_HOST;
+        int stagingHost = MigrationInstance.NO_HOST;
         boolean done;
         /** The size of {@link MoveSequencer#releasedHosts} when no existing host had room for it, or -1. */
         int stuckReleaseCount = -1;
@@ -102,31 +102,31 @@ final class MoveSequencer {
         }
 
         int getHost(RunningVm vm) {
-            return stagingHost == Fleet.NO_HOST ? vm.host : stagingHost;
+            return stagingHost == MigrationInstance.NO_HOST ? vm.host : stagingHost;
         }
     }
 
     /** @param canLeave whether the unit's target has room for it after the moves that its staging enables */
     private record Candidate(Unit unit, double score, boolean canLeave) {}
 
-    MoveSequencer(Fleet fleet, int[] hostByItem, SeededRandom random) {
-        this.fleet = fleet;
+    MoveSequencer(MigrationInstance migrationInstance, int[] hostByItem, SeededRandom random) {
+        this.migrationInstance = migrationInstance;
         this.random = random;
-        loads = HostLoads.createCurrentLoads(fleet);
-        reservedLoads = new HostLoads(fleet);
-        headroomOptions =
-                IntStream.rangeClosed(0, fleet.getHosts().getListedCount()).anyMatch(loads::hasHeadroom)
-                        ? new boolean[] {false, true}
-                        : new boolean[] {false};
+        loads = HostLoads.createCurrentLoads(migrationInstance);
+        reservedLoads = new HostLoads(migrationInstance);
+        headroomOptions = IntStream.rangeClosed(0, migrationInstance.getHosts().getListedCount())
+                        .anyMatch(loads::hasHeadroom)
+                ? new boolean[] {false, true}
+                : new boolean[] {false};
         Map<Integer, Unit> units = new LinkedHashMap<>();
-        for (RunningVm vm : fleet.getVms()) {
+        for (RunningVm vm : migrationInstance.getVms()) {
             reservedLoads.addVm(vm, hostByItem[vm.item]);
             if (hostByItem[vm.item] != vm.host) {
                 Unit unit = units.computeIfAbsent(vm.unit, unused -> new Unit(hostByItem[vm.item]));
                 unit.vms.add(vm);
                 unit.size += IntStream.range(0, vm.demands.length)
                         .mapToDouble(dimension -> (double) vm.demands[dimension]
-                                / fleet.getInstance().getCapacity(dimension))
+                                / migrationInstance.getInstance().getCapacity(dimension))
                         .max()
                         .orElseThrow();
             }
@@ -137,22 +137,23 @@ final class MoveSequencer {
         pendingUnits.forEach(unit -> unitsByTarget
                 .computeIfAbsent(unit.target, unused -> new ArrayList<>())
                 .add(unit));
-        int[] finalHosts = fleet.getHosts().listActiveHosts(hostByItem);
+        int[] finalHosts = migrationInstance.getHosts().listActiveHosts(hostByItem);
         finalHostCount = finalHosts.length;
         stagingHosts = new ArrayList<>(IntStream.concat(
                         Arrays.stream(finalHosts),
-                        IntStream.range(0, fleet.getHosts().getListedCount()).filter(fleet.getHosts()::isPoweredOn))
+                        IntStream.range(0, migrationInstance.getHosts().getListedCount())
+                                .filter(migrationInstance.getHosts()::isPoweredOn))
                 .distinct()
                 .boxed()
                 .toList());
         permanentHostCount = stagingHosts.size();
         Set<Integer> permanentHosts = new HashSet<>(stagingHosts);
-        offHosts = IntStream.range(0, fleet.getHosts().getListedCount())
-                .filter(host -> fleet.getHosts().acceptsVms(host) && !permanentHosts.contains(host))
+        offHosts = IntStream.range(0, migrationInstance.getHosts().getListedCount())
+                .filter(host -> migrationInstance.getHosts().acceptsVms(host) && !permanentHosts.contains(host))
                 .boxed()
                 .collect(Collectors.toCollection(ArrayList::new));
         nextNewHost = Math.max(
-                fleet.getHosts().getListedCount(),
+                migrationInstance.getHosts().getListedCount(),
                 stagingHosts.stream().mapToInt(host -> host + 1).max().orElse(0));
     }
 
@@ -194,8 +195,8 @@ final class MoveSequencer {
 
     /** Requires {@link #findSequence}. */
     boolean needsMissingHost() {
-        return fleet.getRecord().getGoal().hasExistingHostLimit()
-                && nextNewHost > fleet.getHosts().getListedCount();
+        return migrationInstance.getRecord().getGoal().hasExistingHostLimit()
+                && nextNewHost > migrationInstance.getHosts().getListedCount();
     }
 
     /** @param deadlockHandler gets some of the units that are neither staged nor done, and returns whether to go on */
@@ -253,7 +254,7 @@ final class MoveSequencer {
             loads.removeVm(vm, unit.getHost(vm));
             loads.addVm(vm, unit.target);
             changedHosts.add(unit.getHost(vm));
-            if (unit.stagingHost != Fleet.NO_HOST) {
+            if (unit.stagingHost != MigrationInstance.NO_HOST) {
                 reservedLoads.removeVm(vm, unit.stagingHost);
             }
         }
@@ -264,7 +265,7 @@ final class MoveSequencer {
         for (RunningVm vm : unit.vms) {
             loads.removeVm(vm, unit.target);
             loads.addVm(vm, unit.getHost(vm));
-            if (unit.stagingHost != Fleet.NO_HOST) {
+            if (unit.stagingHost != MigrationInstance.NO_HOST) {
                 reservedLoads.addVm(vm, unit.stagingHost);
             }
         }
@@ -298,7 +299,7 @@ final class MoveSequencer {
         while (start < pendingUnits.size()) {
             int index = start + random.nextInt(pendingUnits.size() - start);
             Unit unit = pendingUnits.get(index);
-            if (!unit.done && unit.stagingHost == Fleet.NO_HOST) {
+            if (!unit.done && unit.stagingHost == MigrationInstance.NO_HOST) {
                 Collections.swap(pendingUnits, index, start);
                 return true;
             }
@@ -339,7 +340,7 @@ final class MoveSequencer {
     private boolean stageInTransientRoom(List<Unit> units, Deque<Integer> changedHosts) {
         List<Integer> hosts = Lists.newArrayList(sampleStagingHosts());
         Unit bestUnit = null;
-        int bestHost = Fleet.NO_HOST;
+        int bestHost = MigrationInstance.NO_HOST;
         double bestScore = Double.NEGATIVE_INFINITY;
         for (Unit unit : units) {
             int start = random.nextInt(hosts.size());
@@ -379,7 +380,7 @@ final class MoveSequencer {
 
     /** The first missing host makes a plan unexecutable, so only {@link #MAX_EXHAUSTIVE_CHECK_COUNT} limits this search. */
     private boolean tryAllUnits(Deque<Integer> changedHosts) {
-        if (!fleet.getRecord().getGoal().hasExistingHostLimit() || needsMissingHost()) {
+        if (!migrationInstance.getRecord().getGoal().hasExistingHostLimit() || needsMissingHost()) {
             return false;
         }
         // The hosts that end empty come first, since they have the most room.
@@ -396,7 +397,7 @@ final class MoveSequencer {
                     ? hosts
                     : releasedHosts.subList(unit.stuckReleaseCount, releasedHosts.size());
             int position = Iterables.indexOf(
-                    possibleHosts, host -> fleet.getHosts().acceptsVms(host) && canStage(unit, host, true));
+                    possibleHosts, host -> migrationInstance.getHosts().acceptsVms(host) && canStage(unit, host, true));
             exhaustiveCheckCount += 1
                     + (position >= 0
                             ? position
@@ -451,7 +452,7 @@ final class MoveSequencer {
             loads.removeVm(vm, vm.host);
             changedHosts.add(vm.host);
             for (Unit arrival : getArrivals(vm.host)) {
-                score += arrival.done ? 0 : arrival.stagingHost == Fleet.NO_HOST ? 0.01 : RELEASE_REWARD;
+                score += arrival.done ? 0 : arrival.stagingHost == MigrationInstance.NO_HOST ? 0.01 : RELEASE_REWARD;
             }
         }
         unit.done = true;
@@ -461,7 +462,7 @@ final class MoveSequencer {
             score -= STAGED_VOLUME_COST * unit.size;
         }
         for (Unit other : completed) {
-            score += 1 + (other.stagingHost == Fleet.NO_HOST ? 0 : STAGED_VOLUME_COST * other.size);
+            score += 1 + (other.stagingHost == MigrationInstance.NO_HOST ? 0 : STAGED_VOLUME_COST * other.size);
             undoCompletion(other);
         }
         unit.done = false;

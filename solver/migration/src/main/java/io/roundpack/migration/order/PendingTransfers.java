@@ -1,8 +1,8 @@
 package io.roundpack.migration.order;
 
 import com.google.common.collect.Lists;
-import io.roundpack.migration.fleet.Fleet;
-import io.roundpack.migration.fleet.RunningVm;
+import io.roundpack.migration.instance.MigrationInstance;
+import io.roundpack.migration.instance.RunningVm;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -42,21 +42,21 @@ final class PendingTransfers {
 
     private final BitSet finished = new BitSet();
 
-    PendingTransfers(Fleet fleet, List<Transfer> sequence) {
+    PendingTransfers(MigrationInstance migrationInstance, List<Transfer> sequence) {
         this.sequence = sequence;
-        loads = HostLoads.createCurrentLoads(fleet);
-        hostByVm = fleet.getVms().stream().mapToInt(vm -> vm.host).toArray();
+        loads = HostLoads.createCurrentLoads(migrationInstance);
+        hostByVm = migrationInstance.getVms().stream().mapToInt(vm -> vm.host).toArray();
         previousTransfers = new int[sequence.size()];
         sources = new int[sequence.size()][];
         seconds = new long[sequence.size()];
         changeCounts = new int
                 [Math.max(
-                        fleet.getHosts().getListedCount(),
+                        migrationInstance.getHosts().getListedCount(),
                         sequence.stream().mapToInt(Transfer::targetHost).max().orElse(0) + 1)];
         blockedChangeCounts = new int[sequence.size()];
         Arrays.fill(blockedChangeCounts, -1);
-        MoveTimes times = new MoveTimes(fleet.getRecord());
-        int shareCount = fleet.getRecord().getMaxParallelMoves();
+        MoveTimes times = new MoveTimes(migrationInstance.getRecord());
+        int shareCount = migrationInstance.getRecord().getMaxParallelMoves();
         int[] laterHosts = hostByVm.clone();
         Map<Integer, Integer> lastByUnit = new HashMap<>();
         for (int index = 0; index < sequence.size(); index++) {

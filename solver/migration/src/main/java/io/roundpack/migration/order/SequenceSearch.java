@@ -2,8 +2,8 @@ package io.roundpack.migration.order;
 
 import static io.roundpack.migration.columns.Auction.CostFunction.TEMPORARY_HOST_COST;
 
-import io.roundpack.migration.fleet.Fleet;
-import io.roundpack.migration.fleet.RunningVm;
+import io.roundpack.migration.instance.MigrationInstance;
+import io.roundpack.migration.instance.RunningVm;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
 import java.util.ArrayList;
@@ -36,8 +36,9 @@ final class SequenceSearch {
     private SequenceSearch() {}
 
     /** Returns valid moves to the feasible {@code hostByItem} in order, whatever the {@code budget}. */
-    static List<Transfer> findSequence(Fleet fleet, int[] hostByItem, SeededRandom random, WorkBudget budget) {
-        MoveSequencer sequencer = new MoveSequencer(fleet, hostByItem, random);
+    static List<Transfer> findSequence(
+            MigrationInstance migrationInstance, int[] hostByItem, SeededRandom random, WorkBudget budget) {
+        MoveSequencer sequencer = new MoveSequencer(migrationInstance, hostByItem, random);
         List<Transfer> sequence = sequencer.findSequence(budget);
         int temporaryCount = sequencer.countTemporaryHosts();
         if (temporaryCount == 0 || temporaryCount > MAX_TEMPORARY_HOST_COUNT || sequence.size() > MAX_TRANSFER_COUNT) {
@@ -46,17 +47,18 @@ final class SequenceSearch {
         int moveCount = countMoves(sequence);
         int maxMoveCount =
                 sequencer.needsMissingHost() ? Integer.MAX_VALUE : moveCount + TEMPORARY_HOST_COST * temporaryCount;
-        if (fleet.getRecord().hasMaxMoves()) {
-            maxMoveCount =
-                    Math.min(maxMoveCount, Math.max(moveCount, fleet.getRecord().getMaxMoves()));
+        if (migrationInstance.getRecord().hasMaxMoves()) {
+            maxMoveCount = Math.min(
+                    maxMoveCount,
+                    Math.max(moveCount, migrationInstance.getRecord().getMaxMoves()));
         }
-        List<Integer> roomyHosts = listRoomyHosts(fleet, hostByItem);
+        List<Integer> roomyHosts = listRoomyHosts(migrationInstance, hostByItem);
         for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT && !budget.isExhausted(); attempt++) {
             List<Integer> delayedHosts = new ArrayList<>(roomyHosts);
             delayedHosts.removeIf(host -> random.nextDouble() >= DELAY_CHANCE);
-            budget.charge(WORK_PER_VM * fleet.getVms().size());
+            budget.charge(WORK_PER_VM * migrationInstance.getVms().size());
             Optional<List<Transfer>> found =
-                    new MoveSequencer(fleet, hostByItem, random).trySequence(delayedHosts, budget);
+                    new MoveSequencer(migrationInstance, hostByItem, random).trySequence(delayedHosts, budget);
             if (found.isPresent() && countMoves(found.get()) <= maxMoveCount) {
                 return found.get();
             }
@@ -69,33 +71,35 @@ final class SequenceSearch {
     }
 
     /** Returns the targets of moves that have the most room between their departures and their arrivals, in descending order. */
-    private static List<Integer> listRoomyHosts(Fleet fleet, int[] hostByItem) {
+    private static List<Integer> listRoomyHosts(MigrationInstance migrationInstance, int[] hostByItem) {
         Map<Integer, long[]> residuals = new TreeMap<>();
-        for (RunningVm vm : fleet.getVms()) {
+        for (RunningVm vm : migrationInstance.getVms()) {
             if (hostByItem[vm.item] != vm.host) {
                 residuals.computeIfAbsent(
                         hostByItem[vm.item],
-                        host -> fleet.getHosts().getCapacities(host).clone());
+                        host -> migrationInstance.getHosts().getCapacities(host).clone());
             }
         }
-        for (RunningVm vm : fleet.getVms()) {
+        for (RunningVm vm : migrationInstance.getVms()) {
             long[] residual = hostByItem[vm.item] == vm.host ? residuals.get(vm.host) : null;
             for (int dimension = 0; residual != null && dimension < residual.length; dimension++) {
                 residual[dimension] -= vm.demands[dimension];
             }
         }
         return residuals.entrySet().stream()
-                .sorted(Comparator.comparingDouble(entry -> -computeRoom(fleet, entry.getValue())))
+                .sorted(Comparator.comparingDouble(entry -> -computeRoom(migrationInstance, entry.getValue())))
                 .limit(ROOMY_HOST_COUNT)
                 .map(Map.Entry::getKey)
                 .toList();
     }
 
-    private static double computeRoom(Fleet fleet, long[] residual) {
+    private static double computeRoom(MigrationInstance migrationInstance, long[] residual) {
         double room = 1;
         for (int dimension = 0; dimension < residual.length; dimension++) {
             room = Math.min(
-                    room, (double) residual[dimension] / fleet.getInstance().getCapacity(dimension));
+                    room,
+                    (double) residual[dimension]
+                            / migrationInstance.getInstance().getCapacity(dimension));
         }
         return room;
     }

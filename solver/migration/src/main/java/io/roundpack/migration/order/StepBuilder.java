@@ -1,7 +1,7 @@
 package io.roundpack.migration.order;
 
-import io.roundpack.migration.fleet.Fleet;
-import io.roundpack.migration.fleet.RunningVm;
+import io.roundpack.migration.instance.MigrationInstance;
+import io.roundpack.migration.instance.RunningVm;
 import io.roundpack.migration.proto.MoveRecord;
 import io.roundpack.migration.proto.PlanRecord;
 import io.roundpack.migration.proto.ScheduleRecord;
@@ -28,17 +28,17 @@ final class StepBuilder {
 
     private int stepMoveCount;
 
-    private StepBuilder(Fleet fleet, List<Transfer> sequence, OptionalLong maxSharingSeconds) {
+    private StepBuilder(MigrationInstance migrationInstance, List<Transfer> sequence, OptionalLong maxSharingSeconds) {
         this.maxSharingSeconds = maxSharingSeconds;
-        pending = new PendingTransfers(fleet, sequence);
-        times = new MoveTimes(fleet.getRecord());
-        maxHostMoveCount = fleet.getRecord().getMaxParallelMoves();
-        ScheduleRecord schedule = fleet.getRecord().getSchedule();
+        pending = new PendingTransfers(migrationInstance, sequence);
+        times = new MoveTimes(migrationInstance.getRecord());
+        maxHostMoveCount = migrationInstance.getRecord().getMaxParallelMoves();
+        ScheduleRecord schedule = migrationInstance.getRecord().getSchedule();
         maxStepMoveCount =
                 schedule.hasMaxTotalParallelMoves() ? schedule.getMaxTotalParallelMoves() : Integer.MAX_VALUE;
         waiting.set(0, sequence.size());
         int hostLimit = sequence.stream().mapToInt(Transfer::targetHost).max().orElse(0) + 1;
-        moveCounts = new int[Math.max(hostLimit, fleet.getHosts().getListedCount())];
+        moveCounts = new int[Math.max(hostLimit, migrationInstance.getHosts().getListedCount())];
     }
 
     /**
@@ -47,12 +47,12 @@ final class StepBuilder {
      * @param maxSharingSeconds that of each step's {@link StepTimeLimit}; empty for no such limit
      */
     static void addMoves(
-            Fleet fleet,
+            MigrationInstance migrationInstance,
             List<Transfer> sequence,
             OptionalLong maxSharingSeconds,
             PlanRecord.Builder plan,
             WorkBudget budget) {
-        StepBuilder builder = new StepBuilder(fleet, sequence, maxSharingSeconds);
+        StepBuilder builder = new StepBuilder(migrationInstance, sequence, maxSharingSeconds);
         for (int step = 1; !builder.waiting.isEmpty(); step++) {
             WorkBudget.checkInterrupt();
             builder.addStep(step, plan, budget);

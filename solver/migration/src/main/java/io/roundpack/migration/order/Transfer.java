@@ -1,6 +1,6 @@
 package io.roundpack.migration.order;
 
-import io.roundpack.migration.fleet.RunningVm;
+import io.roundpack.migration.instance.RunningVm;
 import java.util.List;
 
 /**

@@ -1,8 +1,8 @@
 package io.roundpack.migration.search;
 
-import io.roundpack.migration.fleet.Fleet;
-import io.roundpack.migration.fleet.HostTable;
-import io.roundpack.migration.fleet.Indexes;
+import io.roundpack.migration.instance.HostTable;
+import io.roundpack.migration.instance.Indexes;
+import io.roundpack.migration.instance.MigrationInstance;
 import io.roundpack.model.Instance;
 import io.roundpack.packing.node.DimensionSelector;
 import java.util.Arrays;
@@ -32,7 +32,7 @@ final class Block {
     /** By bin, the entries whose origin it is. */
     final int[][] originalEntries;
 
-    private final Fleet fleet;
+    private final MigrationInstance migrationInstance;
     private final int[] hosts;
     private final int[] items;
     private final int[] moveCosts;
@@ -54,10 +54,10 @@ final class Block {
     private long conflictWork;
 
     /** Assigns each of {@code blockItems} as {@code hostByItem} does. One whose host is not a bin stays unassigned. */
-    Block(Fleet fleet, int[] hosts, int[] blockItems, int[] hostByItem) {
-        this.fleet = fleet;
+    Block(MigrationInstance migrationInstance, int[] hosts, int[] blockItems, int[] hostByItem) {
+        this.migrationInstance = migrationInstance;
         this.hosts = Arrays.stream(hosts).sorted().toArray();
-        Instance instance = fleet.getInstance();
+        Instance instance = migrationInstance.getInstance();
         binCount = hosts.length;
         entryCount = binCount + blockItems.length;
         dimensions = DimensionSelector.selectDimensions(
@@ -68,7 +68,7 @@ final class Block {
                                 .toList(),
                 Stream.concat(
                                 Stream.of(instance.copyCapacities()),
-                                Arrays.stream(hosts).mapToObj(fleet.getHosts()::getCapacities))
+                                Arrays.stream(hosts).mapToObj(migrationInstance.getHosts()::getCapacities))
                         .toList());
         dimensionCount = dimensions.length;
         // A vacancy is written as the complement of its bin.
@@ -78,16 +78,16 @@ final class Block {
                 .mapToInt(Integer::intValue)
                 .toArray();
         origins = Arrays.stream(items)
-                .map(item -> item < 0 ? NONE : findBin(fleet.getOrigin(item)))
+                .map(item -> item < 0 ? NONE : findBin(migrationInstance.getOrigin(item)))
                 .toArray();
         moveCosts = new int[entryCount];
-        Arrays.setAll(moveCosts, entry -> origins[entry] == NONE ? 0 : fleet.getMoveCost(items[entry]));
+        Arrays.setAll(moveCosts, entry -> origins[entry] == NONE ? 0 : migrationInstance.getMoveCost(items[entry]));
         baseCosts = new float[entryCount];
         memoryCosts = new double[entryCount];
         for (int entry = 0; entry < entryCount; entry++) {
             if (origins[entry] != NONE) {
-                baseCosts[entry] = (float) fleet.computeSearchCost(items[entry]);
-                memoryCosts[entry] = fleet.computeMemoryCost(items[entry]);
+                baseCosts[entry] = (float) migrationInstance.computeSearchCost(items[entry]);
+                memoryCosts[entry] = migrationInstance.computeMemoryCost(items[entry]);
             }
         }
         searchCosts = baseCosts.clone();
@@ -96,7 +96,7 @@ final class Block {
         exactExcesses = new double[binCount * dimensionCount];
         Arrays.setAll(exactExcesses, index ->
                 -(double) getCapacities(index / dimensionCount)[dimensions[index % dimensionCount]]);
-        double[] meanCapacities = fleet.getHosts().computeMeanCapacities(hosts);
+        double[] meanCapacities = migrationInstance.getHosts().computeMeanCapacities(hosts);
         Arrays.setAll(scales, dimension -> 1 / meanCapacities[dimensions[dimension]]);
         exactDemands = new double[entryCount * dimensionCount];
         demands = new float[exactDemands.length];
@@ -121,12 +121,12 @@ final class Block {
     }
 
     /** Returns the block of the items that {@code hostByItem} has on {@code hosts}. */
-    static Block selectHosts(Fleet fleet, int[] hosts, int[] hostByItem) {
+    static Block selectHosts(MigrationInstance migrationInstance, int[] hosts, int[] hostByItem) {
         int[] sortedHosts = Arrays.stream(hosts).sorted().toArray();
         int[] items = IntStream.range(0, hostByItem.length)
                 .filter(item -> Arrays.binarySearch(sortedHosts, hostByItem[item]) >= 0)
                 .toArray();
-        return new Block(fleet, hosts, items, hostByItem);
+        return new Block(migrationInstance, hosts, items, hostByItem);
     }
 
     /** Returns whether there are so many dimensions that they must be samples of time series. */
@@ -135,7 +135,7 @@ final class Block {
     }
 
     private long[] getCapacities(int bin) {
-        return fleet.getHosts().getCapacities(hosts[bin]);
+        return migrationInstance.getHosts().getCapacities(hosts[bin]);
     }
 
     /** Returns the sum of the capacities of {@code bin}, each as a fraction of the mean bin. */
@@ -149,14 +149,15 @@ final class Block {
 
     /** Returns a capacity that no bin exceeds, as a fraction of the mean bin. */
     float getMaxCapacity(int dimension) {
-        return (float) ((double) fleet.getInstance().getCapacity(dimensions[dimension]) * scales[dimension]);
+        return (float)
+                ((double) migrationInstance.getInstance().getCapacity(dimensions[dimension]) * scales[dimension]);
     }
 
     private int findSortKey(int item, int[] hostByItem) {
         if (item < 0) {
             return ~item;
         }
-        int bin = findBin(fleet.getOrigin(item));
+        int bin = findBin(migrationInstance.getOrigin(item));
         bin = bin == NONE ? findBin(hostByItem[item]) : bin;
         return bin == NONE ? item % binCount : bin;
     }
@@ -192,11 +193,11 @@ final class Block {
     }
 
     boolean isPinned(int entry) {
-        return items[entry] >= 0 && fleet.isPinned(items[entry]);
+        return items[entry] >= 0 && migrationInstance.isPinned(items[entry]);
     }
 
     boolean isMovable(int entry) {
-        return items[entry] >= 0 && !fleet.isPinned(items[entry]);
+        return items[entry] >= 0 && !migrationInstance.isPinned(items[entry]);
     }
 
     /** Returns whether a further move of {@code entry} costs nothing. */
@@ -204,7 +205,7 @@ final class Block {
         return items[entry] >= 0 && bins[entry] != origins[entry];
     }
 
-    /** Returns the {@link Fleet#computeSearchCost} of {@code entry}, or 0 if its origin is no bin. */
+    /** Returns the {@link MigrationInstance#computeSearchCost} of {@code entry}, or 0 if its origin is no bin. */
     float getBaseCost(int entry) {
         return baseCosts[entry];
     }
@@ -250,7 +251,7 @@ final class Block {
 
     /** Returns whether two bins can exchange all their members without a new overload or a violated restriction. */
     boolean canSwapBins(int firstBin, int secondBin) {
-        HostTable table = fleet.getHosts();
+        HostTable table = migrationInstance.getHosts();
         return (table.getType(hosts[firstBin]) == table.getType(hosts[secondBin])
                         && Arrays.equals(getCapacities(firstBin), getCapacities(secondBin)))
                 || (table.canHold(hosts[firstBin], listItems(secondBin))
@@ -274,14 +275,16 @@ final class Block {
     boolean hasConflict(int entry, int bin, IntPredicate isIgnored) {
         if (isVacancy(entry)) {
             return false;
-        } else if (!fleet.getHosts().acceptsItem(hosts[bin], items[entry])) {
+        } else if (!migrationInstance.getHosts().acceptsItem(hosts[bin], items[entry])) {
             return true;
         }
-        int groupCount = fleet.countConflictGroups(items[entry]);
+        int groupCount = migrationInstance.countConflictGroups(items[entry]);
         for (int index = 1; groupCount > 0 && index < memberCounts[bin]; index++) {
             int member = members[bin][index];
-            conflictWork += fleet.estimateConflictWork(items[entry], items[member]);
-            if (member != entry && fleet.hasConflict(items[entry], items[member]) && !isIgnored.test(member)) {
+            conflictWork += migrationInstance.estimateConflictWork(items[entry], items[member]);
+            if (member != entry
+                    && migrationInstance.hasConflict(items[entry], items[member])
+                    && !isIgnored.test(member)) {
                 return true;
             }
         }

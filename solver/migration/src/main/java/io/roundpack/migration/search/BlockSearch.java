@@ -1,7 +1,7 @@
 package io.roundpack.migration.search;
 
-import io.roundpack.migration.fleet.Fleet;
-import io.roundpack.migration.fleet.Indexes;
+import io.roundpack.migration.instance.Indexes;
+import io.roundpack.migration.instance.MigrationInstance;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
@@ -19,7 +19,7 @@ public final class BlockSearch {
     /** For a block in which most items are displaced, such as the incumbent's. */
     private static final Annealer.Schedule COARSE_SCHEDULE =
             new Annealer.Schedule(3000, 0.05f, 0.005f, new Annealer.Ramp(0.5f, 0.15f), new Annealer.Ramp(1, 0.4f), 8);
-    /** These keep more of a plan that is already good. Some fleets gain by the size bias and others lose. */
+    /** These keep more of a plan that is already good. Some instances gain by the size bias and others lose. */
     private static final List<Annealer.Schedule> FINE_SCHEDULES = List.of(
             new Annealer.Schedule(
                     3000, 0.05f, 0.005f, new Annealer.Ramp(0.35f, 0.1f), new Annealer.Ramp(0.4f, 0.1f), 8),
@@ -28,27 +28,29 @@ public final class BlockSearch {
     private BlockSearch() {}
 
     /** Returns {@code hostCount} hosts: those that are kept on, those of {@code hostByItem}, and the others to which the most VMs could return. */
-    public static int[] selectHosts(Fleet fleet, int[] hostByItem, int hostCount) {
+    public static int[] selectHosts(MigrationInstance migrationInstance, int[] hostByItem, int hostCount) {
         long[] values = new long
-                [Indexes.findHostLimit(hostByItem, fleet.getHosts().getListedCount())
-                        + fleet.getInstance().getHostSupply().computeMaxHostCount(hostCount)];
+                [Indexes.findHostLimit(hostByItem, migrationInstance.getHosts().getListedCount())
+                        + migrationInstance.getInstance().getHostSupply().computeMaxHostCount(hostCount)];
         for (int item = 0; item < hostByItem.length; item++) {
             values[hostByItem[item]] += Integer.MAX_VALUE;
-            if (fleet.getOrigin(item) != Fleet.NO_HOST) {
-                values[fleet.getOrigin(item)] += fleet.getMoveCost(item);
+            if (migrationInstance.getOrigin(item) != MigrationInstance.NO_HOST) {
+                values[migrationInstance.getOrigin(item)] += migrationInstance.getMoveCost(item);
             }
         }
-        return fleet.getHosts()
+        return migrationInstance
+                .getHosts()
                 .extendSelection(
-                        fleet.getHosts().rankHosts(values.length, host -> (double) values[host]),
+                        migrationInstance.getHosts().rankHosts(values.length, host -> (double) values[host]),
                         new BitSet(),
                         hostCount);
     }
 
     /** Returns {@code partCount} disjoint sets of the used hosts, such that many moves stay within one set. */
-    public static int[][] partitionHosts(Fleet fleet, int[] hostByItem, int partCount, SeededRandom random) {
-        int[] usedHosts = fleet.getHosts().listActiveHosts(hostByItem);
-        int[] hosts = listRelatedHosts(fleet, hostByItem, usedHosts, hostByItem.length, random);
+    public static int[][] partitionHosts(
+            MigrationInstance migrationInstance, int[] hostByItem, int partCount, SeededRandom random) {
+        int[] usedHosts = migrationInstance.getHosts().listActiveHosts(hostByItem);
+        int[] hosts = listRelatedHosts(migrationInstance, hostByItem, usedHosts, hostByItem.length, random);
         return IntStream.range(0, partCount)
                 .mapToObj(part -> Arrays.copyOfRange(
                         hosts, part * hosts.length / partCount, (part + 1) * hosts.length / partCount))
@@ -57,10 +59,17 @@ public final class BlockSearch {
 
     /** Exchanges items of {@code hostByItem} among {@code hosts} until at most {@code moveBound} VMs move. */
     public static void improvePlacement(
-            Fleet fleet, int[] hostByItem, int[] hosts, int moveBound, SeededRandom random, WorkBudget budget) {
-        while (hosts.length > 1 && !budget.isExhausted() && fleet.countMovedVms(hostByItem) > moveBound) {
+            MigrationInstance migrationInstance,
+            int[] hostByItem,
+            int[] hosts,
+            int moveBound,
+            SeededRandom random,
+            WorkBudget budget) {
+        while (hosts.length > 1 && !budget.isExhausted() && migrationInstance.countMovedVms(hostByItem) > moveBound) {
             Block block = Block.selectHosts(
-                    fleet, listRelatedHosts(fleet, hostByItem, hosts, BLOCK_ITEM_COUNT, random), hostByItem);
+                    migrationInstance,
+                    listRelatedHosts(migrationInstance, hostByItem, hosts, BLOCK_ITEM_COUNT, random),
+                    hostByItem);
             budget.charge(20_000 + 60L * hostByItem.length + 300L * block.entryCount);
             long work = WORK_PER_SQUARED_ENTRY * block.entryCount * block.entryCount;
             Annealer.Schedule schedule = 2 * block.getMoveCount() > block.entryCount - block.binCount
@@ -75,7 +84,7 @@ public final class BlockSearch {
      * order along the moves, from each displaced item's host to its origin.
      */
     private static int[] listRelatedHosts(
-            Fleet fleet, int[] hostByItem, int[] hosts, int itemCount, SeededRandom random) {
+            MigrationInstance migrationInstance, int[] hostByItem, int[] hosts, int itemCount, SeededRandom random) {
         int[][] itemsByHost =
                 Indexes.groupIndexes(hostByItem, Indexes.findHostLimit(hostByItem, Indexes.findHostLimit(hosts, 0)));
         BitSet unvisited = new BitSet();
@@ -100,8 +109,9 @@ public final class BlockSearch {
                 visited[visitedCount++] = host;
                 remaining -= itemsByHost[host].length;
                 for (int item : itemsByHost[host]) {
-                    if (fleet.getOrigin(item) != Fleet.NO_HOST && unvisited.get(fleet.getOrigin(item))) {
-                        candidates[candidateCount++] = fleet.getOrigin(item);
+                    if (migrationInstance.getOrigin(item) != MigrationInstance.NO_HOST
+                            && unvisited.get(migrationInstance.getOrigin(item))) {
+                        candidates[candidateCount++] = migrationInstance.getOrigin(item);
                     }
                 }
             }

@@ -2,8 +2,8 @@ package io.roundpack.migration.search;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
-import io.roundpack.migration.fleet.Fleet;
-import io.roundpack.migration.fleet.HostTable;
+import io.roundpack.migration.instance.HostTable;
+import io.roundpack.migration.instance.MigrationInstance;
 import io.roundpack.search.WorkBudget;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -55,35 +55,35 @@ public final class DirectEvacuation {
     }
 
     /** Returns a feasible placement on the existing hosts, or nothing if such moves do not reach one. */
-    public static Optional<int[]> evacuateHosts(Fleet fleet, WorkBudget budget) {
-        return evacuateHosts(fleet, OptionalDouble.empty(), /* hasEqualSteps= */ false, budget);
+    public static Optional<int[]> evacuateHosts(MigrationInstance migrationInstance, WorkBudget budget) {
+        return evacuateHosts(migrationInstance, OptionalDouble.empty(), /* hasEqualSteps= */ false, budget);
     }
 
     /**
-     * As {@link #evacuateHosts(Fleet, WorkBudget)}, but empties the quickest hosts first, and none whose VMs take more than about
+     * As {@link #evacuateHosts(MigrationInstance, WorkBudget)}, but empties the quickest hosts first, and none whose VMs take more than about
      * {@code maxSeconds} to leave. No host receives VMs for longer either. The plan may still take longer.
      *
      * @param hasEqualSteps whether to make only moves of similar times, since a step of the plan lasts as long as its longest move
      */
     public static Optional<int[]> evacuateQuickestHosts(
-            Fleet fleet, double maxSeconds, boolean hasEqualSteps, WorkBudget budget) {
-        return evacuateHosts(fleet, OptionalDouble.of(maxSeconds), hasEqualSteps, budget);
+            MigrationInstance migrationInstance, double maxSeconds, boolean hasEqualSteps, WorkBudget budget) {
+        return evacuateHosts(migrationInstance, OptionalDouble.of(maxSeconds), hasEqualSteps, budget);
     }
 
     private static Optional<int[]> evacuateHosts(
-            Fleet fleet, OptionalDouble maxSeconds, boolean hasEqualSteps, WorkBudget budget) {
-        HostTable table = fleet.getHosts();
+            MigrationInstance migrationInstance, OptionalDouble maxSeconds, boolean hasEqualSteps, WorkBudget budget) {
+        HostTable table = migrationInstance.getHosts();
         int[] hosts = IntStream.range(0, table.getListedCount())
                 .filter(table::acceptsVms)
                 .toArray();
         if (hosts.length == 0) {
             return Optional.empty();
         }
-        int[] hostByItem = fleet.copyOrigins();
-        Block block =
-                new Block(fleet, hosts, IntStream.range(0, hostByItem.length).toArray(), hostByItem);
+        int[] hostByItem = migrationInstance.copyOrigins();
+        Block block = new Block(
+                migrationInstance, hosts, IntStream.range(0, hostByItem.length).toArray(), hostByItem);
         LinkLoads links = maxSeconds.isPresent()
-                ? new LinkLoads(fleet, block, hosts, maxSeconds.getAsDouble(), hasEqualSteps)
+                ? new LinkLoads(migrationInstance, block, hosts, maxSeconds.getAsDouble(), hasEqualSteps)
                 : null;
         DirectEvacuation evacuation = new DirectEvacuation(block, links, budget);
         if (!evacuation.removeViolations()) {

@@ -1,6 +1,6 @@
 package io.roundpack.migration.search;
 
-import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.instance.MigrationInstance;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
@@ -60,8 +60,10 @@ public final class HeadroomBalancer {
     }
 
     /** Exchanges the items of {@code hostByItem} that move anyway or are new. The placement stays feasible. */
-    public static void balanceHosts(Fleet fleet, int[] hostByItem, SeededRandom random, WorkBudget totalBudget) {
-        Block block = Block.selectHosts(fleet, fleet.getHosts().listActiveHosts(hostByItem), hostByItem);
+    public static void balanceHosts(
+            MigrationInstance migrationInstance, int[] hostByItem, SeededRandom random, WorkBudget totalBudget) {
+        Block block = Block.selectHosts(
+                migrationInstance, migrationInstance.getHosts().listActiveHosts(hostByItem), hostByItem);
         new HeadroomBalancer(block).reduceRisk(random, totalBudget);
         block.writeHosts(block.copyBins(), hostByItem);
     }

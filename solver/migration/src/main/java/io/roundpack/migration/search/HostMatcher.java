@@ -6,9 +6,9 @@ import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
-import io.roundpack.migration.fleet.Fleet;
-import io.roundpack.migration.fleet.HostTable;
-import io.roundpack.migration.fleet.Indexes;
+import io.roundpack.migration.instance.HostTable;
+import io.roundpack.migration.instance.Indexes;
+import io.roundpack.migration.instance.MigrationInstance;
 import io.roundpack.model.HostSupply;
 import io.roundpack.model.Placement;
 import java.util.ArrayDeque;
@@ -36,7 +36,7 @@ public final class HostMatcher {
     /** Limits the work for a type with very many copies. */
     private static final int MAX_SCANNED_COPIES = 256;
 
-    private final Fleet fleet;
+    private final MigrationInstance migrationInstance;
     private final int[] types;
     private final int[][] itemsByOrigin;
     /** By type, the items whose origin has no pattern yet. */
@@ -60,9 +60,9 @@ public final class HostMatcher {
     /** The best host for a pattern, which is a multiset of types. */
     private record Match(int index, Multiset<Integer> pattern, int hostType, int host, long overlap) {}
 
-    private HostMatcher(Fleet fleet) {
-        this.fleet = fleet;
-        table = fleet.getHosts();
+    private HostMatcher(MigrationInstance migrationInstance) {
+        this.migrationInstance = migrationInstance;
+        table = migrationInstance.getHosts();
         table.streamKeepOnHosts().forEach(requiredHosts::set);
         optionalCounts = new int[table.getTypeCount()];
         closedCounts = new int[optionalCounts.length];
@@ -72,61 +72,63 @@ public final class HostMatcher {
                         .map(host -> table.acceptsVms(host) ? table.getType(host) : -1)
                         .toArray(),
                 optionalCounts.length);
-        types = new int[fleet.getItemCount()];
+        types = new int[migrationInstance.getItemCount()];
         int[] origins = new int[types.length];
         Map<List<?>, Integer> typeByKey = new HashMap<>();
         for (int item = 0; item < types.length; item++) {
-            List<?> key = fleet.isPinned(item)
+            List<?> key = migrationInstance.isPinned(item)
                     ? List.of(item)
                     : List.of(
-                            Longs.asList(fleet.getInstance().copyDemands(item)),
-                            Ints.asList(fleet.getInstance().copyConflictGroups(item)),
-                            fleet.getInstance().getHostSupply().getRestriction(item));
+                            Longs.asList(migrationInstance.getInstance().copyDemands(item)),
+                            Ints.asList(migrationInstance.getInstance().copyConflictGroups(item)),
+                            migrationInstance.getInstance().getHostSupply().getRestriction(item));
             types[item] = typeByKey.computeIfAbsent(key, unused -> typeByKey.size());
             if (types[item] == unmatchedItems.size()) {
                 unmatchedItems.add(new LinkedHashSet<>());
             }
-            origins[item] = fleet.getOrigin(item);
-            if (origins[item] != Fleet.NO_HOST) {
+            origins[item] = migrationInstance.getOrigin(item);
+            if (origins[item] != MigrationInstance.NO_HOST) {
                 unmatchedItems.get(types[item]).add(item);
             }
-            if (fleet.isPinned(item)) {
+            if (migrationInstance.isPinned(item)) {
                 requiredHosts.set(origins[item]);
             }
         }
-        itemsByOrigin = Indexes.groupIndexes(origins, fleet.getHosts().getListedCount());
+        itemsByOrigin =
+                Indexes.groupIndexes(origins, migrationInstance.getHosts().getListedCount());
     }
 
     /** Returns a host for each item that respects the pins and host states, with the host count of {@code placement}. No pinned item may be on a host of another type than its origin. */
-    public static int[] matchHosts(Fleet fleet, Placement placement) {
+    public static int[] matchHosts(MigrationInstance migrationInstance, Placement placement) {
         int[] labels = IntStream.range(0, placement.getItemCount())
                 .map(placement::getHostOfItem)
                 .toArray();
-        return new HostMatcher(fleet).assignItems(labels, placement::getTypeOfHost);
+        return new HostMatcher(migrationInstance).assignItems(labels, placement::getTypeOfHost);
     }
 
-    /** As {@link #matchHosts}, for a placement on the hosts of {@code fleet}. */
-    public static int[] rematchHosts(Fleet fleet, int[] hostByItem) {
-        return new HostMatcher(fleet).assignItems(hostByItem, fleet.getHosts()::getType);
+    /** As {@link #matchHosts}, for a placement on the hosts of {@code migrationInstance}. */
+    public static int[] rematchHosts(MigrationInstance migrationInstance, int[] hostByItem) {
+        return new HostMatcher(migrationInstance).assignItems(hostByItem, migrationInstance.getHosts()::getType);
     }
 
     /**
      * Returns {@code placement} without a pinned item on a host that must be added, which accepts every item in the
      * instance. Each such item gets a host of its origin's type to itself, if necessary by adding one for another load.
      */
-    public static Placement restorePins(Fleet fleet, Placement placement) {
-        HostTable table = fleet.getHosts();
-        int[] hostByItem = IntStream.range(0, fleet.getItemCount())
+    public static Placement restorePins(MigrationInstance migrationInstance, Placement placement) {
+        HostTable table = migrationInstance.getHosts();
+        int[] hostByItem = IntStream.range(0, migrationInstance.getItemCount())
                 .map(placement::getHostOfItem)
                 .toArray();
         int[] hostTypes = new int[placement.getHostCount() + hostByItem.length];
         BitSet pinnedHosts = new BitSet();
         int hostCount = placement.getHostCount();
         IntStream.range(0, hostCount).forEach(host -> hostTypes[host] = placement.getTypeOfHost(host));
-        for (int item :
-                IntStream.range(0, hostByItem.length).filter(fleet::isPinned).toArray()) {
-            if (hostTypes[hostByItem[item]] != table.getType(fleet.getOrigin(item))) {
-                hostTypes[hostCount] = table.getType(fleet.getOrigin(item));
+        for (int item : IntStream.range(0, hostByItem.length)
+                .filter(migrationInstance::isPinned)
+                .toArray()) {
+            if (hostTypes[hostByItem[item]] != table.getType(migrationInstance.getOrigin(item))) {
+                hostTypes[hostCount] = table.getType(migrationInstance.getOrigin(item));
                 hostByItem[item] = hostCount++;
             }
             pinnedHosts.set(hostByItem[item]);
@@ -141,7 +143,8 @@ public final class HostMatcher {
             int type = hostTypes[host];
             if (type != HostSupply.UNLIMITED_TYPE
                     && ++counts[type]
-                            > fleet.getInstance()
+                            > migrationInstance
+                                    .getInstance()
                                     .getHostSupply()
                                     .getExistingType(type)
                                     .maxCount()) {
@@ -152,8 +155,8 @@ public final class HostMatcher {
     }
 
     /** Moves the load of each host that is not on to the first unused host that can hold it, so that a plan needs few of those. */
-    public static int[] preferExistingHosts(Fleet fleet, int[] hostByItem) {
-        HostTable table = fleet.getHosts();
+    public static int[] preferExistingHosts(MigrationInstance migrationInstance, int[] hostByItem) {
+        HostTable table = migrationInstance.getHosts();
         int[][] patterns = Indexes.groupIndexes(hostByItem, Indexes.findHostLimit(hostByItem, table.getListedCount()));
         Set<Integer> freeHosts = new LinkedHashSet<>();
         table.streamKeepOnHosts().filter(host -> patterns[host].length == 0).forEach(freeHosts::add);
@@ -191,7 +194,7 @@ public final class HostMatcher {
             queue.add(findBestMatch(label, pattern, typeByLabel.applyAsInt(label)));
         }
         int[] hostByItem = new int[types.length];
-        Arrays.fill(hostByItem, Fleet.NO_HOST);
+        Arrays.fill(hostByItem, MigrationInstance.NO_HOST);
         Map<Integer, Deque<Integer>> vacanciesByType = new HashMap<>();
 
         while (!queue.isEmpty()) {
@@ -218,7 +221,7 @@ public final class HostMatcher {
             }
         }
         for (int item = 0; item < types.length; item++) {
-            if (hostByItem[item] == Fleet.NO_HOST) {
+            if (hostByItem[item] == MigrationInstance.NO_HOST) {
                 hostByItem[item] = vacanciesByType
                         .getOrDefault(types[item], new ArrayDeque<>())
                         .remove();
@@ -260,12 +263,13 @@ public final class HostMatcher {
         for (int type : pattern.elementSet()) {
             Multiset<Integer> sharedCopies = HashMultiset.create();
             for (int item : Iterables.limit(unmatchedItems.get(type), MAX_SCANNED_COPIES)) {
-                int origin = fleet.getOrigin(item);
+                int origin = migrationInstance.getOrigin(item);
                 if (table.getType(origin) == hostType
                         && !closedHosts.get(origin)
                         && sharedCopies.add(origin, 1) < pattern.count(type)) {
                     // A pin outweighs all moves, so its pattern gets its host before any other can.
-                    long overlap = fleet.isPinned(item) ? Integer.MAX_VALUE : fleet.getMoveCost(item);
+                    long overlap =
+                            migrationInstance.isPinned(item) ? Integer.MAX_VALUE : migrationInstance.getMoveCost(item);
                     overlaps.merge(origin, overlap, Long::sum);
                 }
             }
@@ -273,6 +277,6 @@ public final class HostMatcher {
         return overlaps.entrySet().stream()
                 .max(Map.Entry.comparingByValue())
                 .map(best -> new Match(index, pattern, hostType, best.getKey(), best.getValue()))
-                .orElse(new Match(index, pattern, hostType, Fleet.NO_HOST, 0));
+                .orElse(new Match(index, pattern, hostType, MigrationInstance.NO_HOST, 0));
     }
 }

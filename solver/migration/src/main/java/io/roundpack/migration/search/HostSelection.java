@@ -1,8 +1,8 @@
 package io.roundpack.migration.search;
 
-import io.roundpack.migration.fleet.Fleet;
-import io.roundpack.migration.fleet.HostTable;
-import io.roundpack.migration.fleet.Indexes;
+import io.roundpack.migration.instance.HostTable;
+import io.roundpack.migration.instance.Indexes;
+import io.roundpack.migration.instance.MigrationInstance;
 import io.roundpack.model.HostSupply;
 import io.roundpack.model.Instance;
 import java.util.Arrays;
@@ -17,7 +17,7 @@ public final class HostSelection {
     /** The selected hosts that each other host tries to replace. */
     private static final int MAX_CANDIDATE_COUNT = 256;
 
-    private final Fleet fleet;
+    private final MigrationInstance migrationInstance;
     private final HostTable table;
     /** By host, what it costs to empty. It is infinite for one that must stay on. */
     private final double[] costs;
@@ -32,12 +32,13 @@ public final class HostSelection {
      * @param typeCounts the hosts of each type that a feasible placement on at most {@code hostCount} hosts uses
      * @param sizeShare from 0 to 1: how much the size of the items counts, since making room for a large one takes moves
      */
-    public HostSelection(Fleet fleet, int hostCount, int[] typeCounts, double sizeShare) {
-        this.fleet = fleet;
-        table = fleet.getHosts();
+    public HostSelection(MigrationInstance migrationInstance, int hostCount, int[] typeCounts, double sizeShare) {
+        this.migrationInstance = migrationInstance;
+        table = migrationInstance.getHosts();
         costs = computeCosts(
-                fleet,
-                table.getListedCount() + fleet.getInstance().getHostSupply().computeMaxHostCount(hostCount),
+                migrationInstance,
+                table.getListedCount()
+                        + migrationInstance.getInstance().getHostSupply().computeMaxHostCount(hostCount),
                 MAX_SIZE_WEIGHT * sizeShare);
         ranking = table.rankHosts(costs.length, host -> costs[host]);
         int[] missingCounts = typeCounts.clone();
@@ -51,9 +52,9 @@ public final class HostSelection {
         Arrays.stream(table.extendSelection(ranking, selected, hostCount)).forEach(selected::set);
     }
 
-    private static double[] computeCosts(Fleet fleet, int hostLimit, double sizeWeight) {
-        Instance instance = fleet.getInstance();
-        double[] sizes = new double[fleet.getItemCount()];
+    private static double[] computeCosts(MigrationInstance migrationInstance, int hostLimit, double sizeWeight) {
+        Instance instance = migrationInstance.getInstance();
+        double[] sizes = new double[migrationInstance.getItemCount()];
         double totalSize = Double.MIN_NORMAL;
         for (int item = 0; item < sizes.length; item++) {
             for (int dimension = 0; dimension < instance.getDimensionCount(); dimension++) {
@@ -63,12 +64,13 @@ public final class HostSelection {
             totalSize += sizes[item];
         }
         double[] costs = new double[hostLimit];
-        fleet.getHosts().streamKeepOnHosts().forEach(host -> costs[host] = Double.POSITIVE_INFINITY);
+        migrationInstance.getHosts().streamKeepOnHosts().forEach(host -> costs[host] = Double.POSITIVE_INFINITY);
         for (int item = 0; item < sizes.length; item++) {
-            if (fleet.getOrigin(item) != Fleet.NO_HOST) {
-                costs[fleet.getOrigin(item)] += fleet.isPinned(item)
+            if (migrationInstance.getOrigin(item) != MigrationInstance.NO_HOST) {
+                costs[migrationInstance.getOrigin(item)] += migrationInstance.isPinned(item)
                         ? Double.POSITIVE_INFINITY
-                        : fleet.computeSearchCost(item) + sizeWeight * sizes.length * sizes[item] / totalSize;
+                        : migrationInstance.computeSearchCost(item)
+                                + sizeWeight * sizes.length * sizes[item] / totalSize;
             }
         }
         return costs;
@@ -108,11 +110,12 @@ public final class HostSelection {
     public boolean exchangeTypes(double slackShare) {
 
         double[] slacks = computeSlacks(slackShare);
-        int[][] itemsByOrigin = Indexes.groupIndexes(fleet.copyOrigins(), costs.length);
+        int[][] itemsByOrigin = Indexes.groupIndexes(migrationInstance.copyOrigins(), costs.length);
         boolean isChanged = false;
         for (int added : ranking) {
-            int removed = selected.get(added) ? Fleet.NO_HOST : findReplaceableHost(added, slacks, itemsByOrigin);
-            if (removed != Fleet.NO_HOST) {
+            int removed =
+                    selected.get(added) ? MigrationInstance.NO_HOST : findReplaceableHost(added, slacks, itemsByOrigin);
+            if (removed != MigrationInstance.NO_HOST) {
                 Arrays.setAll(slacks, dimension -> slacks[dimension] - computeLoss(removed, added, dimension));
                 selected.clear(removed);
                 selected.set(added);
@@ -124,7 +127,7 @@ public final class HostSelection {
 
     /** Returns by dimension the capacity that the selection may lose. */
     private double[] computeSlacks(double slackShare) {
-        Instance instance = fleet.getInstance();
+        Instance instance = migrationInstance.getInstance();
         double[] demands = new double[instance.getDimensionCount()];
         double[] slacks = new double[demands.length];
         double peakLoad = Double.MIN_NORMAL;
@@ -146,7 +149,7 @@ public final class HostSelection {
         return (double) (table.getCapacities(removed)[dimension] - table.getCapacities(added)[dimension]);
     }
 
-    /** Returns the cheapest selected host that {@code added} can replace, or {@link Fleet#NO_HOST}. */
+    /** Returns the cheapest selected host that {@code added} can replace, or {@link MigrationInstance#NO_HOST}. */
     private int findReplaceableHost(int added, double[] slacks, int[][] itemsByOrigin) {
         int candidateCount = 0;
         for (int index = ranking.length - 1;
@@ -163,6 +166,6 @@ public final class HostSelection {
                 return removed;
             }
         }
-        return Fleet.NO_HOST;
+        return MigrationInstance.NO_HOST;
     }
 }

@@ -1,9 +1,9 @@
 package io.roundpack.migration.search;
 
 import com.google.common.primitives.Ints;
-import io.roundpack.migration.fleet.Fleet;
-import io.roundpack.migration.fleet.Indexes;
-import io.roundpack.migration.fleet.RunningVm;
+import io.roundpack.migration.instance.Indexes;
+import io.roundpack.migration.instance.MigrationInstance;
+import io.roundpack.migration.instance.RunningVm;
 import io.roundpack.migration.order.MoveTimes;
 import java.util.Arrays;
 
@@ -11,7 +11,7 @@ import java.util.Arrays;
 final class LinkLoads {
     private static final int MAX_SLOT_COUNT = 256;
 
-    private final Fleet fleet;
+    private final MigrationInstance migrationInstance;
     private final Block block;
     private final int[] hosts;
     private final MoveTimes times;
@@ -32,25 +32,28 @@ final class LinkLoads {
      * @param hosts by bin, ascending
      * @param hasEqualSteps see {@link DirectEvacuation#evacuateQuickestHosts}
      */
-    LinkLoads(Fleet fleet, Block block, int[] hosts, double maxSeconds, boolean hasEqualSteps) {
-        this.fleet = fleet;
+    LinkLoads(MigrationInstance migrationInstance, Block block, int[] hosts, double maxSeconds, boolean hasEqualSteps) {
+        this.migrationInstance = migrationInstance;
         this.block = block;
         this.hosts = hosts;
         this.maxSeconds = maxSeconds;
-        times = new MoveTimes(fleet.getRecord());
+        times = new MoveTimes(migrationInstance.getRecord());
         slotSeconds = hasEqualSteps ? selectSlotSeconds() : 0;
         vmsByItem = Indexes.groupIndexes(
-                fleet.getVms().stream().mapToInt(vm -> vm.item).toArray(), fleet.getItemCount());
+                migrationInstance.getVms().stream().mapToInt(vm -> vm.item).toArray(),
+                migrationInstance.getItemCount());
         arrivalSeconds = new double[hosts.length];
         evacuationSeconds = new double[hosts.length];
-        departureSeconds = new double[fleet.getItemCount()];
-        Arrays.setAll(evacuationSeconds, bin -> fleet.getHosts().isKeptOn(hosts[bin]) ? Double.POSITIVE_INFINITY : 0);
-        for (RunningVm vm : fleet.getVms()) {
+        departureSeconds = new double[migrationInstance.getItemCount()];
+        Arrays.setAll(
+                evacuationSeconds,
+                bin -> migrationInstance.getHosts().isKeptOn(hosts[bin]) ? Double.POSITIVE_INFINITY : 0);
+        for (RunningVm vm : migrationInstance.getVms()) {
             double seconds = estimateSeconds(vm.index, vm.host, vm.host);
             departureSeconds[vm.item] += seconds;
             int bin = Arrays.binarySearch(hosts, vm.host);
             if (bin >= 0) {
-                evacuationSeconds[bin] += fleet.isPinned(vm.item) ? Double.POSITIVE_INFINITY : seconds;
+                evacuationSeconds[bin] += migrationInstance.isPinned(vm.item) ? Double.POSITIVE_INFINITY : seconds;
             }
         }
     }
@@ -59,7 +62,7 @@ final class LinkLoads {
     private double selectSlotSeconds() {
         int[] vmCounts = new int[hosts.length];
         double[] longestSeconds = new double[hosts.length];
-        for (RunningVm vm : fleet.getVms()) {
+        for (RunningVm vm : migrationInstance.getVms()) {
             int bin = Arrays.binarySearch(hosts, vm.host);
             if (bin >= 0) {
                 vmCounts[bin]++;
@@ -123,7 +126,7 @@ final class LinkLoads {
         }
         double seconds = 0;
         for (int vm : vmsByItem[block.getItem(entry)]) {
-            int source = fleet.getVms().get(vm).host;
+            int source = migrationInstance.getVms().get(vm).host;
             seconds += source == hosts[bin] ? 0 : estimateSeconds(vm, source, hosts[bin]);
         }
         return seconds;

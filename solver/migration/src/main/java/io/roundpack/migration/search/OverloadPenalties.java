@@ -10,7 +10,7 @@ import java.util.Arrays;
  * hard to place moves on, at no cost, before any bin has made room for it.
  */
 final class OverloadPenalties {
-    /** Keeps a table in the L2 cache, and a step's cost independent of the fleet's size. */
+    /** Keeps a table in the L2 cache, and a step's cost independent of the instance's size. */
     private static final int MAX_TABLE_SIZE = 1536;
 
     private static final float BIN_SHARE = 0.5f;

@@ -1,6 +1,6 @@
 package io.roundpack.migration.search;
 
-import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.instance.MigrationInstance;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
 import java.util.Optional;
@@ -24,37 +24,39 @@ public final class PlacementRepair {
      * @param moveBound a number of moved VMs that cannot be improved on
      */
     public static Optional<int[]> repairPlacement(
-            Fleet fleet, int[] hosts, int moveBound, SeededRandom random, WorkBudget budget) {
-        return annealPlacement(fleet, fleet.copyOrigins(), hosts, SCHEDULE, moveBound, random, budget);
+            MigrationInstance migrationInstance, int[] hosts, int moveBound, SeededRandom random, WorkBudget budget) {
+        return annealPlacement(
+                migrationInstance, migrationInstance.copyOrigins(), hosts, SCHEDULE, moveBound, random, budget);
     }
 
     /** Like {@link #repairPlacement}, on the hosts of {@code draft}, which is feasible but has no host for some items. */
     public static Optional<int[]> completePlacement(
-            Fleet fleet, int[] draft, int moveBound, SeededRandom random, WorkBudget budget) {
-        int[] hosts = fleet.getHosts().listActiveHosts(draft);
+            MigrationInstance migrationInstance, int[] draft, int moveBound, SeededRandom random, WorkBudget budget) {
+        int[] hosts = migrationInstance.getHosts().listActiveHosts(draft);
         if (hosts.length == 0
                 || IntStream.range(0, draft.length)
-                        .anyMatch(item -> fleet.isPinned(item) && draft[item] == Fleet.NO_HOST)) {
+                        .anyMatch(
+                                item -> migrationInstance.isPinned(item) && draft[item] == MigrationInstance.NO_HOST)) {
             return Optional.empty();
         }
-        return annealPlacement(fleet, draft.clone(), hosts, DRAFT_SCHEDULE, moveBound, random, budget);
+        return annealPlacement(migrationInstance, draft.clone(), hosts, DRAFT_SCHEDULE, moveBound, random, budget);
     }
 
     private static Optional<int[]> annealPlacement(
-            Fleet fleet,
+            MigrationInstance migrationInstance,
             int[] hostByItem,
             int[] hosts,
             Annealer.Schedule schedule,
             int moveBound,
             SeededRandom random,
             WorkBudget budget) {
-        Block block =
-                new Block(fleet, hosts, IntStream.range(0, hostByItem.length).toArray(), hostByItem);
+        Block block = new Block(
+                migrationInstance, hosts, IntStream.range(0, hostByItem.length).toArray(), hostByItem);
         if (!assignEntries(block, random, budget)) {
             return Optional.empty();
         }
         block.writeHosts(block.copyBins(), hostByItem);
-        int fixedMoveCount = fleet.countMovedVms(hostByItem) - block.getMoveCount();
+        int fixedMoveCount = migrationInstance.countMovedVms(hostByItem) - block.getMoveCount();
         boolean feasible = new Annealer(block, schedule, random)
                 .run(hostByItem, Math.max(0, moveBound - fixedMoveCount), budget.createSlice(budget.getRemaining()));
         return feasible ? Optional.of(hostByItem) : Optional.empty();

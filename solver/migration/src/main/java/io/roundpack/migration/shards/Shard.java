@@ -3,9 +3,9 @@ package io.roundpack.migration.shards;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.roundpack.migration.columns.Draft;
-import io.roundpack.migration.fleet.Fleet;
-import io.roundpack.migration.fleet.HostTable;
-import io.roundpack.migration.fleet.RunningVm;
+import io.roundpack.migration.instance.HostTable;
+import io.roundpack.migration.instance.MigrationInstance;
+import io.roundpack.migration.instance.RunningVm;
 import io.roundpack.migration.proto.HostState;
 import io.roundpack.migration.proto.MigrationRecord;
 import io.roundpack.migration.proto.ShardTask;
@@ -20,7 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
-/** Some hosts of a fleet, and the items that one task may place on them. Callers must not modify its arrays. */
+/** Some hosts of an instance, and the items that one task may place on them. Callers must not modify its arrays. */
 final class Shard {
     /** Ascending, like {@link #items}. */
     final int[] hosts;
@@ -33,26 +33,26 @@ final class Shard {
     }
 
     /**
-     * Returns the shard as a fleet of its own, whose hosts all exist and are on. A VM whose current host is outside it is new.
+     * Returns the shard as an instance of its own, whose hosts all exist and are on. A VM whose current host is outside it is new.
      *
      * @param vmsByItem the indexes of the running VMs
      */
-    ShardTask.Builder createTask(Fleet fleet, int[][] vmsByItem, Draft draft) {
+    ShardTask.Builder createTask(MigrationInstance migrationInstance, int[][] vmsByItem, Draft draft) {
         ProblemRecord.Builder problem = ProblemRecord.newBuilder()
-                .addAllCapacities(Longs.asList(fleet.getInstance().copyCapacities()));
+                .addAllCapacities(Longs.asList(migrationInstance.getInstance().copyCapacities()));
         MigrationRecord.Builder migration = MigrationRecord.newBuilder();
-        addItems(fleet, addHosts(fleet, problem, migration), problem);
+        addItems(migrationInstance, addHosts(migrationInstance, problem, migration), problem);
         ShardTask.Builder task =
-                ShardTask.newBuilder().addAllFleetHosts(Ints.asList(hosts)).addAllFleetItems(Ints.asList(items));
+                ShardTask.newBuilder().addAllInstanceHosts(Ints.asList(hosts)).addAllInstanceItems(Ints.asList(items));
         for (int index = 0; index < items.length; index++) {
             task.addHosts(findIndex(draft.hostByItem[items[index]]));
-            problem.addCurrentHosts(findIndex(fleet.getOrigin(items[index])));
-            if (fleet.isPinned(items[index])) {
+            problem.addCurrentHosts(findIndex(migrationInstance.getOrigin(items[index])));
+            if (migrationInstance.isPinned(items[index])) {
                 migration.addPinnedItems(index);
             }
             for (int vmIndex : vmsByItem[items[index]]) {
-                RunningVm vm = fleet.getVms().get(vmIndex);
-                if (findIndex(vm.host) != Fleet.NO_HOST) {
+                RunningVm vm = migrationInstance.getVms().get(vmIndex);
+                if (findIndex(vm.host) != MigrationInstance.NO_HOST) {
                     migration
                             .addVmsBuilder()
                             .setItem(index)
@@ -73,23 +73,25 @@ final class Shard {
     }
 
     boolean hasHost(int host) {
-        return findIndex(host) != Fleet.NO_HOST;
+        return findIndex(host) != MigrationInstance.NO_HOST;
     }
 
     private int findIndex(int host) {
-        return Math.max(Fleet.NO_HOST, Arrays.binarySearch(hosts, host));
+        return Math.max(MigrationInstance.NO_HOST, Arrays.binarySearch(hosts, host));
     }
 
-    /** Returns the fleet's type for each of the shard's types from 1. */
-    private List<Integer> addHosts(Fleet fleet, ProblemRecord.Builder problem, MigrationRecord.Builder migration) {
-        HostTable table = fleet.getHosts();
+    /** Returns the instance's type for each of the shard's types from 1. */
+    private List<Integer> addHosts(
+            MigrationInstance migrationInstance, ProblemRecord.Builder problem, MigrationRecord.Builder migration) {
+        HostTable table = migrationInstance.getHosts();
         Map<Integer, Integer> typeIndexes = new LinkedHashMap<>();
         for (int index = 0; index < hosts.length; index++) {
             int type = table.getType(hosts[index]);
             if (typeIndexes.putIfAbsent(type, typeIndexes.size()) == null) {
                 problem.addHostTypesBuilder()
                         .addAllCapacities(Longs.asList(table.getCapacities(hosts[index])))
-                        .setExtraCost(fleet.getInstance().getHostSupply().getCost(type) - 1);
+                        .setExtraCost(
+                                migrationInstance.getInstance().getHostSupply().getCost(type) - 1);
             }
             int typeIndex = Objects.requireNonNull(typeIndexes.get(type));
             problem.getHostTypesBuilder(typeIndex)
@@ -103,8 +105,8 @@ final class Shard {
         return List.copyOf(typeIndexes.keySet());
     }
 
-    private void addItems(Fleet fleet, List<Integer> types, ProblemRecord.Builder problem) {
-        Instance instance = fleet.getInstance();
+    private void addItems(MigrationInstance migrationInstance, List<Integer> types, ProblemRecord.Builder problem) {
+        Instance instance = migrationInstance.getInstance();
         HostSupply supply = instance.getHostSupply();
         Map<Integer, Integer> restrictionIndexes = new HashMap<>(Map.of(HostSupply.UNRESTRICTED, 0));
         for (int item : items) {

@@ -1,9 +1,9 @@
 package io.roundpack.migration.shards;
 
 import io.roundpack.migration.columns.Draft;
-import io.roundpack.migration.fleet.Fleet;
-import io.roundpack.migration.fleet.HostTable;
-import io.roundpack.migration.fleet.Indexes;
+import io.roundpack.migration.instance.HostTable;
+import io.roundpack.migration.instance.Indexes;
+import io.roundpack.migration.instance.MigrationInstance;
 import io.roundpack.model.Instance;
 import io.roundpack.packing.node.SeededRandom;
 import java.util.ArrayList;
@@ -42,7 +42,7 @@ final class ShardDealer {
         }
     }
 
-    private final Fleet fleet;
+    private final MigrationInstance migrationInstance;
     private final Draft draft;
     private final boolean keepsOrigins;
     private final SeededRandom random;
@@ -56,17 +56,22 @@ final class ShardDealer {
      * @param hostLimit it deals the hosts below this, and the active ones
      * @param keepsOrigins whether every item that is left out goes with its origin, as it must to be able to stay there
      */
-    ShardDealer(Fleet fleet, Draft draft, int hostLimit, boolean keepsOrigins, SeededRandom random) {
-        this.fleet = fleet;
+    ShardDealer(
+            MigrationInstance migrationInstance,
+            Draft draft,
+            int hostLimit,
+            boolean keepsOrigins,
+            SeededRandom random) {
+        this.migrationInstance = migrationInstance;
         this.draft = draft;
         this.keepsOrigins = keepsOrigins;
         this.random = random;
         Arrays.stream(draft.activeHosts).forEach(activeHosts::set);
         carriers = draft.hostByItem.clone();
         for (int item = 0; item < carriers.length; item++) {
-            int origin = fleet.getOrigin(item);
-            if (carriers[item] == Fleet.NO_HOST) {
-                carriers[item] = origin != Fleet.NO_HOST && (keepsOrigins || random.nextInt(2) == 0)
+            int origin = migrationInstance.getOrigin(item);
+            if (carriers[item] == MigrationInstance.NO_HOST) {
+                carriers[item] = origin != MigrationInstance.NO_HOST && (keepsOrigins || random.nextInt(2) == 0)
                         ? origin
                         : drawActiveHost(item);
             }
@@ -79,7 +84,7 @@ final class ShardDealer {
         int start = random.nextInt(draft.activeHosts.length);
         for (int offset = 0; offset < draft.activeHosts.length; offset++) {
             int host = draft.activeHosts[(start + offset) % draft.activeHosts.length];
-            if (fleet.getHosts().canHold(host, item)) {
+            if (migrationInstance.getHosts().canHold(host, item)) {
                 return host;
             }
         }
@@ -88,7 +93,7 @@ final class ShardDealer {
 
     /** Returns at most {@code shardCount} shards. Each has an active host and an item. */
     List<Shard> dealShards(int shardCount) {
-        HostTable table = fleet.getHosts();
+        HostTable table = migrationInstance.getHosts();
         List<Cluster> clusters = listClusters(draft.activeHosts.length / shardCount / CLUSTERS_PER_SHARD);
         clusters.sort(Comparator.<Cluster, Boolean>comparing(cluster -> !cluster.isActive)
                 .thenComparingInt(cluster -> -cluster.hosts.length)
@@ -124,8 +129,8 @@ final class ShardDealer {
         int[] items = IntStream.range(0, carriers.length).toArray();
         random.shuffle(items, items.length);
         for (int item : items) {
-            int origin = fleet.getOrigin(item);
-            if (origin != Fleet.NO_HOST && activeHosts.get(origin) && activeHosts.get(carriers[item])) {
+            int origin = migrationInstance.getOrigin(item);
+            if (origin != MigrationInstance.NO_HOST && activeHosts.get(origin) && activeHosts.get(carriers[item])) {
                 int first = findRoot(parents, origin);
                 int second = findRoot(parents, carriers[item]);
                 if (first != second && sizes[first] + sizes[second] <= maxSize) {
@@ -135,7 +140,7 @@ final class ShardDealer {
             }
         }
         int[] roots = new int[parents.length];
-        Arrays.setAll(roots, host -> fleet.getHosts().acceptsVms(host) ? findRoot(parents, host) : -1);
+        Arrays.setAll(roots, host -> migrationInstance.getHosts().acceptsVms(host) ? findRoot(parents, host) : -1);
         int[][] hostsByRoot = Indexes.groupIndexes(roots, roots.length);
         int[] order = IntStream.range(0, roots.length)
                 .filter(host -> roots[host] == host)
@@ -197,18 +202,19 @@ final class ShardDealer {
 
     /** Returns the demand less the capacity in each dimension, in hosts, and then the sum of the squared sizes of the items. */
     private double[] computeExcess(int[] hosts) {
-        Instance instance = fleet.getInstance();
+        Instance instance = migrationInstance.getInstance();
         double[] excess = new double[instance.getDimensionCount() + 1];
         for (int host : hosts) {
             for (int item : itemsByCarrier[host]) {
-                double weight = draft.hostByItem[item] == Fleet.NO_HOST && !keepsOrigins ? UNPLACED_WEIGHT : 1;
+                double weight =
+                        draft.hostByItem[item] == MigrationInstance.NO_HOST && !keepsOrigins ? UNPLACED_WEIGHT : 1;
                 for (int dimension = 0; dimension < instance.getDimensionCount(); dimension++) {
                     excess[dimension] += weight * instance.getDemand(item, dimension) / instance.getCapacity(dimension);
                 }
                 double size = Draft.computeSize(instance, item);
                 excess[excess.length - 1] += SQUARED_SIZE_WEIGHT * size * size;
             }
-            long[] capacities = fleet.getHosts().getCapacities(host);
+            long[] capacities = migrationInstance.getHosts().getCapacities(host);
             for (int dimension = 0; activeHosts.get(host) && dimension < capacities.length; dimension++) {
                 excess[dimension] -= (double) capacities[dimension] / instance.getCapacity(dimension);
             }

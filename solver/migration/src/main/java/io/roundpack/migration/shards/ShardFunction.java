@@ -6,8 +6,8 @@ import io.roundpack.migration.columns.Auction;
 import io.roundpack.migration.columns.Draft;
 import io.roundpack.migration.columns.Drafts;
 import io.roundpack.migration.columns.HostModel;
-import io.roundpack.migration.fleet.Fleet;
-import io.roundpack.migration.fleet.MoveBound;
+import io.roundpack.migration.instance.MigrationInstance;
+import io.roundpack.migration.instance.MoveBound;
 import io.roundpack.migration.limit.LimitAuction;
 import io.roundpack.migration.limit.PlanTrimmer;
 import io.roundpack.migration.proto.MigrationResult;
@@ -27,35 +27,37 @@ public final class ShardFunction implements StandaloneFunction {
     public ByteString runTask(ByteString input, long seed, WorkBudget budget) {
         ShardTask task = PackingRecords.parseMessage(ShardTask.parser(), input);
         float workShare = (float) Math.min(1, (double) budget.getRemaining() / task.getPlannedWork());
-        Fleet fleet = new Fleet(PackingRecords.parseMessage(ProblemRecord.parser(), task.getProblem()));
+        MigrationInstance migrationInstance =
+                new MigrationInstance(PackingRecords.parseMessage(ProblemRecord.parser(), task.getProblem()));
         budget.chargeFixedWork(SETUP_WORK_PER_DEMAND
-                * fleet.getItemCount()
-                * fleet.getInstance().getDimensionCount());
-        Draft start = new Draft(fleet, Ints.toArray(task.getHostsList()), Ints.toArray(task.getActiveHostsList()));
+                * migrationInstance.getItemCount()
+                * migrationInstance.getInstance().getDimensionCount());
+        Draft start = new Draft(
+                migrationInstance, Ints.toArray(task.getHostsList()), Ints.toArray(task.getActiveHostsList()));
         SeededRandom random = new SeededRandom(seed);
-        int objective = fleet.getHosts().countHosts(start.activeHosts);
+        int objective = migrationInstance.getHosts().countHosts(start.activeHosts);
         Draft draft = task.hasMoveLimit()
-                ? searchWithinLimit(fleet, task, objective, random, budget)
-                : new Auction(new HostModel(fleet), start, random, budget)
+                ? searchWithinLimit(migrationInstance, task, objective, random, budget)
+                : new Auction(new HostModel(migrationInstance), start, random, budget)
                         .findDraft(
                                 Auction.Pressure.forAttempt(task.getAttempt()),
-                                new MoveBound(fleet).computeBound(objective),
+                                new MoveBound(migrationInstance).computeBound(objective),
                                 Auction.CostFunction.MOVED_VMS);
         ShardResult.Builder shard = ShardResult.newBuilder()
-                .addAllItems(task.getFleetItemsList())
-                .addAllDealtHosts(task.getFleetHostsList())
+                .addAllItems(task.getInstanceItemsList())
+                .addAllDealtHosts(task.getInstanceHostsList())
                 .setUnplacedSize(draft.unplacedSize)
                 .setMovedCount(draft.movedCount)
                 .setWorkShare(workShare);
         if (task.hasMoveLimit()) {
-            shard.setObjective(fleet.getHosts().countHosts(draft.activeHosts))
+            shard.setObjective(migrationInstance.getHosts().countHosts(draft.activeHosts))
                     .setExcessMoveCount(Math.max(0, draft.movedCount - task.getMoveLimit()));
         }
         for (int host : draft.hostByItem) {
-            shard.addHosts(host == Fleet.NO_HOST ? host : task.getFleetHosts(host));
+            shard.addHosts(host == MigrationInstance.NO_HOST ? host : task.getInstanceHosts(host));
         }
         for (int host : draft.activeHosts) {
-            shard.addActiveHosts(task.getFleetHosts(host));
+            shard.addActiveHosts(task.getInstanceHosts(host));
         }
         return MigrationResult.newBuilder()
                 .setTask(task.getTask())
@@ -67,12 +69,18 @@ public final class ShardFunction implements StandaloneFunction {
 
     /** The driver finds room for what the shard's own hosts cannot hold. */
     private static Draft searchWithinLimit(
-            Fleet fleet, ShardTask task, int minObjective, SeededRandom random, WorkBudget budget) {
+            MigrationInstance migrationInstance,
+            ShardTask task,
+            int minObjective,
+            SeededRandom random,
+            WorkBudget budget) {
         Draft draft = LimitAuction.findDraft(
-                new HostModel(fleet), task.getMoveLimit(), minObjective, task.getAttempt(), random, budget);
-        int[] placement = Drafts.completeDraft(fleet, draft);
-        return Ints.max(placement) < fleet.getHosts().getListedCount()
-                ? Drafts.fromPlacement(fleet, new PlanTrimmer(fleet, placement).trimPlacement(task.getMoveLimit()))
+                new HostModel(migrationInstance), task.getMoveLimit(), minObjective, task.getAttempt(), random, budget);
+        int[] placement = Drafts.completeDraft(migrationInstance, draft);
+        return Ints.max(placement) < migrationInstance.getHosts().getListedCount()
+                ? Drafts.fromPlacement(
+                        migrationInstance,
+                        new PlanTrimmer(migrationInstance, placement).trimPlacement(task.getMoveLimit()))
                 : draft;
     }
 }

@@ -5,8 +5,8 @@ import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.roundpack.migration.columns.Draft;
 import io.roundpack.migration.columns.Drafts;
-import io.roundpack.migration.fleet.Fleet;
-import io.roundpack.migration.fleet.Indexes;
+import io.roundpack.migration.instance.Indexes;
+import io.roundpack.migration.instance.MigrationInstance;
 import io.roundpack.migration.limit.LimitPrices;
 import io.roundpack.migration.proto.MigrationResult;
 import io.roundpack.migration.proto.MigrationTask;
@@ -64,33 +64,36 @@ public final class ShardSearch {
     private static final int RESERVED_PASS_COUNT = 8;
     private static final double MAX_RESERVE_SHARE = 0.4;
 
-    private final Fleet fleet;
+    private final MigrationInstance migrationInstance;
     private final ShardSearchRecord record;
     private final Draft draft;
 
-    public ShardSearch(Fleet fleet, ShardSearchRecord record) {
-        this.fleet = fleet;
+    public ShardSearch(MigrationInstance migrationInstance, ShardSearchRecord record) {
+        this.migrationInstance = migrationInstance;
         this.record = record;
-        draft = new Draft(fleet, Ints.toArray(record.getHostsList()), Ints.toArray(record.getActiveHostsList()));
+        draft = new Draft(
+                migrationInstance, Ints.toArray(record.getHostsList()), Ints.toArray(record.getActiveHostsList()));
     }
 
     /** Starts from the current placement on the ascending {@code activeHosts}, whose objective is {@code hostCount}. */
-    public static ShardSearch startSearch(Fleet fleet, int hostCount, int[] activeHosts) {
+    public static ShardSearch startSearch(MigrationInstance migrationInstance, int hostCount, int[] activeHosts) {
         return new ShardSearch(
-                fleet,
+                migrationInstance,
                 writeDraft(
-                        ShardSearchRecord.newBuilder().setHostCount(hostCount), Drafts.keepItems(fleet, activeHosts)));
+                        ShardSearchRecord.newBuilder().setHostCount(hostCount),
+                        Drafts.keepItems(migrationInstance, activeHosts)));
     }
 
     /** Returns the search whose only pass aims at the fewest hosts within {@code moveLimit} moves. No pass may have changed the draft. */
     public ShardSearch limitMoves(int moveLimit) {
-        return new ShardSearch(fleet, record.toBuilder().setMoveLimit(moveLimit).build());
+        return new ShardSearch(
+                migrationInstance, record.toBuilder().setMoveLimit(moveLimit).build());
     }
 
     /** As {@link #limitMoves(int)}, for a further pass under a limit after those of {@code previous}. */
     public ShardSearch limitMoves(int moveLimit, ShardSearchRecord previous) {
         return new ShardSearch(
-                fleet,
+                migrationInstance,
                 record.toBuilder()
                         .setMoveLimit(moveLimit)
                         .setWholePassCount(previous.getWholePassCount())
@@ -100,16 +103,16 @@ public final class ShardSearch {
     /** Returns the search that has one more pass, from the feasible {@code placement}, whose tight patterns it can keep. */
     public ShardSearch restartSearch(int[] placement) {
         return new ShardSearch(
-                fleet,
+                migrationInstance,
                 writeDraft(
                         record.toBuilder().setIsFinished(false).setIsRestarted(true),
-                        Drafts.fromPlacement(fleet, placement)));
+                        Drafts.fromPlacement(migrationInstance, placement)));
     }
 
     /** Returns the search that has no further pass, because another one has a plan with few moves on its host count. */
     public ShardSearch finishSearch() {
         return new ShardSearch(
-                fleet,
+                migrationInstance,
                 record.toBuilder()
                         .setIsFinished(true)
                         .setIsComplete(true)
@@ -133,7 +136,7 @@ public final class ShardSearch {
 
     /** Returns the draft with further hosts for the items that it leaves out. */
     public int[] createPlacement() {
-        return Drafts.completeDraft(fleet, draft);
+        return Drafts.completeDraft(migrationInstance, draft);
     }
 
     public static Refinement.Reserve estimateReserve(int itemCount, boolean isRegion, RoundLimits limits) {
@@ -155,9 +158,11 @@ public final class ShardSearch {
     public List<HeuristicTask> planPass(RoundLimits limits) {
         if (record.hasMoveLimit() || record.getIsRestarted()) {
             // From the incumbent, an item can return only if its origin is in its shard.
-            return planPass(IntMath.divide(fleet.getItemCount(), MAX_LIMITED_SHARD_SIZE, RoundingMode.CEILING), limits);
+            return planPass(
+                    IntMath.divide(migrationInstance.getItemCount(), MAX_LIMITED_SHARD_SIZE, RoundingMode.CEILING),
+                    limits);
         }
-        return planPass(countShards(fleet.getItemCount(), limits.slotCount()), limits);
+        return planPass(countShards(migrationInstance.getItemCount(), limits.slotCount()), limits);
     }
 
     /** As {@link #planPass(RoundLimits)}, with at most {@code shardCount} shards. */
@@ -165,14 +170,15 @@ public final class ShardSearch {
         int pass = record.getPassCount();
         int wholePassCount = (int) record.getWholePassCount();
         int hostLimit = record.hasMoveLimit()
-                ? LimitPrices.countCandidateHosts(fleet)
-                : fleet.getHosts().getListedCount();
-        List<Shard> shards = new ShardDealer(fleet, draft, hostLimit, pass == 0, new SeededRandom(pass))
+                ? LimitPrices.countCandidateHosts(migrationInstance)
+                : migrationInstance.getHosts().getListedCount();
+        List<Shard> shards = new ShardDealer(migrationInstance, draft, hostLimit, pass == 0, new SeededRandom(pass))
                 .dealShards(shardCount).stream()
                         .filter(shard -> pass == 0 || draft.isComplete() || hasUnplacedItem(shard))
                         .toList();
         int[][] vmsByItem = Indexes.groupIndexes(
-                fleet.getVms().stream().mapToInt(vm -> vm.item).toArray(), fleet.getItemCount());
+                migrationInstance.getVms().stream().mapToInt(vm -> vm.item).toArray(),
+                migrationInstance.getItemCount());
         int attemptCount = Ints.constrainToRange(limits.slotCount() / shards.size(), 1, MAX_ATTEMPT_COUNT);
         int[] moveLimits = record.hasMoveLimit() ? divideLimit(shards, vmsByItem) : new int[0];
         List<HeuristicTask> tasks = new ArrayList<>();
@@ -186,7 +192,7 @@ public final class ShardSearch {
             long budget = Longs.constrainToRange(
                     limits.minBudget(), Math.max(work, Math.min(factor * work, MAX_TASK_WORK)), MAX_WORK_FACTOR * work);
             ShardTask.Builder task = shards.get(index)
-                    .createTask(fleet, vmsByItem, draft)
+                    .createTask(migrationInstance, vmsByItem, draft)
                     .setTask(MigrationTask.newBuilder()
                             .setMethod(MigrationTask.Method.SHARD)
                             .addHostCounts(record.getHostCount())
@@ -209,15 +215,15 @@ public final class ShardSearch {
 
     /** Each shard gets the moves that its overloads and rules take, and of the others a part in proportion to its items. */
     private int[] divideLimit(List<Shard> shards, int[][] vmsByItem) {
-        int[] keptHosts = Drafts.keepAllItems(fleet).hostByItem;
+        int[] keptHosts = Drafts.keepAllItems(migrationInstance).hostByItem;
         int[] limits = new int[shards.size()];
-        double freeCount = record.getMoveLimit() - fleet.countMovedVms(keptHosts);
-        double share = (shards.size() > 1 ? SHARED_LIMIT_SHARE : 1) / fleet.getItemCount();
+        double freeCount = record.getMoveLimit() - migrationInstance.countMovedVms(keptHosts);
+        double share = (shards.size() > 1 ? SHARED_LIMIT_SHARE : 1) / migrationInstance.getItemCount();
         for (int index = 0; index < limits.length; index++) {
             Shard shard = shards.get(index);
             long forcedCount = Arrays.stream(shard.items)
                     .flatMap(item -> Arrays.stream(vmsByItem[item]))
-                    .mapToObj(fleet.getVms()::get)
+                    .mapToObj(migrationInstance.getVms()::get)
                     .filter(vm -> keptHosts[vm.item] != vm.host && shard.hasHost(vm.host))
                     .count();
             limits[index] = (int) Math.max(0, Math.round(forcedCount + share * freeCount * shard.items.length));
@@ -226,7 +232,7 @@ public final class ShardSearch {
     }
 
     private boolean hasUnplacedItem(Shard shard) {
-        return Arrays.stream(shard.items).anyMatch(item -> draft.hostByItem[item] == Fleet.NO_HOST);
+        return Arrays.stream(shard.items).anyMatch(item -> draft.hostByItem[item] == MigrationInstance.NO_HOST);
     }
 
     /** Returns the search after a pass, of whose tasks any may be missing from {@code results}. */
@@ -251,7 +257,8 @@ public final class ShardSearch {
             shard.getDealtHostsList().forEach(activeHosts::clear);
             shard.getActiveHostsList().forEach(activeHosts::set);
         }
-        Draft merged = new Draft(fleet, hostByItem, activeHosts.stream().toArray());
+        Draft merged =
+                new Draft(migrationInstance, hostByItem, activeHosts.stream().toArray());
         float workShare = results.isEmpty() ? 0 : results.get(0).getShard().getWorkShare();
         ShardSearchRecord.Builder next = record.toBuilder()
                 .setPassCount(record.getPassCount() + 1)
@@ -263,17 +270,18 @@ public final class ShardSearch {
                 .setIsComplete(merged.isComplete());
         if (record.hasMoveLimit()) {
             return new ShardSearch(
-                    fleet, writeDraft(next.setIsFinished(next.getWholePassCount() >= MIN_WHOLE_PASS_COUNT), merged));
+                    migrationInstance,
+                    writeDraft(next.setIsFinished(next.getWholePassCount() >= MIN_WHOLE_PASS_COUNT), merged));
         }
         // Rounding leaves less than a host in each shard. More than that takes larger shards, which have no time.
-        int maxStalledCount = fleet.getItemCount() > MAX_LIMITED_SHARD_SIZE
-                        && merged.unplacedSize * MIN_SHARD_SIZE > fleet.getItemCount()
+        int maxStalledCount = migrationInstance.getItemCount() > MAX_LIMITED_SHARD_SIZE
+                        && merged.unplacedSize * MIN_SHARD_SIZE > migrationInstance.getItemCount()
                 ? 1
                 : MAX_STALLED_COUNT;
         next.setIsFinished(
                 merged.isComplete()
                         ? next.getWholePassCount() >= MIN_WHOLE_PASS_COUNT || next.getPassCount() >= MAX_PASS_COUNT
                         : next.getStalledCount() >= maxStalledCount || next.getPassCount() >= MAX_PASS_COUNT);
-        return new ShardSearch(fleet, writeDraft(next, merged));
+        return new ShardSearch(migrationInstance, writeDraft(next, merged));
     }
 }

@@ -1,4 +1,4 @@
-/** Divides the hosts of a large fleet among tasks, which search for few moves from the current placement. */
+/** Divides the hosts of a large instance among tasks, which search for few moves from the current placement. */
 @NullMarked
 package io.roundpack.migration.shards;
 

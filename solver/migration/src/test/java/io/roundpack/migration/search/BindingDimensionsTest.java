@@ -3,7 +3,7 @@ package io.roundpack.migration.search;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.instance.MigrationInstance;
 import io.roundpack.migration.proto.HostState;
 import io.roundpack.migration.proto.MigrationRecord;
 import io.roundpack.records.packing.ProblemRecord;
@@ -23,8 +23,9 @@ class BindingDimensionsTest {
     @ValueSource(longs = {1, 2, 3})
     void completesEveryScoreBelowTheLimit(long seed) {
         Random random = new Random(seed);
-        Fleet fleet = createFleet(random);
-        Block block = Block.selectHosts(fleet, IntStream.range(0, HOST_COUNT).toArray(), fleet.copyOrigins());
+        MigrationInstance migrationInstance = createInstance(random);
+        Block block = Block.selectHosts(
+                migrationInstance, IntStream.range(0, HOST_COUNT).toArray(), migrationInstance.copyOrigins());
         OverloadPenalties penalties = new OverloadPenalties(block, 3);
         BindingDimensions dimensions = new BindingDimensions(block, penalties);
         ExchangeTable table = penalties.getTable(0);
@@ -47,7 +48,7 @@ class BindingDimensionsTest {
     }
 
     /** A host is overloaded in some samples. */
-    private static Fleet createFleet(Random random) {
+    private static MigrationInstance createInstance(Random random) {
         ProblemRecord.Builder problem =
                 ProblemRecord.newBuilder().addAllCapacities(Collections.nCopies(SAMPLE_COUNT, 400L));
         MigrationRecord.Builder migration =
@@ -62,6 +63,7 @@ class BindingDimensionsTest {
                     .setHost(item % HOST_COUNT)
                     .addAllDemands(demands);
         }
-        return new Fleet(problem.setMigration(migration.build().toByteString()).build());
+        return new MigrationInstance(
+                problem.setMigration(migration.build().toByteString()).build());
     }
 }

@@ -2,7 +2,7 @@ package io.roundpack.migration.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.instance.MigrationInstance;
 import io.roundpack.migration.proto.HostState;
 import io.roundpack.migration.proto.MigrationRecord;
 import io.roundpack.packing.node.SeededRandom;
@@ -24,17 +24,17 @@ class BlockSearchTest {
     @ValueSource(longs = {1, 2, 3})
     void annealingReturnsDisplacedVmsToTheirHosts(long seed) {
         SeededRandom random = new SeededRandom(seed);
-        Fleet fleet = createFleet(random);
+        MigrationInstance migrationInstance = createInstance(random);
         int[] hostByItem = IntStream.range(0, ITEM_COUNT)
                 .map(item -> item * HOST_COUNT / ITEM_COUNT)
                 .toArray();
-        assertThat(fleet.countMovedVms(hostByItem)).isGreaterThan(ITEM_COUNT / 2);
+        assertThat(migrationInstance.countMovedVms(hostByItem)).isGreaterThan(ITEM_COUNT / 2);
         WorkBudget budget = new WorkBudget(WorkBudget.UNITS_PER_SECOND);
 
         BlockSearch.improvePlacement(
-                fleet, hostByItem, IntStream.range(0, HOST_COUNT).toArray(), 0, random, budget);
+                migrationInstance, hostByItem, IntStream.range(0, HOST_COUNT).toArray(), 0, random, budget);
 
-        assertThat(fleet.countMovedVms(hostByItem)).isZero();
+        assertThat(migrationInstance.countMovedVms(hostByItem)).isZero();
         assertThat(budget.isExhausted()).as("the search stops at the bound").isFalse();
     }
 
@@ -42,22 +42,24 @@ class BlockSearchTest {
     @ValueSource(longs = {1, 2, 3})
     void annealingCompletesADraftOnItsHosts(long seed) {
         SeededRandom random = new SeededRandom(seed);
-        Fleet fleet = createFleet(random);
-        int[] draft = IntStream.range(0, ITEM_COUNT).map(fleet::getOrigin).toArray();
+        MigrationInstance migrationInstance = createInstance(random);
+        int[] draft =
+                IntStream.range(0, ITEM_COUNT).map(migrationInstance::getOrigin).toArray();
         // Item 1 has taken the room of item 0.
         draft[1] = draft[0];
-        draft[0] = Fleet.NO_HOST;
+        draft[0] = MigrationInstance.NO_HOST;
 
-        Optional<int[]> completed =
-                PlacementRepair.completePlacement(fleet, draft, 0, random, new WorkBudget(WorkBudget.UNITS_PER_SECOND));
+        Optional<int[]> completed = PlacementRepair.completePlacement(
+                migrationInstance, draft, 0, random, new WorkBudget(WorkBudget.UNITS_PER_SECOND));
 
         assertThat(completed.orElseThrow())
-                .containsExactly(
-                        IntStream.range(0, ITEM_COUNT).map(fleet::getOrigin).toArray());
+                .containsExactly(IntStream.range(0, ITEM_COUNT)
+                        .map(migrationInstance::getOrigin)
+                        .toArray());
     }
 
     /** Any five items fit a host, and no six do. */
-    private static Fleet createFleet(SeededRandom random) {
+    private static MigrationInstance createInstance(SeededRandom random) {
         ProblemRecord.Builder problem =
                 ProblemRecord.newBuilder().addCapacities(100).addCapacities(100);
         MigrationRecord.Builder migration =
@@ -72,6 +74,7 @@ class BlockSearchTest {
                     .setHost(item % HOST_COUNT)
                     .addAllDemands(demands);
         }
-        return new Fleet(problem.setMigration(migration.build().toByteString()).build());
+        return new MigrationInstance(
+                problem.setMigration(migration.build().toByteString()).build());
     }
 }

@@ -2,7 +2,7 @@ package io.roundpack.migration.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.instance.MigrationInstance;
 import io.roundpack.model.Instance;
 import io.roundpack.model.PackingRecords;
 import io.roundpack.model.Placement;
@@ -28,7 +28,8 @@ class HeadroomBalancerTest {
         int[] hosts = {0, 0, 1, 1};
         WorkBudget budget = new WorkBudget(Long.MAX_VALUE);
 
-        HeadroomBalancer.balanceHosts(new Fleet(PackingRecords.toRecord(instance)), hosts, new SeededRandom(0), budget);
+        HeadroomBalancer.balanceHosts(
+                new MigrationInstance(PackingRecords.toRecord(instance)), hosts, new SeededRandom(0), budget);
 
         assertThat(new Placement(hosts).findViolation(instance)).isEmpty();
         assertThat(hosts[0]).isEqualTo(hosts[3]).isNotEqualTo(hosts[1]);

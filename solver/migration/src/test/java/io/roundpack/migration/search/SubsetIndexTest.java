@@ -2,7 +2,7 @@ package io.roundpack.migration.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.instance.MigrationInstance;
 import io.roundpack.migration.proto.HostState;
 import io.roundpack.migration.proto.MigrationRecord;
 import io.roundpack.packing.node.SeededRandom;
@@ -90,6 +90,8 @@ class SubsetIndexTest {
                             .addDemands(1 + random.nextInt(240)));
         }
         return Block.selectHosts(
-                new Fleet(problem.build()), IntStream.range(0, HOST_COUNT).toArray(), hostByItem);
+                new MigrationInstance(problem.build()),
+                IntStream.range(0, HOST_COUNT).toArray(),
+                hostByItem);
     }
 }

@@ -46,7 +46,7 @@ class MoveCertificateCheckTest {
             };
 
     /** The capacity is 10. On two hosts, b or c must move, and so must a or d; the counting bound is 1. */
-    private static final Workload FLEET = SmallFleets.createWorkload(
+    private static final Workload INSTANCE = SmallMigrationInstances.createWorkload(
             List.of(
                     new Vm("a", 1, List.of(4L), null, List.of(), "h0"),
                     new Vm("b", 2, List.of(6L), null, List.of(), "h1"),
@@ -75,7 +75,7 @@ class MoveCertificateCheckTest {
                     text.replace("LEAF", LEAF).replace("MAX", "" + Long.MAX_VALUE),
                     certificates.addCertificatesBuilder());
         }
-        return new MoveCertificateCheck(FLEET, certificates.build().toByteString());
+        return new MoveCertificateCheck(INSTANCE, certificates.build().toByteString());
     }
 
     private static MoveCertificateCheck readCertificate(Workload workload, MoveCertificate certificate) {
@@ -96,7 +96,7 @@ class MoveCertificateCheckTest {
         MoveCertificateCheck check = parseCertificates(
                 LEAF, "prices {stay_price:2 item_prices:[0,0,0,0] host_values:[4,3] new_host_value:0}");
 
-        proveClaims(FLEET, check, EXHAUSTIVE_TREES);
+        proveClaims(INSTANCE, check, EXHAUSTIVE_TREES);
         assertThat(IntStream.of(2, 3, 4, Integer.MAX_VALUE).map(check::computeBound))
                 .containsExactly(2, 1, 1, 1);
         assertThat(parseCertificates().computeBound(2)).isZero();
@@ -144,7 +144,7 @@ class MoveCertificateCheckTest {
                 MoveCertificate.class)
                 .toBuilder();
         certificate.getPricesBuilder().setRecordedForests(forests);
-        return readCertificate(FLEET, certificate.build());
+        return readCertificate(INSTANCE, certificate.build());
     }
 
     private static ByteString encodeTree(String order, String codes) throws IOException {
@@ -157,7 +157,7 @@ class MoveCertificateCheckTest {
     @ParameterizedTest
     @ValueSource(strings = {"-1,0, -2,0, 0, 0, -2,0, 0, 0", "-1,0, 3,0,0, 0, 2,65, 0"})
     void aRecordedTreeNeedsNoProducer(String codes) throws IOException {
-        proveClaims(FLEET, createRecordedCheck(2, encodeTree("1,2", codes)), (instance, type, prices, rowCount) -> {
+        proveClaims(INSTANCE, createRecordedCheck(2, encodeTree("1,2", codes)), (instance, type, prices, rowCount) -> {
             throw new AssertionError("The producer was called.");
         });
     }
@@ -179,8 +179,8 @@ class MoveCertificateCheckTest {
             """)
     void noRecordedTreeRefutesATrueClaimOrProvesAFalseOne(String order, String codes) throws IOException {
         for (ByteString forests : List.of(encodeTree(order, codes), ByteString.fromHex("0a05"))) {
-            proveClaims(FLEET, createRecordedCheck(2, forests), EXHAUSTIVE_TREES);
-            assertThatThrownBy(() -> proveClaims(FLEET, createRecordedCheck(1, forests), EXHAUSTIVE_TREES))
+            proveClaims(INSTANCE, createRecordedCheck(2, forests), EXHAUSTIVE_TREES);
+            assertThatThrownBy(() -> proveClaims(INSTANCE, createRecordedCheck(1, forests), EXHAUSTIVE_TREES))
                     .isInstanceOf(VerificationException.class)
                     .hasMessageContaining("the value of host 1");
         }
@@ -188,7 +188,7 @@ class MoveCertificateCheckTest {
 
     @Test
     void rejectsABlobThatIsNoMessage() {
-        assertThatThrownBy(() -> new MoveCertificateCheck(FLEET, ByteString.fromHex("1205")))
+        assertThatThrownBy(() -> new MoveCertificateCheck(INSTANCE, ByteString.fromHex("1205")))
                 .isInstanceOf(VerificationException.class);
     }
 
@@ -213,7 +213,7 @@ class MoveCertificateCheckTest {
                 sink -> {});
 
         assertThatThrownBy(() -> proveClaims(
-                        FLEET,
+                        INSTANCE,
                         check,
                         (instance, hostType, prices, maxGroupRowCount) -> (dualValues, threshold) -> tree))
                 .isInstanceOf(VerificationException.class)
@@ -225,7 +225,7 @@ class MoveCertificateCheckTest {
         MoveCertificateCheck check = parseCertificates(LEAF.replace("[2,2]", "[2,1]"));
 
         assertThatThrownBy(() -> proveClaims(
-                        FLEET, check, (instance, hostType, prices, maxGroupRowCount) -> (dualValues, threshold) -> {
+                        INSTANCE, check, (instance, hostType, prices, maxGroupRowCount) -> (dualValues, threshold) -> {
                             HostTreeProducer.Tree tree = EXHAUSTIVE_TREES
                                     .openLeaf(instance, hostType, prices, maxGroupRowCount)
                                     .openTree(dualValues, threshold);
@@ -241,11 +241,11 @@ class MoveCertificateCheckTest {
         Random random = new Random(1);
         int tightCount = 0;
         for (int index = 0; index < 150; index++) {
-            SmallFleets fleet = SmallFleets.generateFleet(random, hasMixedHosts);
-            Workload workload = fleet.workload();
-            int[] minMoveCounts = fleet.computeMinMoveCounts();
+            SmallMigrationInstances migrationInstance = SmallMigrationInstances.generateInstance(random, hasMixedHosts);
+            Workload workload = migrationInstance.workload();
+            int[] minMoveCounts = migrationInstance.computeMinMoveCounts();
             for (int attempt = 0; attempt < 10; attempt++) {
-                MoveCertificate certificate = fleet.generateCertificate(random);
+                MoveCertificate certificate = migrationInstance.generateCertificate(random);
                 MoveCertificateCheck check = readCertificate(workload, certificate);
                 proveClaims(workload, check, EXHAUSTIVE_TREES);
                 for (int hostCount = 1; hostCount < minMoveCounts.length; hostCount++) {
@@ -256,7 +256,7 @@ class MoveCertificateCheckTest {
                     tightCount += bound > 0 && bound == minMoveCounts[hostCount] ? 1 : 0;
                 }
                 checkObjectiveBounds(workload, certificate, minMoveCounts);
-                SmallFleets.lowerValue(certificate, random)
+                SmallMigrationInstances.lowerValue(certificate, random)
                         .ifPresent(forged -> assertThat(catchThrowable(() ->
                                         proveClaims(workload, readCertificate(workload, forged), EXHAUSTIVE_TREES)))
                                 .as("%s", forged)
@@ -273,17 +273,19 @@ class MoveCertificateCheckTest {
         Random random = new Random(2);
         int provedCount = 0;
         for (int index = 0; index < 3000; index++) {
-            SmallFleets fleet = SmallFleets.generateFleet(random, hasMixedHosts);
-            MoveCertificate.Builder builder = fleet.generateCertificate(random).toBuilder();
+            SmallMigrationInstances migrationInstance = SmallMigrationInstances.generateInstance(random, hasMixedHosts);
+            MoveCertificate.Builder builder = migrationInstance.generateCertificate(random).toBuilder();
             BoxPrices.Builder boxes = BoxPrices.newBuilder();
             for (int count = random.nextInt(3); count > 0; count--) {
                 boxes.addBoxesBuilder().setPrice(random.nextInt(3)).addSizes(1 + random.nextInt(6));
             }
             addBoxes(builder, boxes.build());
-            Function<MoveCertificate, @Nullable Throwable> prover = certificate -> catchThrowable(() ->
-                    proveClaims(fleet.workload(), readCertificate(fleet.workload(), certificate), EXHAUSTIVE_TREES));
+            Function<MoveCertificate, @Nullable Throwable> prover = certificate -> catchThrowable(() -> proveClaims(
+                    migrationInstance.workload(),
+                    readCertificate(migrationInstance.workload(), certificate),
+                    EXHAUSTIVE_TREES));
             provedCount += prover.apply(builder.build()) == null ? 1 : 0;
-            SmallFleets.lowerValue(builder.build(), random)
+            SmallMigrationInstances.lowerValue(builder.build(), random)
                     .ifPresent(forged -> assertThat(prover.apply(forged))
                             .as("%s", forged)
                             .isInstanceOf(VerificationException.class));
@@ -326,9 +328,9 @@ class MoveCertificateCheckTest {
     }
 
     @Test
-    void everyClaimOfALargeFleetIsInOneTask() {
+    void everyClaimOfALargeInstanceIsInOneTask() {
         int hostCount = 40;
-        Workload workload = SmallFleets.createWorkload(
+        Workload workload = SmallMigrationInstances.createWorkload(
                 IntStream.range(0, hostCount)
                         .mapToObj(index -> new Vm("vm" + index, index + 1, List.of(6L), null, List.of(), "h" + index))
                         .toList(),

@@ -8,8 +8,8 @@ import io.roundpack.migration.MigrationRecords;
 import io.roundpack.migration.MoveLimits;
 import io.roundpack.migration.bound.MoveBounds;
 import io.roundpack.migration.boxes.BoxPricing;
-import io.roundpack.migration.fleet.Fleet;
-import io.roundpack.migration.fleet.MoveBound;
+import io.roundpack.migration.instance.MigrationInstance;
+import io.roundpack.migration.instance.MoveBound;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.Objective;
@@ -38,7 +38,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Compares the solver's box prices, as the verifier reads them, with the best of all placements of small fleets. */
+/** Compares the solver's box prices, as the verifier reads them, with the best of all placements of small instances. */
 class BoxBoundTest {
     private static final int VM_COUNT = 7;
     private static final int HOST_COUNT = 4;
@@ -79,15 +79,17 @@ class BoxBoundTest {
                 // The pins or the group fit no host.
                 continue;
             }
-            Fleet fleet = new Fleet(MigrationRecords.createProblemRecord(workload, MoveLimits.DEFAULT));
+            MigrationInstance migrationInstance =
+                    new MigrationInstance(MigrationRecords.createProblemRecord(workload, MoveLimits.DEFAULT));
             MovePrices leaf = new BoxPricing(
-                            fleet,
+                            migrationInstance,
                             Math.min(minObjective, maxObjective),
                             Integer.MAX_VALUE,
                             new SeededRandom(index),
                             new WorkBudget(2_000_000))
                     .computeLeaf();
-            MoveBounds bounds = new MoveBounds(fleet, new MoveBound(fleet), List.of(toCertificate(leaf)));
+            MoveBounds bounds =
+                    new MoveBounds(migrationInstance, new MoveBound(migrationInstance), List.of(toCertificate(leaf)));
             MoveBoundCheck check = proveLeaf(workload, leaf);
             for (int limit = minObjective; limit <= maxObjective; limit++) {
                 assertThat(check.computeBound(limit))

@@ -6,8 +6,8 @@ import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import io.roundpack.migration.MigrationRecords;
 import io.roundpack.migration.MoveLimits;
-import io.roundpack.migration.fleet.Fleet;
-import io.roundpack.migration.fleet.MoveBound;
+import io.roundpack.migration.instance.MigrationInstance;
+import io.roundpack.migration.instance.MoveBound;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.ReadOptions;
 import io.roundpack.model.Workload;
@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Compares the counting bound on moves, of the solver and of the verifier, with the best of all placements of small fleets. */
+/** Compares the counting bound on moves, of the solver and of the verifier, with the best of all placements of small instances. */
 class MoveBoundTest {
     private static final int VM_COUNT = 6;
     private static final int CURRENT_HOST_COUNT = 3;
@@ -41,13 +41,13 @@ class MoveBoundTest {
         Random random = new Random(1);
         int caseCount = 0;
         int tightCount = 0;
-        for (int fleet = 0; fleet < 300; fleet++) {
+        for (int migrationInstance = 0; migrationInstance < 300; migrationInstance++) {
             List<Row> rows = IntStream.range(0, VM_COUNT)
                     .mapToObj(vm -> generateRow(vm, random))
                     .toList();
             Workload workload = readWorkload(rows, directory.resolve("vms.csv"));
-            MoveBound bound =
-                    new MoveBound(new Fleet(MigrationRecords.createProblemRecord(workload, MoveLimits.DEFAULT)));
+            MoveBound bound = new MoveBound(
+                    new MigrationInstance(MigrationRecords.createProblemRecord(workload, MoveLimits.DEFAULT)));
             int[] minMoveCounts = computeMinMoveCounts(rows);
             for (int hostCount = 1; hostCount <= HOST_LIMIT; hostCount++) {
                 if (minMoveCounts[hostCount] <= VM_COUNT) {

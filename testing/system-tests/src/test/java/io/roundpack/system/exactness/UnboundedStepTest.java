@@ -2,7 +2,7 @@ package io.roundpack.system.exactness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.instance.MigrationInstance;
 import io.roundpack.migration.order.MoveOrder;
 import io.roundpack.migration.proto.HostState;
 import io.roundpack.migration.proto.MigrationRecord;
@@ -59,7 +59,7 @@ class UnboundedStepTest {
     }
 
     @Test
-    void movesOfAFleetWithDenseGroupsAreOrderedNearTheBudget() {
+    void movesOfAnInstanceWithDenseGroupsAreOrderedNearTheBudget() {
         int hostCount = 700;
         SeededRandom random = new SeededRandom(1);
         ProblemRecord.Builder problem = ProblemRecord.newBuilder().addCapacities(64);
@@ -95,7 +95,7 @@ class UnboundedStepTest {
                 .content());
         WorkBudget budget = new WorkBudget(TASK_BUDGET);
 
-        MoveOrder.createPlan(new Fleet(record), hostByItem, random, budget);
+        MoveOrder.createPlan(new MigrationInstance(record), hostByItem, random, budget);
 
         assertThat(budget.isOverrun())
                 .withFailMessage("the order of the moves overran the budget: %d units", budget.getUsed())

@@ -1,4 +1,4 @@
-package io.roundpack.migration.fleet;
+package io.roundpack.migration.instance;
 
 import io.roundpack.migration.proto.HostSize;
 import io.roundpack.migration.proto.HostState;
@@ -157,7 +157,7 @@ public final class HostTable {
     /** Returns the hosts that hold an item of {@code hostByItem}, by their first item, and then the others that are kept on. */
     public int[] listActiveHosts(int[] hostByItem) {
         return IntStream.concat(Arrays.stream(hostByItem), streamKeepOnHosts())
-                .filter(host -> host != Fleet.NO_HOST)
+                .filter(host -> host != MigrationInstance.NO_HOST)
                 .distinct()
                 .toArray();
     }

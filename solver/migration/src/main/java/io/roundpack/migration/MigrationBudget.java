@@ -2,7 +2,7 @@ package io.roundpack.migration;
 
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
-import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.instance.MigrationInstance;
 import io.roundpack.migration.proto.MigrationState;
 import io.roundpack.migration.proto.MigrationTask;
 import io.roundpack.migration.proto.ProofEffort;
@@ -10,8 +10,8 @@ import io.roundpack.migration.shards.ShardSearch;
 import io.roundpack.search.RoundLimits;
 import io.roundpack.search.WorkBudget;
 
-/** The methods, lengths and widths that suit the size of a fleet. {@link Forecast} decides whether a round is worth them. */
-record Effort(int itemCount, boolean limitsMoves, boolean hasCosts) {
+/** The methods, lengths and widths that suit the size of an instance. {@link Forecast} decides whether a round is worth them. */
+record MigrationBudget(int itemCount, boolean limitsMoves, boolean hasCosts) {
     /** Two attempts leave few ordinary instances to luck. */
     static final int OPENING_COUNT = 2;
 
@@ -23,10 +23,10 @@ record Effort(int itemCount, boolean limitsMoves, boolean hasCosts) {
 
     /** Above this, the opening is too long to follow a task of the search, whose result a later round usually replaces. */
     private static final int MAX_UNSHARDED_ITEM_COUNT = 2500;
-    /** Each host's tree reads every item, so the work of a proof grows with the square of the fleet. */
+    /** Each host's tree reads every item, so the work of a proof grows with the square of the instance. */
     private static final int MAX_PROVEN_ITEM_COUNT = 12_000;
 
-    /** A larger fleet is too slow for the searches on the whole of it. */
+    /** A larger instance is too slow for the searches on the whole of it. */
     private static final int MIN_REGION_ITEM_COUNT = 20_000;
 
     private static final double MAX_REPACKED_PATTERN_SIZE = 12;
@@ -34,7 +34,7 @@ record Effort(int itemCount, boolean limitsMoves, boolean hasCosts) {
     private static final long REPACK_WORK_PER_ITEM = 1_250_000;
 
     private static final long MIN_REPACK_WORK = 4_500_000_000L;
-    private static final long MAX_FLEET_REPAIR_WORK = 4_000_000_000L;
+    private static final long MAX_INSTANCE_REPAIR_WORK = 4_000_000_000L;
 
     private static final double MAX_LIMIT_GAP_SHARE = 0.003;
     private static final long BOX_WORK_PER_ITEM = 200_000;
@@ -47,10 +47,10 @@ record Effort(int itemCount, boolean limitsMoves, boolean hasCosts) {
     private static final long BASE_WORK_PER_ITEM = 1_000_000;
     /** The first plan waits for the opening. */
     private static final long MAX_OPENING_WORK = 1_500_000_000L;
-    /** The trees and auctions of a small fleet are not smaller in proportion, so it has this many times the work per item, up to a limit. */
-    private static final int SMALL_FLEET_FACTOR = 2;
+    /** The trees and auctions of a small instance are not smaller in proportion, so it has this many times the work per item, up to a limit. */
+    private static final int SMALL_INSTANCE_FACTOR = 2;
 
-    private static final int SMALL_FLEET_ITEM_COUNT = 400;
+    private static final int SMALL_INSTANCE_ITEM_COUNT = 400;
     /** What the opening spends on an auction: at least, for each move that it may save, and at most. */
     private static final long MIN_AUCTION_WORK_PER_ITEM = 100_000;
 
@@ -62,7 +62,7 @@ record Effort(int itemCount, boolean limitsMoves, boolean hasCosts) {
     /** The most that a leaf stores of its trees. Each later round copies them. */
     private static final long MAX_RECORD_BYTES = 4 << 20;
 
-    /** The tree of a host is hardly smaller in a small fleet. So a task that stabilizes prices has this budget, unless its fleet is tiny. */
+    /** The tree of a host is hardly smaller in a small instance. So a task that stabilizes prices has this budget, unless its instance is tiny. */
     private static final long MIN_PRICING_WORK = 2_000_000_000L;
 
     private static final long PRICING_WORK_PER_ITEM = 10_000_000;
@@ -71,7 +71,7 @@ record Effort(int itemCount, boolean limitsMoves, boolean hasCosts) {
 
     private static final long ROUND_WORK_PER_ITEM = 2_000_000;
     private static final long MAX_ROUND_WORK = 6_000_000_000L;
-    /** Each further round is for a fleet on which the earlier ones have failed, and has this much more work, up to a limit. */
+    /** Each further round is for an instance on which the earlier ones have failed, and has this much more work, up to a limit. */
     private static final int MAX_ROUND_FACTOR = 2;
 
     private static final long MIN_WORK = WorkBudget.UNITS_PER_SECOND / 50;
@@ -109,11 +109,11 @@ record Effort(int itemCount, boolean limitsMoves, boolean hasCosts) {
     /** After the auctions of the shards, annealing gains little. */
     private static final long TOTAL_SHARDED_WORK_PER_ITEM = 50_000_000;
 
-    Effort(Fleet fleet) {
+    MigrationBudget(MigrationInstance migrationInstance) {
         this(
-                fleet.getItemCount(),
-                new PlanGoal(fleet.getRecord()).hasLimit(),
-                fleet.getInstance().getHostSupply().hasCosts());
+                migrationInstance.getItemCount(),
+                new PlanGoal(migrationInstance.getRecord()).hasLimit(),
+                migrationInstance.getInstance().getHostSupply().hasCosts());
     }
 
     static boolean isLargeGap(int cost, int bound) {
@@ -155,7 +155,7 @@ record Effort(int itemCount, boolean limitsMoves, boolean hasCosts) {
     }
 
     private int countWeightedItems() {
-        return Math.max(itemCount, Math.min(SMALL_FLEET_FACTOR * itemCount, SMALL_FLEET_ITEM_COUNT));
+        return Math.max(itemCount, Math.min(SMALL_INSTANCE_FACTOR * itemCount, SMALL_INSTANCE_ITEM_COUNT));
     }
 
     /** Returns the work of which the opening's steps that only inform or break ties get their shares. They always use those up. */
@@ -173,7 +173,7 @@ record Effort(int itemCount, boolean limitsMoves, boolean hasCosts) {
         return Math.min(MAX_PROOF_WORK, PROOF_WORK_PER_MOVE * moveCount);
     }
 
-    /** Returns the bytes that each of {@code partCount} parts of a proof may record. The trees of a large fleet exceed any limit. */
+    /** Returns the bytes that each of {@code partCount} parts of a proof may record. The trees of a large instance exceed any limit. */
     long computeRecordBytes(int partCount) {
         return usesShards() ? 0 : MAX_RECORD_BYTES / Math.max(1, partCount);
     }
@@ -207,10 +207,11 @@ record Effort(int itemCount, boolean limitsMoves, boolean hasCosts) {
             return Longs.constrainToRange(BOX_WORK_PER_ITEM * itemCount, MIN_WORK, MAX_BOX_WORK);
         } else if (task.getMethod() == MigrationTask.Method.REPACK) {
             return Math.max(MIN_REPACK_WORK, REPACK_WORK_PER_ITEM * itemCount) * (task.getPartIndex() == 0 ? 1 : 2);
-        } else if (task.getMethod() == MigrationTask.Method.FLEET_REPAIR
+        } else if (task.getMethod() == MigrationTask.Method.INSTANCE_REPAIR
                 || task.getMethod() == MigrationTask.Method.REDUCTION
                 || task.getMethod() == MigrationTask.Method.OVERLOAD_REPAIR) {
-            return Math.min(MAX_FLEET_REPAIR_WORK, BASE_WORK_PER_ITEM * itemCount) * (task.getPartIndex() == 0 ? 1 : 2);
+            return Math.min(MAX_INSTANCE_REPAIR_WORK, BASE_WORK_PER_ITEM * itemCount)
+                    * (task.getPartIndex() == 0 ? 1 : 2);
         } else if (task.getMethod() == MigrationTask.Method.LIMIT_PRICES) {
             return LIMIT_PRICE_WORK_PER_ITEM * itemCount;
         } else if (task.getMethod() == MigrationTask.Method.LIMIT_PROOF) {
@@ -273,13 +274,13 @@ record Effort(int itemCount, boolean limitsMoves, boolean hasCosts) {
      * hostPrice}, the next one has a lower price. After one in time, the limit rises again.
      */
     static ProofEffort adaptProofEffort(MigrationTask proof, float hostPrice, boolean wasLate) {
-        ProofEffort.Builder effort = ProofEffort.newBuilder();
+        ProofEffort.Builder migrationBudget = ProofEffort.newBuilder();
         if (wasLate) {
             float price = hostPrice > 0 ? hostPrice : proof.getMaxHostPrice();
-            effort.setMaxHostPrice(Math.max(MIN_HOST_PRICE_LIMIT, price / HOST_PRICE_FACTOR));
+            migrationBudget.setMaxHostPrice(Math.max(MIN_HOST_PRICE_LIMIT, price / HOST_PRICE_FACTOR));
         } else if (proof.hasMaxHostPrice()) {
-            effort.setMaxHostPrice(HOST_PRICE_FACTOR * proof.getMaxHostPrice());
+            migrationBudget.setMaxHostPrice(HOST_PRICE_FACTOR * proof.getMaxHostPrice());
         }
-        return effort.build();
+        return migrationBudget.build();
     }
 }

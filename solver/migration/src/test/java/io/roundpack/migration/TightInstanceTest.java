@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
-import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.instance.MigrationInstance;
 import io.roundpack.migration.order.MoveOrder;
 import io.roundpack.migration.proto.HostState;
 import io.roundpack.migration.proto.MigrationRecord;
@@ -28,8 +28,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Fleets whose hosts end nearly or exactly full. */
-class TightFleetTest {
+/** Instances whose hosts end nearly or exactly full. */
+class TightInstanceTest {
     private static final long CAPACITY = 100_000;
     private static final long ORDER_BUDGET = 10_000_000;
 
@@ -161,7 +161,7 @@ class TightFleetTest {
         migration.getGoalBuilder().setExistingHostLimit(24);
 
         PlanRecord plan = MoveOrder.createPlan(
-                new Fleet(record.toBuilder()
+                new MigrationInstance(record.toBuilder()
                         .setMigration(migration.build().toByteString())
                         .build()),
                 IntStream.range(0, 48).map(vm -> (vm + 1) % 24).toArray(),
@@ -176,7 +176,7 @@ class TightFleetTest {
     private static PlanRecord orderMoves(
             long[][] demands, int[] currentHosts, int[] finalHosts, int seed, long budget) {
         PlanRecord plan = MoveOrder.createPlan(
-                new Fleet(createRecord(demands, currentHosts)),
+                new MigrationInstance(createRecord(demands, currentHosts)),
                 finalHosts,
                 new SeededRandom(seed),
                 new WorkBudget(budget));

@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Seeded fleets with random current hosts and random anti-affinity groups. */
-enum GroupedFleet {
+/** Seeded instances with random current hosts and random anti-affinity groups. */
+enum GroupedInstance {
     SPARSE(400, 60, 3, 3000),
     /** Nearly every pair of VMs conflicts. */
     DENSE(400, 200, 70, 3000),
@@ -27,7 +27,7 @@ enum GroupedFleet {
     private final int groupSize;
     private final int maxDemand;
 
-    GroupedFleet(int vmCount, int groupCount, int groupSize, int maxDemand) {
+    GroupedInstance(int vmCount, int groupCount, int groupSize, int maxDemand) {
         this.vmCount = vmCount;
         this.groupCount = groupCount;
         this.groupSize = groupSize;

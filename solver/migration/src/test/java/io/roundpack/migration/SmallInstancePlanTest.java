@@ -1,9 +1,9 @@
 package io.roundpack.migration;
 
-import static io.roundpack.migration.SmallFleet.INFEASIBLE;
-import static io.roundpack.migration.SmallFleet.ITEM_COUNT;
-import static io.roundpack.migration.SmallFleet.LISTED_HOST_COUNT;
-import static io.roundpack.migration.SmallFleet.MAX_HOST_COUNT;
+import static io.roundpack.migration.SmallInstance.INFEASIBLE;
+import static io.roundpack.migration.SmallInstance.ITEM_COUNT;
+import static io.roundpack.migration.SmallInstance.LISTED_HOST_COUNT;
+import static io.roundpack.migration.SmallInstance.MAX_HOST_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Ints;
@@ -11,9 +11,9 @@ import com.google.protobuf.ByteString;
 import io.roundpack.migration.bound.MoveBounds;
 import io.roundpack.migration.columns.Drafts;
 import io.roundpack.migration.columns.HostModel;
-import io.roundpack.migration.fleet.Fleet;
-import io.roundpack.migration.fleet.MoveBound;
-import io.roundpack.migration.fleet.RunningVm;
+import io.roundpack.migration.instance.MigrationInstance;
+import io.roundpack.migration.instance.MoveBound;
+import io.roundpack.migration.instance.RunningVm;
 import io.roundpack.migration.order.MoveOrder;
 import io.roundpack.migration.order.MoveSearch;
 import io.roundpack.migration.proto.MigrationState;
@@ -40,9 +40,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Replays the plans of the phase for small fleets, and compares them with brute force. */
-class SmallFleetPlanTest {
-    private static final int FLEET_COUNT = 200;
+/** Replays the plans of the phase for small instances, and compares them with brute force. */
+class SmallInstancePlanTest {
+    private static final int INSTANCE_COUNT = 200;
     private static final long TASK_BUDGET = 3_000_000;
 
     @ParameterizedTest
@@ -50,20 +50,21 @@ class SmallFleetPlanTest {
     void everyPlanMeetsEveryRuleAndMostHaveTheFewestMoves(boolean hasTypes, boolean isFallback, double minBestShare) {
         int caseCount = 0;
         int bestCount = 0;
-        for (int seed = 0; seed < FLEET_COUNT; seed++) {
-            SmallFleet small = new SmallFleet(new SeededRandom(seed), hasTypes);
+        for (int seed = 0; seed < INSTANCE_COUNT; seed++) {
+            SmallInstance small = new SmallInstance(new SeededRandom(seed), hasTypes);
             int[] minMoveCounts = small.computeMinMoveCounts();
             int minHostCount = Ints.lastIndexOf(minMoveCounts, INFEASIBLE) + 1;
             if (minHostCount <= MAX_HOST_COUNT) {
-                Fleet fleet = new Fleet(small.record);
+                MigrationInstance migrationInstance = new MigrationInstance(small.record);
                 List<PlanRecord> plans = runPhase(small, small.findPlacement(minHostCount), isFallback)
                         .plans();
                 assertThat(plans.get(0).getHostCount())
                         .as("the hosts of seed %d", seed)
                         .isEqualTo(minHostCount);
-                plans.forEach(plan -> checkPlan(small, fleet, plan));
+                plans.forEach(plan -> checkPlan(small, migrationInstance, plan));
                 caseCount++;
-                int movedCount = fleet.countMovedVms(Ints.toArray(plans.get(0).getHostsList()));
+                int movedCount = migrationInstance.countMovedVms(
+                        Ints.toArray(plans.get(0).getHostsList()));
                 bestCount += movedCount == minMoveCounts[minHostCount] ? 1 : 0;
             }
         }
@@ -75,11 +76,12 @@ class SmallFleetPlanTest {
     void planIsNearlyAlwaysExecutableIfDirectMovesReachAPlacementOnTheExistingHosts() {
         int caseCount = 0;
         int blockedCount = 0;
-        for (int seed = 0; seed < 3 * FLEET_COUNT; seed++) {
-            SmallFleet small = new SmallFleet(new SeededRandom(seed), true);
+        for (int seed = 0; seed < 3 * INSTANCE_COUNT; seed++) {
+            SmallInstance small = new SmallInstance(new SeededRandom(seed), true);
             int minHostCount = Ints.lastIndexOf(small.computeMinMoveCounts(), INFEASIBLE) + 1;
-            Fleet fleet = new Fleet(small.record);
-            if (minHostCount <= small.countExistingHosts() && hasDirectPlan(small, fleet, new int[ITEM_COUNT], 0)) {
+            MigrationInstance migrationInstance = new MigrationInstance(small.record);
+            if (minHostCount <= small.countExistingHosts()
+                    && hasDirectPlan(small, migrationInstance, new int[ITEM_COUNT], 0)) {
                 caseCount++;
                 PlanRecord plan = runPhase(small, small.findPlacement(minHostCount), false)
                         .selectPlan();
@@ -87,60 +89,63 @@ class SmallFleetPlanTest {
             }
         }
         assertThat(blockedCount).as("the plans that need a missing host").isLessThanOrEqualTo(caseCount / 100);
-        assertThat(caseCount).isGreaterThan(FLEET_COUNT / 2);
+        assertThat(caseCount).isGreaterThan(INSTANCE_COUNT / 2);
     }
 
     @ParameterizedTest
     @CsvSource({"false", "true"})
-    void searchesOnTheWholeFleetMeetEveryRule(boolean hasTypes) {
+    void searchesOnTheWholeInstanceMeetEveryRule(boolean hasTypes) {
         int[] successCounts = new int[3];
-        for (int seed = 0; seed < FLEET_COUNT / 8; seed++) {
-            SmallFleet small = new SmallFleet(new SeededRandom(seed), hasTypes);
+        for (int seed = 0; seed < INSTANCE_COUNT / 8; seed++) {
+            SmallInstance small = new SmallInstance(new SeededRandom(seed), hasTypes);
             int hostCount = Ints.lastIndexOf(small.computeMinMoveCounts(), INFEASIBLE) + 1;
-            Fleet fleet = new Fleet(small.record);
+            MigrationInstance migrationInstance = new MigrationInstance(small.record);
             for (int method = 0; method < successCounts.length && hostCount < MAX_HOST_COUNT; method++) {
                 Findings findings = new Findings(
-                        new PlanSet(MigrationState.getDefaultInstance(), fleet.getRecord()),
-                        new MoveBounds(fleet, new MoveBound(fleet), List.of()),
+                        new PlanSet(MigrationState.getDefaultInstance(), migrationInstance.getRecord()),
+                        new MoveBounds(migrationInstance, new MoveBound(migrationInstance), List.of()),
                         small.findPlacement(hostCount),
                         new SeededRandom(seed));
                 RepackSearch search = new RepackSearch(findings);
                 WorkBudget budget = new WorkBudget(TASK_BUDGET);
                 switch (method) {
-                    case 0 -> search.searchPlan(new HostModel(fleet), hostCount, 100, budget);
+                    case 0 -> search.searchPlan(new HostModel(migrationInstance), hostCount, 100, budget);
                     case 1 -> search.repairOverloads(hostCount, budget);
                     default -> {
-                        findings.orderMoves(Drafts.completeDraft(fleet, Drafts.keepAllItems(fleet)), budget);
+                        findings.orderMoves(
+                                Drafts.completeDraft(migrationInstance, Drafts.keepAllItems(migrationInstance)),
+                                budget);
                         search.reducePlan(hostCount, 100, new WorkBudget(100 * TASK_BUDGET));
                     }
                 }
-                findings.getPlans().plans().forEach(plan -> checkPlan(small, fleet, plan));
+                findings.getPlans().plans().forEach(plan -> checkPlan(small, migrationInstance, plan));
                 successCounts[method] += findings.hasPlan(hostCount) ? 1 : 0;
             }
         }
         assertThat(Ints.min(successCounts))
                 .as("the least of %s", Ints.asList(successCounts))
-                .isGreaterThan(FLEET_COUNT / 16);
+                .isGreaterThan(INSTANCE_COUNT / 16);
     }
 
     @Test
     void directEvacuationAndItsExtensionsMeetEveryRule() {
         int evacuationCount = 0;
         int extensionCount = 0;
-        for (int seed = 0; seed < 20 * FLEET_COUNT; seed++) {
-            SmallFleet small = new SmallFleet(new SeededRandom(seed), true);
-            Fleet fleet = new Fleet(small.record);
+        for (int seed = 0; seed < 20 * INSTANCE_COUNT; seed++) {
+            SmallInstance small = new SmallInstance(new SeededRandom(seed), true);
+            MigrationInstance migrationInstance = new MigrationInstance(small.record);
             SeededRandom random = new SeededRandom(seed);
-            int[] placement = DirectEvacuation.evacuateHosts(fleet, new WorkBudget(TASK_BUDGET))
+            int[] placement = DirectEvacuation.evacuateHosts(migrationInstance, new WorkBudget(TASK_BUDGET))
                     .orElse(null);
             if (placement != null) {
-                PlanRecord plan = MoveOrder.createPlan(fleet, placement, random, new WorkBudget(TASK_BUDGET));
-                checkPlan(small, fleet, plan);
+                PlanRecord plan =
+                        MoveOrder.createPlan(migrationInstance, placement, random, new WorkBudget(TASK_BUDGET));
+                checkPlan(small, migrationInstance, plan);
                 evacuationCount++;
                 if (plan.getObstacle() == Obstacle.NO_OBSTACLE) {
-                    Optional<PlanRecord> extended = new PlanExtension(fleet, random)
+                    Optional<PlanRecord> extended = new PlanExtension(migrationInstance, random)
                             .extendPlan(plan, plan.getHostCount() - 1, new WorkBudget(TASK_BUDGET / 10));
-                    extended.ifPresent(extension -> checkPlan(small, fleet, extension));
+                    extended.ifPresent(extension -> checkPlan(small, migrationInstance, extension));
                     extensionCount += extended.filter(extension -> extension.getHostCount() < plan.getHostCount())
                                     .isPresent()
                             ? 1
@@ -148,7 +153,7 @@ class SmallFleetPlanTest {
                 }
             }
         }
-        assertThat(evacuationCount).isGreaterThan(FLEET_COUNT);
+        assertThat(evacuationCount).isGreaterThan(INSTANCE_COUNT);
         assertThat(extensionCount).isGreaterThan(10);
     }
 
@@ -156,52 +161,58 @@ class SmallFleetPlanTest {
     void moveSearchMeetsEveryRuleAndFindsAPlanIfDirectMovesReachOne() {
         int planCount = 0;
         int indirectCount = 0;
-        for (int seed = 0; seed < 3 * FLEET_COUNT; seed++) {
-            SmallFleet small = new SmallFleet(new SeededRandom(seed), true);
-            Fleet fleet = new Fleet(small.record);
+        for (int seed = 0; seed < 3 * INSTANCE_COUNT; seed++) {
+            SmallInstance small = new SmallInstance(new SeededRandom(seed), true);
+            MigrationInstance migrationInstance = new MigrationInstance(small.record);
 
             Optional<PlanRecord> plan = new MoveSearch(
-                            fleet, fleet.getHosts(), small.countExistingHosts(), new SeededRandom(seed))
+                            migrationInstance,
+                            migrationInstance.getHosts(),
+                            small.countExistingHosts(),
+                            new SeededRandom(seed))
                     .findPlan(new WorkBudget(10 * TASK_BUDGET));
 
-            boolean hasDirectPlan = hasDirectPlan(small, fleet, new int[ITEM_COUNT], 0);
+            boolean hasDirectPlan = hasDirectPlan(small, migrationInstance, new int[ITEM_COUNT], 0);
             assertThat(plan.isPresent() || !hasDirectPlan)
                     .as("a plan for seed %d", seed)
                     .isTrue();
             if (plan.isPresent()) {
-                checkPlan(small, fleet, plan.get());
+                checkPlan(small, migrationInstance, plan.get());
                 assertThat(plan.get().getObstacle()).isEqualTo(Obstacle.NO_OBSTACLE);
                 planCount++;
                 indirectCount += hasDirectPlan ? 0 : 1;
             }
         }
-        assertThat(planCount).isGreaterThan(FLEET_COUNT);
+        assertThat(planCount).isGreaterThan(INSTANCE_COUNT);
         assertThat(indirectCount).isPositive();
     }
 
     /** The instance lets a host that must be added accept every item. */
     @Test
     void pinsHoldAlthoughTheIncumbentHasOnlyAddedHosts() {
-        for (int seed = 0; seed < FLEET_COUNT / 4; seed++) {
-            SmallFleet small = new SmallFleet(new SeededRandom(seed), true);
+        for (int seed = 0; seed < INSTANCE_COUNT / 4; seed++) {
+            SmallInstance small = new SmallInstance(new SeededRandom(seed), true);
 
             PlanSet plans =
                     runPhase(small, new Placement(IntStream.range(0, ITEM_COUNT).toArray()), true);
 
-            assertThat(plans.plans()).isNotEmpty().allSatisfy(plan -> checkPlan(small, new Fleet(small.record), plan));
+            assertThat(plans.plans())
+                    .isNotEmpty()
+                    .allSatisfy(plan -> checkPlan(small, new MigrationInstance(small.record), plan));
         }
     }
 
-    private static PlanSet runPhase(SmallFleet small, Placement placement, boolean isFallback) {
-        Fleet fleet = new Fleet(small.record);
+    private static PlanSet runPhase(SmallInstance small, Placement placement, boolean isFallback) {
+        MigrationInstance migrationInstance = new MigrationInstance(small.record);
         MigrationProblem problem = new MigrationProblem(small.record);
         Solution incumbent = new Solution(
-                placement.computeObjective(fleet.getInstance()),
+                placement.computeObjective(migrationInstance.getInstance()),
                 PackingRecords.toRecord(placement).toByteString());
         ByteString content = isFallback
                 ? problem.computeFallback(incumbent, ByteString.EMPTY, 0, () -> false)
                 : runRounds(problem, incumbent);
-        return new PlanSet(PackingRecords.parseMessage(MigrationState.parser(), content), fleet.getRecord());
+        return new PlanSet(
+                PackingRecords.parseMessage(MigrationState.parser(), content), migrationInstance.getRecord());
     }
 
     private static ByteString runRounds(MigrationProblem problem, Solution incumbent) {
@@ -221,7 +232,7 @@ class SmallFleetPlanTest {
         }
     }
 
-    private static void checkPlan(SmallFleet small, Fleet fleet, PlanRecord plan) {
+    private static void checkPlan(SmallInstance small, MigrationInstance migrationInstance, PlanRecord plan) {
         int[] hostByItem = Ints.toArray(plan.getHostsList());
         Set<Integer> activeHosts = new HashSet<>(plan.getHostsList());
         for (int item = 0; item < ITEM_COUNT; item++) {
@@ -236,17 +247,24 @@ class SmallFleetPlanTest {
                         || (hasTypes && Ints.max(hostByItem) >= LISTED_HOST_COUNT && !small.isInMaintenance[host]))
                 .forEach(activeHosts::add);
         assertThat(plan.getHostCount()).isEqualTo(activeHosts.size());
-        int[] hostByVm = fleet.getVms().stream().mapToInt(vm -> vm.host).toArray();
+        int[] hostByVm =
+                migrationInstance.getVms().stream().mapToInt(vm -> vm.host).toArray();
         for (MoveRecord move : plan.getMovesList()) {
             hostByVm[move.getVm()] = move.getTargetHost();
             addsHost |= move.getTargetHost() >= LISTED_HOST_COUNT;
-            assertThat(small.acceptsItem(move.getTargetHost(), fleet.getVms().get(move.getVm()).item)
-                            && fitsHost(small, fleet, hostByVm, fleet.getVms().get(move.getVm())))
+            assertThat(small.acceptsItem(
+                                    move.getTargetHost(),
+                                    migrationInstance.getVms().get(move.getVm()).item)
+                            && fitsHost(
+                                    small,
+                                    migrationInstance,
+                                    hostByVm,
+                                    migrationInstance.getVms().get(move.getVm())))
                     .as("the move %s in %s", move, plan)
                     .isTrue();
         }
-        assertThat(fleet.getVms()).allMatch(vm -> hostByVm[vm.index] == hostByItem[vm.item]);
-        assertThat(fleet.getVms())
+        assertThat(migrationInstance.getVms()).allMatch(vm -> hostByVm[vm.index] == hostByItem[vm.item]);
+        assertThat(migrationInstance.getVms())
                 .as("the VMs, of which none may move a third time in %s", plan)
                 .allMatch(vm -> plan.getMovesList().stream()
                                 .filter(move -> move.getVm() == vm.index)
@@ -256,7 +274,7 @@ class SmallFleetPlanTest {
     }
 
     /** Returns whether the host of {@code item} may hold it beside the others among the first {@code itemCount}. */
-    private static boolean allowsItem(SmallFleet small, int[] hostByItem, int item, int itemCount) {
+    private static boolean allowsItem(SmallInstance small, int[] hostByItem, int item, int itemCount) {
         int host = hostByItem[item];
         int pattern = IntStream.range(0, itemCount)
                 .filter(other -> hostByItem[other] == host)
@@ -268,10 +286,12 @@ class SmallFleetPlanTest {
     }
 
     /** Returns whether the host of {@code arrival} is within its capacities, and has no other VM of its groups. */
-    private static boolean fitsHost(SmallFleet small, Fleet fleet, int[] hostByVm, RunningVm arrival) {
+    private static boolean fitsHost(
+            SmallInstance small, MigrationInstance migrationInstance, int[] hostByVm, RunningVm arrival) {
         int host = hostByVm[arrival.index];
-        List<RunningVm> vms =
-                fleet.getVms().stream().filter(vm -> hostByVm[vm.index] == host).toList();
+        List<RunningVm> vms = migrationInstance.getVms().stream()
+                .filter(vm -> hostByVm[vm.index] == host)
+                .toList();
         return IntStream.range(0, 2)
                         .allMatch(dimension -> vms.stream()
                                         .mapToLong(vm -> vm.demands[dimension])
@@ -284,12 +304,14 @@ class SmallFleetPlanTest {
     }
 
     /** Tries every placement on the listed hosts that keeps the hosts of the items below {@code item}. */
-    private static boolean hasDirectPlan(SmallFleet small, Fleet fleet, int[] hostByItem, int item) {
+    private static boolean hasDirectPlan(
+            SmallInstance small, MigrationInstance migrationInstance, int[] hostByItem, int item) {
         if (item == ITEM_COUNT) {
-            return canMoveDirectly(small, fleet, hostByItem);
+            return canMoveDirectly(small, migrationInstance, hostByItem);
         }
         for (hostByItem[item] = 0; hostByItem[item] < LISTED_HOST_COUNT; hostByItem[item]++) {
-            if (allowsItem(small, hostByItem, item, item + 1) && hasDirectPlan(small, fleet, hostByItem, item + 1)) {
+            if (allowsItem(small, hostByItem, item, item + 1)
+                    && hasDirectPlan(small, migrationInstance, hostByItem, item + 1)) {
                 return true;
             }
         }
@@ -297,18 +319,20 @@ class SmallFleetPlanTest {
     }
 
     /** Makes each move as soon as it fits, which misses a few orders. */
-    private static boolean canMoveDirectly(SmallFleet small, Fleet fleet, int[] hostByItem) {
-        int[] hostByVm = fleet.getVms().stream().mapToInt(vm -> vm.host).toArray();
+    private static boolean canMoveDirectly(SmallInstance small, MigrationInstance migrationInstance, int[] hostByItem) {
+        int[] hostByVm =
+                migrationInstance.getVms().stream().mapToInt(vm -> vm.host).toArray();
         for (int attempt = 0; attempt < ITEM_COUNT * ITEM_COUNT; attempt++) {
             int item = attempt % ITEM_COUNT;
-            List<RunningVm> vms =
-                    fleet.getVms().stream().filter(vm -> vm.item == item).toList();
+            List<RunningVm> vms = migrationInstance.getVms().stream()
+                    .filter(vm -> vm.item == item)
+                    .toList();
             int[] next = hostByVm.clone();
             vms.forEach(vm -> next[vm.index] = hostByItem[item]);
-            if (vms.stream().allMatch(vm -> fitsHost(small, fleet, next, vm))) {
+            if (vms.stream().allMatch(vm -> fitsHost(small, migrationInstance, next, vm))) {
                 System.arraycopy(next, 0, hostByVm, 0, next.length);
             }
         }
-        return fleet.getVms().stream().allMatch(vm -> hostByVm[vm.index] == hostByItem[vm.item]);
+        return migrationInstance.getVms().stream().allMatch(vm -> hostByVm[vm.index] == hostByItem[vm.item]);
     }
 }

@@ -1,4 +1,4 @@
-package io.roundpack.migration.fleet;
+package io.roundpack.migration.instance;
 
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;

@@ -1,4 +1,4 @@
-package io.roundpack.migration.fleet;
+package io.roundpack.migration.instance;
 
 import io.roundpack.model.Instance;
 import java.util.ArrayList;
@@ -7,7 +7,7 @@ import java.util.List;
 
 /** A feasible assignment of some items to hosts, with the capacity that each host has left. */
 public final class Assignment {
-    private final Fleet fleet;
+    private final MigrationInstance migrationInstance;
     private final Instance instance;
     private final int[] hostByItem;
     /** This and the next are by host, and grow with the highest host in use. */
@@ -16,16 +16,16 @@ public final class Assignment {
     private final List<List<Integer>> itemsByHost = new ArrayList<>();
 
     /** Creates the assignment of no item. */
-    public Assignment(Fleet fleet) {
-        this.fleet = fleet;
-        instance = fleet.getInstance();
-        hostByItem = new int[fleet.getItemCount()];
-        Arrays.fill(hostByItem, Fleet.NO_HOST);
+    public Assignment(MigrationInstance migrationInstance) {
+        this.migrationInstance = migrationInstance;
+        instance = migrationInstance.getInstance();
+        hostByItem = new int[migrationInstance.getItemCount()];
+        Arrays.fill(hostByItem, MigrationInstance.NO_HOST);
     }
 
-    /** {@code hosts} has the host of each item, or {@link Fleet#NO_HOST}, and is feasible. */
-    public Assignment(Fleet fleet, int[] hosts) {
-        this(fleet);
+    /** {@code hosts} has the host of each item, or {@link MigrationInstance#NO_HOST}, and is feasible. */
+    public Assignment(MigrationInstance migrationInstance, int[] hosts) {
+        this(migrationInstance);
         for (int item = 0; item < hosts.length; item++) {
             moveItem(item, hosts[item]);
         }
@@ -61,22 +61,22 @@ public final class Assignment {
                 return false;
             }
         }
-        if (!fleet.getHosts().acceptsItem(host, item)
-                || (fleet.countConflictGroups(item) > 0
-                        && getItems(host).stream().anyMatch(other -> fleet.hasConflict(item, other)))) {
+        if (!migrationInstance.getHosts().acceptsItem(host, item)
+                || (migrationInstance.countConflictGroups(item) > 0
+                        && getItems(host).stream().anyMatch(other -> migrationInstance.hasConflict(item, other)))) {
             return false;
         }
         moveItem(item, host);
         return true;
     }
 
-    /** Moves {@code item} to {@code host}, which may be {@link Fleet#NO_HOST}, without a test. */
+    /** Moves {@code item} to {@code host}, which may be {@link MigrationInstance#NO_HOST}, without a test. */
     public void moveItem(int item, int host) {
-        if (hostByItem[item] != Fleet.NO_HOST) {
+        if (hostByItem[item] != MigrationInstance.NO_HOST) {
             addDemands(item, hostByItem[item], -1);
             getItems(hostByItem[item]).remove(Integer.valueOf(item));
         }
-        if (host != Fleet.NO_HOST) {
+        if (host != MigrationInstance.NO_HOST) {
             addDemands(item, host, 1);
             getItems(host).add(item);
         }
@@ -102,7 +102,8 @@ public final class Assignment {
 
     private void addHosts(int lastHost) {
         while (residuals.size() <= lastHost) {
-            residuals.add(fleet.getHosts().getCapacities(residuals.size()).clone());
+            residuals.add(
+                    migrationInstance.getHosts().getCapacities(residuals.size()).clone());
             itemsByHost.add(new ArrayList<>());
         }
     }

@@ -21,8 +21,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** A random fleet with groups, pins, host states and perhaps host types, and brute force for the terms of docs/design/move-bound.md. */
-record SmallFleets(Workload workload) {
+/** A random instance with groups, pins, host states and perhaps host types, and brute force for the terms of docs/design/move-bound.md. */
+record SmallMigrationInstances(Workload workload) {
     private static final int CAPACITY = 10;
     private static final int VM_COUNT = 6;
     private static final int LISTED_HOST_COUNT = 4;
@@ -42,7 +42,7 @@ record SmallFleets(Workload workload) {
                 hosts);
     }
 
-    static SmallFleets generateFleet(Random random, boolean hasMixedHosts) {
+    static SmallMigrationInstances generateInstance(Random random, boolean hasMixedHosts) {
         while (true) {
             List<Vm> vms = new ArrayList<>();
             for (int index = 0; index < VM_COUNT; index++) {
@@ -62,7 +62,7 @@ record SmallFleets(Workload workload) {
                     .map(host -> hasMixedHosts ? varyHost(host, random) : host)
                     .toList();
             try {
-                return new SmallFleets(createWorkload(vms, hosts));
+                return new SmallMigrationInstances(createWorkload(vms, hosts));
             } catch (BadInputException e) {
                 // The rules or the states contradict each other; the next draw differs.
             }

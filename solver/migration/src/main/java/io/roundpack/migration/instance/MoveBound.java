@@ -1,4 +1,4 @@
-package io.roundpack.migration.fleet;
+package io.roundpack.migration.instance;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -22,16 +22,16 @@ public final class MoveBound {
 
     private record Source(long stayingCount, long cost) {}
 
-    public MoveBound(Fleet fleet) {
-        vmCount = fleet.getVms().size();
-        HostTable hosts = fleet.getHosts();
+    public MoveBound(MigrationInstance migrationInstance) {
+        vmCount = migrationInstance.getVms().size();
+        HostTable hosts = migrationInstance.getHosts();
         sources = groupVms(
-                        fleet.getVms().stream()
+                        migrationInstance.getVms().stream()
                                 .filter(vm -> hosts.acceptsVms(vm.host) && hosts.acceptsItem(vm.host, vm.item))
                                 .toList(),
                         vm -> vm.host)
                 .stream()
-                .map(vms -> new Source(countStayingVms(fleet, vms), hosts.getCost(vms.get(0).host)))
+                .map(vms -> new Source(countStayingVms(migrationInstance, vms), hosts.getCost(vms.get(0).host)))
                 .sorted((first, second) ->
                         Long.compare(second.stayingCount * first.cost, first.stayingCount * second.cost))
                 .toList();
@@ -41,7 +41,7 @@ public final class MoveBound {
             stayingCounts[index + 1] = stayingCounts[index] + sources.get(index).stayingCount;
             totalCosts[index + 1] = totalCosts[index] + sources.get(index).cost;
         }
-        splitUnitMoveCount = groupVms(fleet.getVms(), vm -> vm.unit).stream()
+        splitUnitMoveCount = groupVms(migrationInstance.getVms(), vm -> vm.unit).stream()
                 .filter(unit -> unit.size() > 1)
                 .mapToInt(unit -> unit.size()
                         - groupVms(unit, vm -> vm.host).stream()
@@ -68,15 +68,17 @@ public final class MoveBound {
     }
 
     /** Returns an upper bound on the size of a feasible subset of one host's {@code vms}. */
-    private static int countStayingVms(Fleet fleet, List<RunningVm> vms) {
+    private static int countStayingVms(MigrationInstance migrationInstance, List<RunningVm> vms) {
         Multiset<Integer> groups = HashMultiset.create();
         vms.forEach(vm -> Arrays.stream(vm.groups).forEach(groups::add));
         int largestGroupSize =
                 groups.entrySet().stream().mapToInt(Multiset.Entry::getCount).reduce(1, Math::max);
         int count = vms.size() - (largestGroupSize - 1);
-        for (int dimension = 0; dimension < fleet.getInstance().getDimensionCount(); dimension++) {
+        for (int dimension = 0; dimension < migrationInstance.getInstance().getDimensionCount(); dimension++) {
             count = Math.min(
-                    count, countFittingVms(vms, dimension, fleet.getHosts().getCapacities(vms.get(0).host)[dimension]));
+                    count,
+                    countFittingVms(
+                            vms, dimension, migrationInstance.getHosts().getCapacities(vms.get(0).host)[dimension]));
         }
         return count;
     }

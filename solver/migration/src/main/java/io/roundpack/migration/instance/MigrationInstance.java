@@ -1,4 +1,4 @@
-package io.roundpack.migration.fleet;
+package io.roundpack.migration.instance;
 
 import com.google.common.primitives.Ints;
 import io.roundpack.migration.proto.MigrationRecord;
@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** An instance with its hosts and running VMs. Immutable. */
-public final class Fleet {
+public final class MigrationInstance {
     public static final int NO_HOST = -1;
 
     private static final long MERGE_STEP_WORK = 2;
@@ -44,7 +44,7 @@ public final class Fleet {
     /** One bit for each conflict group, modulo 64. */
     private final long[] groupMasks;
 
-    public Fleet(ProblemRecord problem) {
+    public MigrationInstance(ProblemRecord problem) {
         this.problem = problem;
         instance = PackingRecords.toInstance(problem);
         record = PackingRecords.parseMessage(MigrationRecord.parser(), problem.getMigration());
@@ -74,48 +74,49 @@ public final class Fleet {
         }
     }
 
-    private Fleet(Fleet fleet, MigrationRecord record, HostTable hosts, Weights weights) {
-        problem = fleet.problem;
-        instance = fleet.instance;
+    private MigrationInstance(
+            MigrationInstance migrationInstance, MigrationRecord record, HostTable hosts, Weights weights) {
+        problem = migrationInstance.problem;
+        instance = migrationInstance.instance;
         this.record = record;
         this.hosts = hosts;
-        vms = fleet.vms;
-        origins = fleet.origins;
-        moveCosts = fleet.moveCosts;
-        memories = fleet.memories;
-        pinnedItems.or(fleet.pinnedItems);
-        conflictGroups = fleet.conflictGroups;
-        groupMasks = fleet.groupMasks;
+        vms = migrationInstance.vms;
+        origins = migrationInstance.origins;
+        moveCosts = migrationInstance.moveCosts;
+        memories = migrationInstance.memories;
+        pinnedItems.or(migrationInstance.pinnedItems);
+        conflictGroups = migrationInstance.conflictGroups;
+        groupMasks = migrationInstance.groupMasks;
         this.weights = weights;
     }
 
-    public Fleet withWeights(Weights newWeights) {
-        return new Fleet(this, record, hosts, newWeights);
+    public MigrationInstance withWeights(Weights newWeights) {
+        return new MigrationInstance(this, record, hosts, newWeights);
     }
 
     /** {@code newRecord} may differ only in its {@code host_sizes}. */
-    public Fleet withRecord(MigrationRecord newRecord) {
-        return new Fleet(this, newRecord, hosts, weights);
+    public MigrationInstance withRecord(MigrationRecord newRecord) {
+        return new MigrationInstance(this, newRecord, hosts, weights);
     }
 
-    /** Returns the fleet after {@code plan}, in which each item that has moved is pinned. The emptied hosts are still on. */
-    public Fleet applyPlan(PlanRecord plan) {
+    /** Returns the instance after {@code plan}, in which each item that has moved is pinned. The emptied hosts are still on. */
+    public MigrationInstance applyPlan(PlanRecord plan) {
         int[] hostByItem = Ints.toArray(plan.getHostsList());
         BitSet fixedItems = (BitSet) pinnedItems.clone();
         plan.getMovesList().forEach(move -> fixedItems.set(vms.get(move.getVm()).item));
         MigrationRecord.Builder moved = record.toBuilder().clearPinnedItems();
         fixedItems.stream().forEach(moved::addPinnedItems);
         moved.getVmsBuilderList().forEach(vm -> vm.setHost(hostByItem[vm.getItem()]));
-        return new Fleet(problem.toBuilder()
+        return new MigrationInstance(problem.toBuilder()
                 .clearCurrentHosts()
                 .addAllCurrentHosts(Ints.asList(hostByItem))
                 .setMigration(moved.build().toByteString())
                 .build());
     }
 
-    /** Returns the fleet in which each host has only the storage that its stopped VMs leave. */
-    public Fleet reserveStoppedStorage() {
-        return new Fleet(this, record, new HostTable(hosts, record.getHostsWithStoppedVmsList()), weights);
+    /** Returns the instance in which each host has only the storage that its stopped VMs leave. */
+    public MigrationInstance reserveStoppedStorage() {
+        return new MigrationInstance(this, record, new HostTable(hosts, record.getHostsWithStoppedVmsList()), weights);
     }
 
     public ProblemRecord getProblem() {

@@ -18,10 +18,10 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * A random fleet with split affinity groups, conflicts, pins, new VMs, hosts that are kept on and every host state, solved
+ * A random instance with split affinity groups, conflicts, pins, new VMs, hosts that are kept on and every host state, solved
  * by brute force. With types, the hosts also differ in their capacities and in the items that they accept.
  */
-final class SmallFleet {
+final class SmallInstance {
     static final int ITEM_COUNT = 9;
     static final int LISTED_HOST_COUNT = 5;
     static final int MAX_HOST_COUNT = 7;
@@ -46,7 +46,7 @@ final class SmallFleet {
     /** Then by a pattern's bit mask. */
     final boolean[][] isFeasible = new boolean[types.length][PATTERN_COUNT];
 
-    SmallFleet(SeededRandom random, boolean hasTypes) {
+    SmallInstance(SeededRandom random, boolean hasTypes) {
         ProblemRecord.Builder problem =
                 ProblemRecord.newBuilder().addCapacities(CAPACITY).addCapacities(CAPACITY);
         MigrationRecord.Builder migration =
@@ -237,7 +237,7 @@ final class SmallFleet {
             this.hostCount = hostCount;
             int newCount = Math.max(0, hostCount - (record.getHostTypesCount() == 0 ? 0 : countExistingHosts()));
             gains = IntStream.range(0, LISTED_HOST_COUNT + newCount)
-                    .mapToObj(SmallFleet.this::computeGains)
+                    .mapToObj(SmallInstance.this::computeGains)
                     .toArray(int[][]::new);
             stayCounts = new int[gains.length * PATTERN_COUNT * (hostCount + 1)];
             Arrays.fill(stayCounts, UNKNOWN);
