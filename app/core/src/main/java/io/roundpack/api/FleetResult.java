@@ -3,7 +3,7 @@ package io.roundpack.api;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.math.IntMath;
-import io.roundpack.formats.output.FleetLimitBound;
+import io.roundpack.formats.output.SiteLimitBound;
 import io.roundpack.migration.MoveSummary;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Outcome;
@@ -38,20 +38,20 @@ public record FleetResult(List<RunResult> clusterResults, SiteLimits limits) {
                         && clusterResults.stream()
                                 .allMatch(result ->
                                         result.getLowerBoundWithinMaxMoves().isPresent())
-                ? OptionalInt.of(FleetLimitBound.computeBound(
+                ? OptionalInt.of(SiteLimitBound.computeBound(
                         clusterResults.stream().map(FleetResult::collectBounds).toList(),
                         limits.maxMoves().getAsInt()))
                 : OptionalInt.empty();
     }
 
-    private static FleetLimitBound.Cluster collectBounds(RunResult result) {
-        return new FleetLimitBound.Cluster(
+    private static SiteLimitBound.Cluster collectBounds(RunResult result) {
+        return new SiteLimitBound.Cluster(
                 result.getHostCount(),
                 result.getLowerBoundWithinMaxMoves().orElseThrow(),
                 result.getCost().isPresent()
                         ? List.of()
                         : result.moves().orElseThrow().tradeOffs().stream()
-                                .map(row -> new FleetLimitBound.Row(row.hostCount(), row.lowerBound()))
+                                .map(row -> new SiteLimitBound.Row(row.hostCount(), row.lowerBound()))
                                 .toList());
     }
 

@@ -10,7 +10,7 @@ import io.roundpack.deadline.RunDeadlines;
 import io.roundpack.deadline.WriteTime;
 import io.roundpack.execution.LocalWorkers;
 import io.roundpack.execution.cluster.RunFetcher;
-import io.roundpack.formats.output.FleetIndex;
+import io.roundpack.formats.output.SiteIndex;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.ObjectiveUnit;
 import io.roundpack.model.SiteLimits;
@@ -99,7 +99,7 @@ public final class FleetRun implements Closeable {
         checkMaxGap(options, workloads.stream().map(Workload::getObjectiveUnit));
         SiteLimits limits = new SiteLimits(options.maxHosts, options.moveLimits.maxMoves());
         FleetRun fleet =
-                new FleetRun(SiteDirectory.createSite(outputDirectory, FleetIndex.fromWorkloads(workloads, limits)));
+                new FleetRun(SiteDirectory.createSite(outputDirectory, SiteIndex.fromWorkloads(workloads, limits)));
         SolveOptions fleetOptions =
                 options.copyOptions().setDeadline(options.deadline.orElse(SolveOptions.DEFAULT_DEADLINE));
         fleetOptions.submissionId = RunFiles.generateRunId();
@@ -243,7 +243,7 @@ public final class FleetRun implements Closeable {
                 .orElseThrow(() -> new IOException(runDirectory.getPath() + " holds no result. Resume the run."))));
     }
 
-    private static SolveOptions deriveRunOptions(SolveOptions options, FleetIndex index) {
+    private static SolveOptions deriveRunOptions(SolveOptions options, SiteIndex index) {
         int clusterCount = index.clusterNames().size();
         SolveOptions runOptions = options.copyOptions();
         runOptions.sharesLimits = !index.limits().equals(SiteLimits.NONE);

@@ -2,8 +2,8 @@ package io.roundpack.output;
 
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
-import io.roundpack.formats.output.FleetIndex;
 import io.roundpack.formats.output.InstanceJson;
+import io.roundpack.formats.output.SiteIndex;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.ObjectiveUnit;
 import io.roundpack.output.proto.RunFile;
@@ -149,9 +149,9 @@ public final class OutputDirectory implements Closeable {
 
     public static RunFile readRunFile(Path path) throws IOException {
         Path file = path.resolve(RUN_FILE_NAME);
-        if (FleetIndex.holdsFleet(path)) {
+        if (SiteIndex.holdsFleet(path)) {
             throw new BadInputException(path + " holds a run for each of several clusters, in "
-                    + path.resolve(FleetIndex.RUNS_DIRECTORY_NAME) + ". Name one of those, or use FleetRun.");
+                    + path.resolve(SiteIndex.RUNS_DIRECTORY_NAME) + ". Name one of those, or use FleetRun.");
         }
         if (Files.notExists(file) || Files.isRegularFile(path)) {
             throw new BadInputException(path + " holds no run: " + file + " does not exist.");
@@ -231,7 +231,7 @@ public final class OutputDirectory implements Closeable {
     }
 
     private static void checkNoRunFiles(Path path) {
-        if (holdsRun(path) || FleetIndex.holdsFleet(path)) {
+        if (holdsRun(path) || SiteIndex.holdsFleet(path)) {
             throw new BadInputException("The output directory " + path
                     + " already holds a run, which is never overwritten. Resume it, or choose another directory.");
         }

@@ -2,7 +2,7 @@ package io.roundpack.report;
 
 import static io.roundpack.planning.Counts.sumCounts;
 
-import io.roundpack.formats.output.FleetIndex;
+import io.roundpack.formats.output.SiteIndex;
 import io.roundpack.model.HostAction;
 import io.roundpack.model.Outcome;
 import io.roundpack.model.Plan;
@@ -69,7 +69,7 @@ public final class SiteReport {
      * @param results one for each cluster of {@code index}
      * @param risks those of the site as a whole
      */
-    public static byte[] formatReport(FleetIndex index, List<RunResult> results, Outcome outcome, List<String> risks)
+    public static byte[] formatReport(SiteIndex index, List<RunResult> results, Outcome outcome, List<String> risks)
             throws IOException {
         List<Cluster> clusters = new ArrayList<>();
         for (RunResult result : results) {

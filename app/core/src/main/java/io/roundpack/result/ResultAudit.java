@@ -8,8 +8,8 @@ import com.google.common.collect.Sets;
 import io.roundpack.check.PlanCheck;
 import io.roundpack.engine.RoundReport;
 import io.roundpack.engine.StopReason;
-import io.roundpack.formats.output.FleetFiles;
 import io.roundpack.formats.output.PlanCsv;
+import io.roundpack.formats.output.SiteFiles;
 import io.roundpack.migration.DeliveredPlan;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Workload;
@@ -123,8 +123,8 @@ public final class ResultAudit {
         }
         // The id differs whenever the record does, so another field explains a mismatch better.
         Set<String> names = new LinkedHashSet<>(Sets.union(actual.keySet(), expected.keySet()));
-        names.remove(FleetFiles.RESULT_ID_FIELD);
-        names.add(FleetFiles.RESULT_ID_FIELD);
+        names.remove(SiteFiles.RESULT_ID_FIELD);
+        names.add(SiteFiles.RESULT_ID_FIELD);
         for (String name : names) {
             checkCondition(
                     Objects.equals(actual.get(name), expected.get(name)),

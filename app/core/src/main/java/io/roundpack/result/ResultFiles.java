@@ -7,9 +7,9 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.roundpack.engine.CommittedRun;
 import io.roundpack.engine.RoundReport;
 import io.roundpack.formats.hosts.NextHostsCsv;
-import io.roundpack.formats.output.FleetFiles;
 import io.roundpack.formats.output.PlanCsv;
 import io.roundpack.formats.output.ScheduleCsv;
+import io.roundpack.formats.output.SiteFiles;
 import io.roundpack.model.Plan;
 import io.roundpack.output.Json;
 import io.roundpack.output.OutputDirectory;
@@ -59,7 +59,7 @@ public final class ResultFiles {
     /** What {@link #publishResult} has last published, which needs no second rendering while the directory is locked. */
     private @Nullable Publication publication;
 
-    private record Publication(ResultRecord record, FleetFiles.ClusterFiles files) {}
+    private record Publication(ResultRecord record, SiteFiles.ClusterFiles files) {}
 
     interface ReportFormatter {
         byte[] formatReport(RunReport report) throws IOException;
@@ -84,7 +84,7 @@ public final class ResultFiles {
         if (!delivery.keepsEarlierResult()) {
             directory.runWrite(() -> {
                 try (FileTransaction transaction = new FileTransaction(directory.getPath())) {
-                    FleetFiles.ClusterFiles files = stageResult(transaction, delivery.delivered());
+                    SiteFiles.ClusterFiles files = stageResult(transaction, delivery.delivered());
                     directory.checkLock();
                     transaction.commitFiles();
                     publication = new Publication(delivery.delivered().record(), files);
@@ -95,7 +95,7 @@ public final class ResultFiles {
     }
 
     /** Stages all files of {@code delivered}, and returns the content from which the totals of several clusters follow. */
-    public FleetFiles.ClusterFiles stageResult(FileTransaction transaction, DeliveredResult delivered)
+    public SiteFiles.ClusterFiles stageResult(FileTransaction transaction, DeliveredResult delivered)
             throws IOException {
         directory.checkLock();
         if (publication != null && publication.record().equals(delivered.record())) {
@@ -143,7 +143,7 @@ public final class ResultFiles {
                 isNew,
                 () -> AppliedReport.addStoredResult(
                         report.get(), path, Set.of(DeliveredResult.computeId(delivered.record()))));
-        return new FleetFiles.ClusterFiles(fields, tables);
+        return new SiteFiles.ClusterFiles(fields, tables);
     }
 
     /** Returns whether {@code directory} has had a result, even if some of its files are lost. */

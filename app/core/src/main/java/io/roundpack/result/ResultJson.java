@@ -3,7 +3,7 @@ package io.roundpack.result;
 import com.google.common.base.Ascii;
 import com.google.common.hash.Hashing;
 import io.roundpack.engine.RoundReport;
-import io.roundpack.formats.output.FleetFiles;
+import io.roundpack.formats.output.SiteFiles;
 import io.roundpack.migration.MovePolicy;
 import io.roundpack.migration.MoveSummary;
 import io.roundpack.model.HostAction;
@@ -38,7 +38,7 @@ final class ResultJson {
         Map<String, Object> fields = new LinkedHashMap<>();
         fields.put("format_version", OutputDirectory.FORMAT_VERSION);
         fields.put("run_id", definition.getRunId());
-        fields.put(FleetFiles.RESULT_ID_FIELD, DeliveredResult.computeId(delivered.record()));
+        fields.put(SiteFiles.RESULT_ID_FIELD, DeliveredResult.computeId(delivered.record()));
         fields.put("outcome", result.getOutcome().formatName());
         fields.put("status", result.isOptimal() ? "optimal" : "feasible");
         fields.put("hosts", result.getHostCount());
@@ -55,7 +55,7 @@ final class ResultJson {
         fields.put("proof_check", Ascii.toLowerCase(result.bound().status().name()));
         workload.describeHostSizes().ifPresent(text -> {
             fields.put("bound_caveat", text);
-            fields.put(FleetFiles.ANY_SIZE_BOUND_FIELD, result.getAnySizeLowerBound());
+            fields.put(SiteFiles.ANY_SIZE_BOUND_FIELD, result.getAnySizeLowerBound());
         });
         RoundLog.putEstimates(round.estimates(), workload.getObjectiveUnit(), fields);
         result.maxHosts().ifPresent(hostCount -> fields.put("max_hosts", hostCount));

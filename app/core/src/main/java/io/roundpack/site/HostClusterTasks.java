@@ -7,7 +7,7 @@ import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.roundpack.api.RunDeletedException;
-import io.roundpack.formats.output.FleetIndex;
+import io.roundpack.formats.output.SiteIndex;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.ArrayList;
@@ -30,7 +30,7 @@ public final class HostClusterTasks {
     /** An interrupt is passed on to the tasks. */
     @CanIgnoreReturnValue
     public static <T> List<T> runForEachCluster(SiteDirectory directory, ClusterTask<T> task) throws IOException {
-        FleetIndex index = directory.getIndex();
+        SiteIndex index = directory.getIndex();
         List<Callable<T>> tasks = IntStream.range(0, index.clusterNames().size())
                 .<Callable<T>>mapToObj(cluster -> () -> task.runTask(cluster))
                 .toList();
@@ -56,7 +56,7 @@ public final class HostClusterTasks {
         }
     }
 
-    static String describeFailure(FleetIndex index, int cluster, String cause) {
+    static String describeFailure(SiteIndex index, int cluster, String cause) {
         return "Cluster " + quoteText(index.clusterNames().get(cluster)) + ": " + cause;
     }
 

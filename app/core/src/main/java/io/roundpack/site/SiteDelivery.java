@@ -9,7 +9,7 @@ import com.google.common.collect.Streams;
 import io.roundpack.api.FleetResult;
 import io.roundpack.deadline.CpuPermit;
 import io.roundpack.engine.StopReason;
-import io.roundpack.formats.output.FleetIndex;
+import io.roundpack.formats.output.SiteIndex;
 import io.roundpack.migration.MoveSummary;
 import io.roundpack.migration.SitePlans;
 import io.roundpack.model.BadInputException;
@@ -23,7 +23,7 @@ import io.roundpack.result.ResultBuilder;
 import io.roundpack.result.ResultFiles;
 import io.roundpack.site.HostClusterTasks.ClusterTask;
 import io.roundpack.verifier.VerificationException;
-import io.roundpack.verifier.output.FleetAudit;
+import io.roundpack.verifier.output.SiteAudit;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -178,14 +178,14 @@ public final class SiteDelivery {
         List<RunResult> results =
                 delivered.stream().map(DeliveredResult::result).toList();
         try {
-            FleetAudit.checkSources(
+            SiteAudit.checkSources(
                     directory.getIndex(),
                     results.stream()
                             .map(result -> result.plan().getWorkload().getSource())
                             .toList());
         } catch (VerificationException e) {
             throw new IOException(
-                    directory.getPath().resolve(FleetIndex.RUNS_DIRECTORY_NAME)
+                    directory.getPath().resolve(SiteIndex.RUNS_DIRECTORY_NAME)
                             + " holds a run of another cluster or input (" + e.getMessage()
                             + "), so no totals were written.",
                     e);
@@ -196,7 +196,7 @@ public final class SiteDelivery {
                         .distinct()
                         .count()
                 > 1) {
-            throw new IOException(directory.getPath().resolve(FleetIndex.RUNS_DIRECTORY_NAME)
+            throw new IOException(directory.getPath().resolve(SiteIndex.RUNS_DIRECTORY_NAME)
                     + " holds runs with different options for moves, so no totals were written.");
         }
         return new FleetResult(results, directory.getIndex().limits());

@@ -6,8 +6,8 @@ import com.google.common.io.MoreFiles;
 import io.roundpack.api.FleetResult;
 import io.roundpack.deadline.CpuPermit;
 import io.roundpack.engine.StopReason;
-import io.roundpack.formats.output.FleetFiles;
-import io.roundpack.formats.output.FleetIndex;
+import io.roundpack.formats.output.SiteFiles;
+import io.roundpack.formats.output.SiteIndex;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.ObjectiveUnit;
 import io.roundpack.output.DirectoryLock;
@@ -50,13 +50,13 @@ public final class SiteDirectory implements Closeable {
             StopReason.TASKS_FAILED);
 
     private final Path path;
-    private final FleetIndex index;
+    private final SiteIndex index;
     /** Whether the directory did not exist before this command. */
     private final boolean isCreated;
 
     private final DirectoryLock lock;
 
-    private SiteDirectory(Path path, FleetIndex index, boolean isCreated) throws IOException {
+    private SiteDirectory(Path path, SiteIndex index, boolean isCreated) throws IOException {
         this.isCreated = isCreated;
         this.path = path;
         this.index = index;
@@ -64,13 +64,13 @@ public final class SiteDirectory implements Closeable {
     }
 
     /** Prepares {@code path} for the runs of {@code index}. {@link #publishIndex} completes the setup. */
-    public static SiteDirectory createSite(Path path, FleetIndex index) throws IOException {
+    public static SiteDirectory createSite(Path path, SiteIndex index) throws IOException {
         OutputDirectory.checkAvailable(path);
         boolean isCreated = Files.notExists(path);
         AtomicFiles.createDirectories(path);
         SiteDirectory directory = new SiteDirectory(path, index, isCreated);
         try {
-            if (FleetIndex.holdsFleet(path)) {
+            if (SiteIndex.holdsFleet(path)) {
                 throw new BadInputException("Another command has just created a run in " + path + ".");
             }
             directory.deleteUnstartedRuns();
@@ -82,14 +82,14 @@ public final class SiteDirectory implements Closeable {
     }
 
     public static SiteDirectory openSite(Path path) throws IOException {
-        return new SiteDirectory(path, FleetIndex.readIndex(path), /* isCreated= */ false);
+        return new SiteDirectory(path, SiteIndex.readIndex(path), /* isCreated= */ false);
     }
 
     public Path getPath() {
         return path;
     }
 
-    public FleetIndex getIndex() {
+    public SiteIndex getIndex() {
         return index;
     }
 
@@ -100,12 +100,12 @@ public final class SiteDirectory implements Closeable {
     /** Call it once every run exists. */
     public void publishIndex() throws IOException {
         AtomicFiles.createDirectories(OutputDirectory.getLogDirectory(path));
-        AtomicFiles.writeFile(path.resolve(FleetIndex.FILE_NAME), index.formatIndex());
+        AtomicFiles.writeFile(path.resolve(SiteIndex.FILE_NAME), index.formatIndex());
     }
 
     /** Deletes what a setup has left that did not publish its index. */
     private void deleteUnstartedRuns() throws IOException {
-        Path parent = path.resolve(FleetIndex.RUNS_DIRECTORY_NAME);
+        Path parent = path.resolve(SiteIndex.RUNS_DIRECTORY_NAME);
         if (Files.isDirectory(parent)) {
             for (Path runDirectory : MoreFiles.listFiles(parent)) {
                 OutputDirectory.deleteIfUnstarted(runDirectory);
@@ -144,7 +144,7 @@ public final class SiteDirectory implements Closeable {
     }
 
     boolean hasTotals() {
-        return Files.exists(path.resolve(FleetFiles.RESULT_FILE_NAME));
+        return Files.exists(path.resolve(SiteFiles.RESULT_FILE_NAME));
     }
 
     /** Publishes {@code results} and their totals, {@code site}, in one transaction. */
@@ -168,20 +168,20 @@ public final class SiteDirectory implements Closeable {
         });
     }
 
-    private void stageTotals(FileTransaction transaction, FleetResult site, List<FleetFiles.ClusterFiles> clusters)
+    private void stageTotals(FileTransaction transaction, FleetResult site, List<SiteFiles.ClusterFiles> clusters)
             throws IOException {
-        Map<String, byte[]> tables = new LinkedHashMap<>(FleetFiles.deriveFiles(clusters, index));
-        byte[] json = requireNonNull(tables.remove(FleetFiles.RESULT_FILE_NAME));
+        Map<String, byte[]> tables = new LinkedHashMap<>(SiteFiles.deriveFiles(clusters, index));
+        byte[] json = requireNonNull(tables.remove(SiteFiles.RESULT_FILE_NAME));
         for (Map.Entry<String, byte[]> table : tables.entrySet()) {
             transaction.stageFile(path.resolve(table.getKey()), table.getValue());
         }
         if (site.listPlans().get(0).getWorkload().hasCurrentHosts()) {
             NextHostsFile.stageFile(transaction, path, site.listPlans(), ResultFiles.holdsTables(path, tables));
         }
-        Path jsonFile = path.resolve(FleetFiles.RESULT_FILE_NAME);
+        Path jsonFile = path.resolve(SiteFiles.RESULT_FILE_NAME);
         transaction.stageFile(jsonFile, json);
         Set<String> resultIds = clusters.stream()
-                .map(cluster -> String.valueOf(cluster.fields().get(FleetFiles.RESULT_ID_FIELD)))
+                .map(cluster -> String.valueOf(cluster.fields().get(SiteFiles.RESULT_ID_FIELD)))
                 .collect(Collectors.toSet());
         ReportFile.stageReport(
                 transaction,
@@ -195,7 +195,7 @@ public final class SiteDirectory implements Closeable {
         try {
             return StoredProof.isRefuted(runDirectory)
                     && !"failed"
-                            .equals(Json.readObject(path.resolve(FleetFiles.RESULT_FILE_NAME))
+                            .equals(Json.readObject(path.resolve(SiteFiles.RESULT_FILE_NAME))
                                     .get("proof_check"));
         } catch (IOException e) {
             // A missing or damaged file states no verdict.
@@ -206,7 +206,7 @@ public final class SiteDirectory implements Closeable {
     /** Deletes the files that state the outcome and the bound of the totals. */
     public void invalidateTotals() throws IOException {
         lock.runWrite(() -> {
-            Files.deleteIfExists(path.resolve(FleetFiles.RESULT_FILE_NAME));
+            Files.deleteIfExists(path.resolve(SiteFiles.RESULT_FILE_NAME));
             Files.deleteIfExists(path.resolve(ReportHtml.FILE_NAME));
             AtomicFiles.syncPath(path);
         });
@@ -223,7 +223,7 @@ public final class SiteDirectory implements Closeable {
     /** Removes what a failed setup has written. Call it after closing the runs. */
     public void discardSetup() throws IOException {
         deleteUnstartedRuns();
-        Path parent = path.resolve(FleetIndex.RUNS_DIRECTORY_NAME);
+        Path parent = path.resolve(SiteIndex.RUNS_DIRECTORY_NAME);
         if (Files.isDirectory(parent) && MoreFiles.listFiles(parent).isEmpty()) {
             Files.delete(parent);
         }

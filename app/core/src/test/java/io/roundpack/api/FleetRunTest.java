@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.Deadline;
 import io.roundpack.deadline.PendingOutput;
-import io.roundpack.formats.output.FleetFiles;
-import io.roundpack.formats.output.FleetIndex;
+import io.roundpack.formats.output.SiteFiles;
+import io.roundpack.formats.output.SiteIndex;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.Outcome;
 import io.roundpack.model.input.WorkloadReader;
@@ -57,7 +57,7 @@ class FleetRunTest {
 
         assertThat(stale.clusterResults().get(0).isOptimal()).isFalse();
         assertThat(fleet.clusterResults().get(0).isOptimal()).isTrue();
-        assertThat(FleetFiles.matchesClusters(directory, FleetIndex.readIndex(directory)))
+        assertThat(SiteFiles.matchesClusters(directory, SiteIndex.readIndex(directory)))
                 .isTrue();
     }
 

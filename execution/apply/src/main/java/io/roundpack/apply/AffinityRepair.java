@@ -10,7 +10,7 @@ import java.util.Optional;
  * Selects the moves that join an affinity group on the host of one of its members. It reads only the inventory and the history, so
  * it does not depend on which plan or process has split the group. See journal/apply.md.
  */
-record AffinityRepair(ClusterState state, History history, MoveCheck check) {
+record AffinityRepair(HostClusterState state, History history, MoveCheck check) {
     /** Returns the members of each group of which a move has started. */
     List<List<VmRow>> listAffectedGroups() {
         return state.listAffinityGroups().stream()

@@ -9,7 +9,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.roundpack.drivers.PlatformDriver;
 import io.roundpack.formats.output.ApplyResult;
-import io.roundpack.formats.output.FleetIndex;
+import io.roundpack.formats.output.SiteIndex;
 import io.roundpack.model.BadInputException;
 import io.roundpack.output.DirectoryBusyException;
 import io.roundpack.output.DirectoryLock;
@@ -35,7 +35,7 @@ public final class Application implements Closeable {
     private final boolean isDryRun;
     private final Closer resources;
     private final BoundResults results;
-    private final List<ClusterExecution> clusters = new ArrayList<>();
+    private final List<HostClusterExecution> clusters = new ArrayList<>();
     private final EventLoop loop;
     private final Instant startTime;
     private final List<DirectoryLock> locks = new ArrayList<>();
@@ -49,7 +49,7 @@ public final class Application implements Closeable {
         this.directory = directory;
         this.resources = resources;
         isDryRun = options.isDryRun;
-        List<Path> runDirectories = FleetIndex.findRunDirectories(directory);
+        List<Path> runDirectories = SiteIndex.findRunDirectories(directory);
         for (Path runDirectory : runDirectories) {
             // Rejects a directory that holds no run, before a lock is created in it.
             var unused = OutputDirectory.readRunFile(runDirectory);
@@ -58,15 +58,15 @@ public final class Application implements Closeable {
             acquireLocks(runDirectories, driver, options.lockDirectory);
         }
         results = BoundResults.readResults(directory);
-        clusterDirectories = FleetIndex.holdsFleet(directory) ? results.directoriesById() : Map.of();
+        clusterDirectories = SiteIndex.holdsFleet(directory) ? results.directoriesById() : Map.of();
         List<ApplyEvent> events = Journal.readEvents(getJournalFile());
         startTime = events.isEmpty() ? Instant.now() : events.get(0).time();
         Replanner replanner = new Replanner(getStateDirectory().resolve("plans"), options);
-        ClusterExecution.Context context = new ClusterExecution.Context(
+        HostClusterExecution.Context context = new HostClusterExecution.Context(
                 options, results.usesIds(), driver.controlsPower(), InstantSource.system());
         for (VerifiedResult result : results.executableResults()) {
-            String name = ClusterExecution.getClusterName(result);
-            clusters.add(new ClusterExecution(
+            String name = HostClusterExecution.getClusterName(result);
+            clusters.add(new HostClusterExecution(
                     result,
                     events.stream()
                             .filter(event -> event.cluster().equals(name))
@@ -105,7 +105,7 @@ public final class Application implements Closeable {
     }
 
     private void acquireLocks(List<Path> runDirectories, PlatformDriver driver, Path lockDirectory) throws IOException {
-        if (FleetIndex.holdsFleet(directory)) {
+        if (SiteIndex.holdsFleet(directory)) {
             locks.add(resources.register(DirectoryLock.acquireLock(directory)));
         }
         for (Path runDirectory : runDirectories) {

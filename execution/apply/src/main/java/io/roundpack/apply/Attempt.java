@@ -77,7 +77,7 @@ final class Attempt {
     }
 
     /** Returns the verdict by an inventory that began at {@code time}, which must be after {@link #recordReturn}. */
-    Optional<Verdict> judgeInventory(ClusterState state, Platform.Inventory inventory, Instant time) {
+    Optional<Verdict> judgeInventory(HostClusterState state, Platform.Inventory inventory, Instant time) {
         if (phase == Phase.CALLING) {
             return Optional.empty();
         }
@@ -119,7 +119,7 @@ final class Attempt {
     }
 
     /** Returns the verdict on a move of unknown outcome that is not running. */
-    static Optional<Verdict> judgeLateMove(Migration move, ClusterState state, boolean listsAllMigrations) {
+    static Optional<Verdict> judgeLateMove(Migration move, HostClusterState state, boolean listsAllMigrations) {
         if (isDone(move, state)) {
             return Optional.of(new Verdict(Kind.COMPLETED, "It has ended after all."));
         }
@@ -129,7 +129,7 @@ final class Attempt {
     }
 
     /** Returns the verdict on a change of unknown outcome that is not running. A power change may take effect much later. */
-    static Optional<Verdict> judgeLateChange(HostChange change, ClusterState state) {
+    static Optional<Verdict> judgeLateChange(HostChange change, HostClusterState state) {
         if (state.getHostState(change.host()) == Host.State.UNAVAILABLE) {
             return Optional.empty();
         } else if (isDone(change, state)) {
@@ -140,7 +140,7 @@ final class Attempt {
                 : Optional.empty();
     }
 
-    private static boolean isDone(Action action, ClusterState state) {
+    private static boolean isDone(Action action, HostClusterState state) {
         if (action instanceof Migration move) {
             return state.isOnHost(move.vmId(), move.toHost()) && !state.isOnHost(move.vmId(), move.fromHost());
         }

@@ -5,7 +5,7 @@ import com.google.common.collect.Multiset;
 import io.roundpack.api.FleetResult;
 import io.roundpack.formats.hosts.HostLabelKeys;
 import io.roundpack.formats.output.ApplyResult;
-import io.roundpack.formats.output.FleetIndex;
+import io.roundpack.formats.output.SiteIndex;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.Outcome;
@@ -44,7 +44,7 @@ record BoundResults(
     static BoundResults readResults(Path directory) throws IOException {
         List<VerifiedResult> results = new ArrayList<>();
         Map<String, Path> directoriesById = new HashMap<>();
-        for (Path runDirectory : FleetIndex.findRunDirectories(directory)) {
+        for (Path runDirectory : SiteIndex.findRunDirectories(directory)) {
             VerifiedResult result = VerifiedResult.readResult(runDirectory);
             results.add(result);
             directoriesById.put(result.id(), runDirectory);
@@ -62,8 +62,8 @@ record BoundResults(
         OptionalInt maxMoves = runResults.get(0).moves().orElseThrow().limits().maxMoves();
         Optional<String> siteRefusal = Optional.empty();
         List<ApplyResult.Cluster> refusals = new ArrayList<>();
-        if (FleetIndex.holdsFleet(directory)) {
-            FleetIndex index = FleetIndex.readIndex(directory);
+        if (SiteIndex.holdsFleet(directory)) {
+            SiteIndex index = SiteIndex.readIndex(directory);
             maxMoves = index.limits().maxMoves();
             siteRefusal = checkTotals(runResults, index.limits());
             index.listRefusedClusters()
@@ -81,7 +81,7 @@ record BoundResults(
                     .or(() -> checkIds(result.result().plan(), usesIds, idCounts))
                     .ifPresentOrElse(
                             reason -> refusals.add(ApplyResult.Cluster.createRefused(
-                                    ClusterExecution.getClusterName(result), result.id(), reason)),
+                                    HostClusterExecution.getClusterName(result), result.id(), reason)),
                             () -> executableResults.add(result));
         }
         refusals.forEach(refusal -> directoriesById.remove(refusal.resultId()));

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
-import io.roundpack.apply.ClusterExecution.Phase;
+import io.roundpack.apply.HostClusterExecution.Phase;
 import io.roundpack.model.BadInputException;
 import java.io.IOException;
 import java.time.Duration;
@@ -36,7 +36,7 @@ final class EventLoop {
         void appendEvents(List<ApplyEvent> events) throws IOException;
     }
 
-    private final List<ClusterExecution> clusters;
+    private final List<HostClusterExecution> clusters;
     private final Platform platform;
     private final Replanner replanner;
     private final OptionalInt maxMoves;
@@ -47,7 +47,7 @@ final class EventLoop {
 
     private final ExecutorService executor = Executors.newCachedThreadPool(
             new ThreadFactoryBuilder().setDaemon(true).setNameFormat("apply-%d").build());
-    private final Map<ClusterExecution, Integer> inventoryFailureCounts = new HashMap<>();
+    private final Map<HostClusterExecution, Integer> inventoryFailureCounts = new HashMap<>();
     private final CountDownLatch cancellation = new CountDownLatch(1);
 
     /** How many further moves may start on the last inventory, and until which {@link System#nanoTime}. */
@@ -57,7 +57,7 @@ final class EventLoop {
 
     /** {@code maxMoves} limits the moves of all clusters and all their plans. */
     EventLoop(
-            List<ClusterExecution> clusters,
+            List<HostClusterExecution> clusters,
             Platform platform,
             Replanner replanner,
             OptionalInt maxMoves,
@@ -111,10 +111,10 @@ final class EventLoop {
     private boolean reuseInventory() throws InterruptedException {
         while (reuseCount > 0 && reuseEndNanos - System.nanoTime() > 0 && !isCancelled()) {
             int startedCount = clusters.stream()
-                    .mapToInt(ClusterExecution::startWaitingMoves)
+                    .mapToInt(HostClusterExecution::startWaitingMoves)
                     .sum();
             reuseCount -= startedCount;
-            if (startedCount > 0 || clusters.stream().noneMatch(ClusterExecution::hasWaitingMoves)) {
+            if (startedCount > 0 || clusters.stream().noneMatch(HostClusterExecution::hasWaitingMoves)) {
                 return startedCount > 0;
             }
             // The return of a host's change frees no slot, and must not end the reuse.
@@ -124,15 +124,15 @@ final class EventLoop {
     }
 
     private void advanceClusters(ApplyListener listener) throws InterruptedException {
-        List<ClusterExecution> activeClusters =
-                clusters.stream().filter(ClusterExecution::needsInventory).toList();
+        List<HostClusterExecution> activeClusters =
+                clusters.stream().filter(HostClusterExecution::needsInventory).toList();
         if (!activeClusters.isEmpty()) {
             Instant time = Instant.now();
             long startNanos = System.nanoTime();
             reuseCount = 0;
             try {
                 Platform.Inventory inventory = platform.readInventory();
-                for (ClusterExecution cluster : activeClusters) {
+                for (HostClusterExecution cluster : activeClusters) {
                     try {
                         cluster.advance(inventory, time, isCancelled());
                         inventoryFailureCounts.remove(cluster);
@@ -151,14 +151,14 @@ final class EventLoop {
                 recordFailure(activeClusters, e, listener);
             }
         }
-        clusters.forEach(ClusterExecution::advanceWithoutInventory);
+        clusters.forEach(HostClusterExecution::advanceWithoutInventory);
     }
 
     /** A refusal of the first inventory is due to the setup. A later one may be due to a state that passes. */
-    private void recordFailure(List<ClusterExecution> failedClusters, Exception failure, ApplyListener listener) {
+    private void recordFailure(List<HostClusterExecution> failedClusters, Exception failure, ApplyListener listener) {
         String message = String.valueOf(failure.getMessage());
         boolean isRepeated = false;
-        for (ClusterExecution cluster : failedClusters) {
+        for (HostClusterExecution cluster : failedClusters) {
             int failureCount = inventoryFailureCounts.merge(cluster, 1, Integer::sum);
             if (failureCount >= MAX_INVENTORY_ATTEMPTS
                     || isCancelled()
@@ -179,14 +179,14 @@ final class EventLoop {
 
     /** Only one runs at a time, so that it gets all cores and the clusters cannot spend the same moves. */
     private void startReplan() {
-        for (ClusterExecution cluster : clusters) {
+        for (HostClusterExecution cluster : clusters) {
             if (cluster.getPhase() != Phase.NEEDS_PLAN
                     || inventoryFailureCounts.containsKey(cluster)
                     || clusters.stream().anyMatch(other -> other.getPhase() == Phase.PLANNING)) {
                 continue;
             }
             int committedCount = clusters.stream()
-                    .mapToInt(ClusterExecution::countCommittedMoves)
+                    .mapToInt(HostClusterExecution::countCommittedMoves)
                     .sum();
             OptionalInt remainingMoves = maxMoves.stream()
                     .map(limit -> Math.max(0, limit - committedCount))
@@ -207,7 +207,7 @@ final class EventLoop {
 
     private void publishEvents(EventStore store, ApplyListener listener) throws IOException {
         List<List<ApplyEvent>> eventsByCluster =
-                clusters.stream().map(ClusterExecution::takeEvents).toList();
+                clusters.stream().map(HostClusterExecution::takeEvents).toList();
         List<ApplyEvent> events = eventsByCluster.stream().flatMap(List::stream).toList();
         if (events.isEmpty()) {
             return;
@@ -215,7 +215,7 @@ final class EventLoop {
         store.appendEvents(events);
         // Before the listener, which may be slow, so that the inventory is still fresh.
         for (int index = 0; index < clusters.size(); index++) {
-            ClusterExecution cluster = clusters.get(index);
+            HostClusterExecution cluster = clusters.get(index);
             eventsByCluster.get(index).stream()
                     .filter(event -> event.kind() == ApplyEvent.Kind.STARTED)
                     .forEach(event -> startAttempt(cluster, cluster.getAttempt(requireNonNull(event.action()))));
@@ -228,7 +228,7 @@ final class EventLoop {
         }
     }
 
-    private void startAttempt(ClusterExecution cluster, Attempt attempt) {
+    private void startAttempt(HostClusterExecution cluster, Attempt attempt) {
         executor.execute(() -> {
             try {
                 platform.performAction(attempt.action, attempt.timeout);
@@ -248,7 +248,7 @@ final class EventLoop {
         runMessages(
                 failureCount > 0
                         ? messages.poll()
-                        : clusters.stream().anyMatch(ClusterExecution::needsPolling)
+                        : clusters.stream().anyMatch(HostClusterExecution::needsPolling)
                                 ? messages.poll(pollInterval.toNanos(), NANOSECONDS)
                                 : messages.take());
     }

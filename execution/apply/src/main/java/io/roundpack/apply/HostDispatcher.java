@@ -22,7 +22,7 @@ import java.util.function.Supplier;
  * as complete, so that a host which it shows empty and which the history has as disabled can get no VM.
  */
 final class HostDispatcher {
-    private final ClusterState state;
+    private final HostClusterState state;
     private final History history;
     private final MoveQueue queue;
     private final Plan plan;
@@ -42,7 +42,12 @@ final class HostDispatcher {
     private int excessEmptyCount;
 
     HostDispatcher(
-            ClusterState state, History history, MoveQueue queue, Plan plan, boolean controlsPower, EventSink events) {
+            HostClusterState state,
+            History history,
+            MoveQueue queue,
+            Plan plan,
+            boolean controlsPower,
+            EventSink events) {
         this.state = state;
         this.history = history;
         this.queue = queue;

@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
  * Decides whether moves may start in the present state. The rules on order of docs/planning.md are checked without the plan.
  * Headroom and spread groups apply only to where VMs end, for which it takes the moves that are still open.
  */
-record MoveCheck(ClusterState state, History history, MoveQueue queue) {
+record MoveCheck(HostClusterState state, History history, MoveQueue queue) {
     /** Returns why {@code moves}, which start together, must not start. */
     Optional<String> findObstacle(List<PlannedMove> moves) {
         return findObstacle(moves, move -> queue.findFinalHost(move.vmId()).equals(Optional.of(move.toHost())));
@@ -131,7 +131,7 @@ record MoveCheck(ClusterState state, History history, MoveQueue queue) {
     }
 
     /** Returns whether {@code host} is above its usable capacity, or has a VM that a rule on hosts or groups excludes there. */
-    static boolean violatesRule(ClusterState state, String host) {
+    static boolean violatesRule(HostClusterState state, String host) {
         List<VmRow> rows = listPlacedVms(state, host);
         List<String> groups =
                 rows.stream().flatMap(row -> row.antiAffinityGroups.stream()).toList();
@@ -141,14 +141,14 @@ record MoveCheck(ClusterState state, History history, MoveQueue queue) {
     }
 
     /** Returns whether {@code host} is above its usable capacity. */
-    static boolean isOverloaded(ClusterState state, String host) {
+    static boolean isOverloaded(HostClusterState state, String host) {
         List<VmRow> rows = listPlacedVms(state, host);
         List<Resource> resources = state.workload.getHostResources(host);
         return IntStream.range(0, resources.size())
                 .anyMatch(dimension -> exceedsCapacity(rows, resources.get(dimension), dimension, /* isFinal= */ true));
     }
 
-    private static List<VmRow> listPlacedVms(ClusterState state, String host) {
+    private static List<VmRow> listPlacedVms(HostClusterState state, String host) {
         return state.getOccupants(host).stream().filter(VmRow::isPlaced).toList();
     }
 

@@ -23,7 +23,7 @@ import java.util.function.ToIntFunction;
 final class MoveDispatcher {
     static final String WINDOW_OBSTACLE = "It would not end within the window.";
 
-    private final ClusterState state;
+    private final HostClusterState state;
     private final History history;
     private final MoveQueue queue;
     private final MoveLimits limits;
@@ -36,7 +36,7 @@ final class MoveDispatcher {
     private final Set<List<PlannedMove>> waitingMoves = new LinkedHashSet<>();
     private boolean hasBlockedRepair;
 
-    MoveDispatcher(ClusterState state, History history, MoveQueue queue, MoveLimits limits, EventSink events) {
+    MoveDispatcher(HostClusterState state, History history, MoveQueue queue, MoveLimits limits, EventSink events) {
         this.state = state;
         this.history = history;
         this.queue = queue;

@@ -23,7 +23,7 @@ import java.util.Set;
 
 /** Derives the workload of a further plan: the present state, without the actions that have proved impossible. */
 final class ReplanInput {
-    private final ClusterState state;
+    private final HostClusterState state;
     private final History history;
     private final boolean controlsPower;
     private final boolean reservesDomains;
@@ -32,7 +32,7 @@ final class ReplanInput {
     private final List<UnplannedVm> unplannedVms = new ArrayList<>();
     private final Set<String> keptHosts = new HashSet<>();
 
-    private ReplanInput(ClusterState state, History history, boolean controlsPower, boolean reservesDomains) {
+    private ReplanInput(HostClusterState state, History history, boolean controlsPower, boolean reservesDomains) {
         this.reservesDomains = reservesDomains;
         this.state = state;
         this.history = history;
@@ -41,7 +41,7 @@ final class ReplanInput {
 
     /** Throws a BadInputException if the VMs that cannot move contradict a rule. */
     static Workload createWorkload(
-            ClusterState state, History history, Workload stored, boolean usesIds, boolean controlsPower) {
+            HostClusterState state, History history, Workload stored, boolean usesIds, boolean controlsPower) {
         try {
             return new ReplanInput(state, history, controlsPower, /* reservesDomains= */ true)
                     .buildWorkload(stored, usesIds);

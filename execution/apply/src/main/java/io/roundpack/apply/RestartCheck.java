@@ -17,10 +17,10 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /** Keeps --tolerate-failures when hosts are powered off in a state that may differ from the plan's placement. */
-record RestartCheck(ClusterState state, Plan plan, Predicate<String> isOn) {
+record RestartCheck(HostClusterState state, Plan plan, Predicate<String> isOn) {
     /** Returns the {@code candidates} that must stay on: none, one or all. */
     static Set<String> selectNeededHosts(
-            ClusterState state, Plan plan, List<String> candidates, Predicate<String> isOn) {
+            HostClusterState state, Plan plan, List<String> candidates, Predicate<String> isOn) {
         Set<String> allHosts = Set.copyOf(candidates);
         Predicate<String> staysOn = isOn.and(host -> !allHosts.contains(host));
         RestartCheck check = new RestartCheck(state, plan, staysOn);

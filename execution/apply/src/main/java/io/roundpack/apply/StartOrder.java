@@ -18,7 +18,7 @@ final class StartOrder {
 
     /** Returns first the moves from hosts that stay on or violate a rule, and then those of one host after another, the quickest first. */
     static List<Batch> sortBatches(List<Batch> batches, Plan plan, boolean usesIds) {
-        ClusterState state = new ClusterState(plan.getWorkload(), usesIds);
+        HostClusterState state = new HostClusterState(plan.getWorkload(), usesIds);
         Map<String, Duration> durationsByHost = new HashMap<>();
         for (HostAction action : plan.listHostActions()) {
             if ((action.kind() == HostAction.Kind.POWER_OFF

@@ -15,7 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 
 /** Compares a cluster's state with its plan, before the first action and after the last. */
-record StateReview(ClusterState state, History history, MoveQueue queue) {
+record StateReview(HostClusterState state, History history, MoveQueue queue) {
     /** Returns why {@code plan} is not one for this platform. */
     Optional<String> findMismatch(Plan plan, ListMultimap<String, VmRow> storedRows) {
         List<String> missingHosts = plan.listHostActions().stream()

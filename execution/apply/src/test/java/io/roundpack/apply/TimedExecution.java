@@ -46,13 +46,13 @@ final class TimedExecution {
             throws IOException, InterruptedException {
         boolean usesIds = result.result().plan().getWorkload().hasVmIds();
         Platform platform = new DryRunPlatform(realPlatform, usesIds);
-        ClusterExecution cluster = new ClusterExecution(
+        HostClusterExecution cluster = new HostClusterExecution(
                 result,
                 List.of(),
                 new Replanner(Path.of("unused"), options.setMaxReplans(0)),
-                new ClusterExecution.Context(options, usesIds, /* controlsPower= */ true, () -> time));
+                new HostClusterExecution.Context(options, usesIds, /* controlsPower= */ true, () -> time));
         cluster.advance(platform.readInventory(), time, /* isCancelled= */ false);
-        while (cluster.getPhase() != ClusterExecution.Phase.ENDED) {
+        while (cluster.getPhase() != HostClusterExecution.Phase.ENDED) {
             for (ApplyEvent event : cluster.takeEvents()) {
                 if (event.kind() == ApplyEvent.Kind.STARTED) {
                     Action action = requireNonNull(event.action());

@@ -5,7 +5,7 @@ import io.roundpack.api.RunDeletedException;
 import io.roundpack.cli.ClusterOptions;
 import io.roundpack.cli.Console;
 import io.roundpack.cli.Durations;
-import io.roundpack.formats.output.FleetIndex;
+import io.roundpack.formats.output.SiteIndex;
 import io.roundpack.model.BadInputException;
 import io.roundpack.service.client.ClusterClient;
 import io.roundpack.service.proto.RunStatus;
@@ -84,7 +84,7 @@ public final class DeleteCommand implements Callable<Integer> {
         Set<String> fleetRunIds = new HashSet<>();
         for (Path name : names) {
             for (RunArgument run : new RunArgument(name, clusterOptions).listClusterRuns()) {
-                if (FleetIndex.holdsFleet(name)) {
+                if (SiteIndex.holdsFleet(name)) {
                     fleetRunIds.add(run.getRunId());
                 }
                 runIdsByCluster

@@ -49,7 +49,7 @@ public final class FetchCommand implements Callable<Integer> {
             Path directory = run.findFleetDirectory().orElseThrow();
             // Refuses a directory with nothing to fetch.
             var unused = run.listClusterRuns();
-            return new FleetPresenter(presenter, directory)
+            return new SitePresenter(presenter, directory)
                     .presentResult(FleetRun.fetch(directory, options.setBackendSelector(run::applyOptions)));
         }
         Path directory = Optional.ofNullable(outputDirectory)

@@ -3,7 +3,7 @@ package io.roundpack.cli.run;
 import io.roundpack.api.FleetRun;
 import io.roundpack.api.Run;
 import io.roundpack.api.SolveOptions;
-import io.roundpack.formats.output.FleetIndex;
+import io.roundpack.formats.output.SiteIndex;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -32,9 +32,9 @@ public final class ResumeCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         SolveOptions options = new SolveOptions().setBackendSelector(backendOptions::selectBackend);
-        if (FleetIndex.holdsFleet(outputDirectory)) {
+        if (SiteIndex.holdsFleet(outputDirectory)) {
             try (FleetRun fleet = FleetRun.open(outputDirectory, limits.applyTo(options))) {
-                return new FleetPresenter(presenter, outputDirectory).solveFleet(fleet);
+                return new SitePresenter(presenter, outputDirectory).solveFleet(fleet);
             }
         }
         try (Run run = Run.open(outputDirectory, limits.applyTo(options))) {

@@ -3,7 +3,7 @@ package io.roundpack.cli.run;
 import io.roundpack.api.Backend;
 import io.roundpack.api.Run;
 import io.roundpack.cli.ClusterOptions;
-import io.roundpack.formats.output.FleetIndex;
+import io.roundpack.formats.output.SiteIndex;
 import io.roundpack.model.BadInputException;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.proto.RunFile;
@@ -37,12 +37,12 @@ final class RunArgument {
 
     /** Returns the named directory if it holds the runs of several clusters. */
     Optional<Path> findFleetDirectory() {
-        return Optional.of(name).filter(FleetIndex::holdsFleet);
+        return Optional.of(name).filter(SiteIndex::holdsFleet);
     }
 
     /** Returns this run, or else the run of each cluster in the named directory. */
     List<RunArgument> listRuns() throws IOException {
-        return FleetIndex.findRunDirectories(name).stream()
+        return SiteIndex.findRunDirectories(name).stream()
                 .map(path -> new RunArgument(path, clusterOptions))
                 .toList();
     }

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
-import io.roundpack.formats.output.FleetIndex;
 import io.roundpack.formats.output.InstanceJson;
+import io.roundpack.formats.output.SiteIndex;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Workload;
 import io.roundpack.output.OutputDirectory;
@@ -43,7 +43,7 @@ final class SlurmRestart {
         workloads.forEach(workload -> input.putBytes(InstanceJson.formatWorkload(workload)));
         String record = job + "input " + input.hash() + "\n";
         Path file = directory.resolve(FILE_NAME);
-        if (!OutputDirectory.holdsRun(directory) && !FleetIndex.holdsFleet(directory)) {
+        if (!OutputDirectory.holdsRun(directory) && !SiteIndex.holdsFleet(directory)) {
             return createRecordedRun(directory, record, creator);
         }
         String stored = Files.exists(file) ? Files.readString(file) : "";

@@ -148,11 +148,11 @@ public final class SolveCommand implements Callable<Integer> {
                 fleet.submit();
                 fleet.listRunIds().forEach(Console::printLine);
                 // The result has the exit status, but the user should not have to wait for it to learn of these.
-                FleetPresenter.reportRefusals(workloads.get(0).getSource().listRefusedClusters());
+                SitePresenter.reportRefusals(workloads.get(0).getSource().listRefusedClusters());
                 return ExitCode.OK;
             }
             printInput(workloads);
-            return new FleetPresenter(presenter, outputDirectory).solveFleet(fleet);
+            return new SitePresenter(presenter, outputDirectory).solveFleet(fleet);
         }
     }
 

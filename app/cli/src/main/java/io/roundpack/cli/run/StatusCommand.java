@@ -8,7 +8,7 @@ import io.roundpack.api.RunDeletedException;
 import io.roundpack.cli.Console;
 import io.roundpack.cli.Timeouts;
 import io.roundpack.engine.StopReason;
-import io.roundpack.formats.output.FleetIndex;
+import io.roundpack.formats.output.SiteIndex;
 import io.roundpack.model.BadInputException;
 import io.roundpack.output.DirectoryStatus;
 import io.roundpack.output.Json;
@@ -70,14 +70,14 @@ public final class StatusCommand implements Callable<Integer> {
 
     /** Returns the exit status. */
     private int printFleet(Path directory) throws IOException {
-        FleetIndex index = FleetIndex.readIndex(directory);
+        SiteIndex index = SiteIndex.readIndex(directory);
         List<RunState> states = readStates(run.listRuns(), /* checksFinalRuns= */ false);
         if (states.stream().anyMatch(RunState::needsFetch)
                 && states.stream().anyMatch(state -> state.nextCommand().contains("verify"))) {
             // A fetch also needs the runs whose results are final.
             states = readStates(run.listRuns(), /* checksFinalRuns= */ true);
         }
-        states = FleetStatus.limitClaims(directory, index, states);
+        states = SiteStatus.limitClaims(directory, index, states);
         List<Map<String, Object>> clusters = new ArrayList<>();
         for (RunState state : states) {
             Map<String, Object> cluster = new LinkedHashMap<>();
@@ -86,12 +86,12 @@ public final class StatusCommand implements Callable<Integer> {
             cluster.putAll(state.summary().toFields());
             clusters.add(cluster);
         }
-        Optional<String> mismatch = FleetStatus.findMismatch(directory, index, states);
+        Optional<String> mismatch = SiteStatus.findMismatch(directory, index, states);
         if (mismatch.isPresent()) {
             // The totals then state only this failure.
             states = List.of(new RunState(RunSummary.fromReadFailure(mismatch.get()), List.of("verify")));
         }
-        Map<String, Object> fields = FleetStatus.combineStates(directory, index, states);
+        Map<String, Object> fields = SiteStatus.combineStates(directory, index, states);
         if (!index.listRefusedClusters().isEmpty()) {
             fields.replace("status", "feasible");
             fields.put(

@@ -8,8 +8,8 @@ import io.roundpack.check.InputCheck;
 import io.roundpack.check.ProofTasks;
 import io.roundpack.cli.ClusterOptions;
 import io.roundpack.cli.Console;
-import io.roundpack.formats.output.FleetFiles;
-import io.roundpack.formats.output.FleetIndex;
+import io.roundpack.formats.output.SiteFiles;
+import io.roundpack.formats.output.SiteIndex;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.ObjectiveUnit;
 import io.roundpack.model.Plan;
@@ -28,8 +28,8 @@ import io.roundpack.verifier.ledger.AuditedRun;
 import io.roundpack.verifier.ledger.ProofChecker.ProofCounts;
 import io.roundpack.verifier.output.ArithmeticBound;
 import io.roundpack.verifier.output.AuditedOutput;
-import io.roundpack.verifier.output.FleetAudit;
 import io.roundpack.verifier.output.MoveBoundCheck;
+import io.roundpack.verifier.output.SiteAudit;
 import io.roundpack.verifier.proto.HostClaims;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -82,14 +82,14 @@ public final class VerifyCommand implements Callable<Integer> {
                     "--cluster requires --full, since only re-proving the bounds runs as a batch job.");
         }
         // Rejects a directory that holds no run as bad input.
-        for (Path runDirectory : FleetIndex.findRunDirectories(directory)) {
+        for (Path runDirectory : SiteIndex.findRunDirectories(directory)) {
             OutputDirectory.readRunFile(runDirectory);
         }
-        Path resultFile = directory.resolve(FleetFiles.RESULT_FILE_NAME);
+        Path resultFile = directory.resolve(SiteFiles.RESULT_FILE_NAME);
         byte[] result = Files.isRegularFile(resultFile) ? Files.readAllBytes(resultFile) : null;
         try {
-            if (FleetIndex.holdsFleet(directory)) {
-                verifyFleet(FleetIndex.readIndex(directory));
+            if (SiteIndex.holdsFleet(directory)) {
+                verifyFleet(SiteIndex.readIndex(directory));
             } else {
                 verifyRun(directory);
             }
@@ -104,7 +104,7 @@ public final class VerifyCommand implements Callable<Integer> {
         }
     }
 
-    private void verifyFleet(FleetIndex index) throws IOException, InterruptedException {
+    private void verifyFleet(SiteIndex index) throws IOException, InterruptedException {
         List<Plan> plans = new ArrayList<>();
         int lowerBound = 0;
         for (Path runDirectory : index.listRunDirectories(directory)) {
@@ -119,9 +119,9 @@ public final class VerifyCommand implements Callable<Integer> {
                 throw new VerificationException(e, name);
             }
         }
-        FleetAudit.auditFleet(directory, index, plans);
+        SiteAudit.auditSite(directory, index, plans);
         InputCheck.checkNextHosts(directory, plans);
-        Map<String, Object> total = Json.readObject(directory.resolve(FleetFiles.RESULT_FILE_NAME));
+        Map<String, Object> total = Json.readObject(directory.resolve(SiteFiles.RESULT_FILE_NAME));
         if (total.containsKey("migrations_lower_bound")
                 && !total.containsKey("proof_check")
                 && !Objects.equals(total.get("gap"), 0)) {
@@ -199,7 +199,7 @@ public final class VerifyCommand implements Callable<Integer> {
 
     /** {@link ResultAudit} has compared the fields with the verifier's own bound. */
     private static void printLimitBound(Path runDirectory, ObjectiveUnit unit) throws IOException {
-        Map<String, Object> result = Json.readObject(runDirectory.resolve(FleetFiles.RESULT_FILE_NAME));
+        Map<String, Object> result = Json.readObject(runDirectory.resolve(SiteFiles.RESULT_FILE_NAME));
         Object bound = result.get(unit.getBoundField() + "_within_max_moves");
         if (bound != null) {
             printFormatted(

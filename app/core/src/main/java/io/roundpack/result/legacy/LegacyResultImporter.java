@@ -11,8 +11,8 @@ import io.roundpack.engine.CommittedRun;
 import io.roundpack.engine.RoundReport;
 import io.roundpack.engine.RunStop;
 import io.roundpack.engine.StopReason;
-import io.roundpack.formats.output.FleetFiles;
 import io.roundpack.formats.output.PlanCsv;
+import io.roundpack.formats.output.SiteFiles;
 import io.roundpack.migration.DeliveredPlan;
 import io.roundpack.migration.MoveLimits;
 import io.roundpack.model.BadInputException;
@@ -239,9 +239,9 @@ public final class LegacyResultImporter {
     /** Changes the {@code expected} fields of result.json to those of the release that wrote {@code actual}. */
     public static void adaptFields(
             ResultRecord stored, RunResult result, Map<String, Object> actual, Map<String, Object> expected) {
-        expected.remove(FleetFiles.RESULT_ID_FIELD);
+        expected.remove(SiteFiles.RESULT_ID_FIELD);
         expected.remove("estimated_seconds");
-        if (!actual.containsKey(FleetFiles.ANY_SIZE_BOUND_FIELD)) {
+        if (!actual.containsKey(SiteFiles.ANY_SIZE_BOUND_FIELD)) {
             expectPlannedSizeAnswer(result, expected);
         }
         if (!stored.hasBound()) {
@@ -290,7 +290,7 @@ public final class LegacyResultImporter {
 
     /** A release up to 0.3.0 answered --max-hosts for the planned size, which its bound_caveat names. */
     private static void expectPlannedSizeAnswer(RunResult result, Map<String, Object> expected) {
-        expected.remove(FleetFiles.ANY_SIZE_BOUND_FIELD);
+        expected.remove(SiteFiles.ANY_SIZE_BOUND_FIELD);
         if (result.getPlannedSizeAnswer().equals(Optional.of(RunResult.Answer.NO))) {
             expected.put("max_hosts_answer", "no");
             expected.replace(

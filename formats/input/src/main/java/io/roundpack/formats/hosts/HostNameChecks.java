@@ -5,7 +5,7 @@ import static io.roundpack.model.ShellArguments.quoteArgument;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.net.InetAddresses;
-import io.roundpack.formats.fleet.Clusters;
+import io.roundpack.formats.site.HostClusters;
 import io.roundpack.formats.table.Cell;
 import io.roundpack.formats.table.InputErrors;
 import io.roundpack.formats.table.Row;
@@ -48,7 +48,7 @@ public final class HostNameChecks {
 
     /** Refuses planned hosts such as esx1 and esx1.corp, unless different clusters show that they are two. */
     public static void checkPlannedNames(
-            List<String> names, Clusters clusters, ReadOptions options, InputErrors errors) {
+            List<String> names, HostClusters clusters, ReadOptions options, InputErrors errors) {
         Map<String, String> namesByKey = new HashMap<>();
         names.forEach(name -> namesByKey.put(name.toLowerCase(Locale.ROOT), name));
         for (String name : names) {
@@ -110,7 +110,7 @@ public final class HostNameChecks {
     }
 
     /** The cluster of a standalone host has that host's name, in either spelling. */
-    private static Optional<String> findSharedCluster(String hostName, Clusters clusters) {
+    private static Optional<String> findSharedCluster(String hostName, HostClusters clusters) {
         return clusters.getHostCluster(hostName).filter(cluster -> !cluster.equals(hostName));
     }
 

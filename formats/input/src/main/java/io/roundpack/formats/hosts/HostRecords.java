@@ -4,7 +4,7 @@ import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Maps;
-import io.roundpack.formats.fleet.Clusters;
+import io.roundpack.formats.site.HostClusters;
 import io.roundpack.model.Host;
 import io.roundpack.model.HostRecord;
 import io.roundpack.model.UnplannedVm;
@@ -17,11 +17,11 @@ import java.util.Set;
 /** Joins what the two input files say about each host, which {@link NextHostsCsv} repeats. */
 public final class HostRecords {
     private final Map<String, HostRecord> listedHosts;
-    private final Clusters clusters;
+    private final HostClusters clusters;
     private final Set<String> namedHosts;
 
     /** {@code listedHosts} are those of the hosts file. */
-    public HostRecords(List<HostRecord> listedHosts, Clusters clusters, List<UnplannedVm> unplannedVms) {
+    public HostRecords(List<HostRecord> listedHosts, HostClusters clusters, List<UnplannedVm> unplannedVms) {
         this.listedHosts = Maps.uniqueIndex(listedHosts, HostRecord::name);
         this.clusters = clusters;
         namedHosts = unplannedVms.stream().map(UnplannedVm::host).collect(toSet());

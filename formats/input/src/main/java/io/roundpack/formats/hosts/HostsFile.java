@@ -5,7 +5,7 @@ import static io.roundpack.model.ShellArguments.quoteArgument;
 
 import com.google.common.collect.Maps;
 import io.roundpack.formats.binding.Binding;
-import io.roundpack.formats.fleet.Clusters;
+import io.roundpack.formats.site.HostClusters;
 import io.roundpack.formats.table.LabelChecker;
 import io.roundpack.formats.table.Table;
 import io.roundpack.formats.vsphere.SourceRules;
@@ -45,8 +45,9 @@ public record HostsFile(
      * @param runsVms whether that row counts VMs
      * @param vmCount the count of that row, until it is compared with the VM table
      */
-    public record Entry(String origin, Host host, Clusters.Location location, boolean runsVms, HostVmCount vmCount) {
-        public Entry(String origin, Host host, Clusters.Location location, boolean runsVms) {
+    public record Entry(
+            String origin, Host host, HostClusters.Location location, boolean runsVms, HostVmCount vmCount) {
+        public Entry(String origin, Host host, HostClusters.Location location, boolean runsVms) {
             this(origin, host, location, runsVms, HostVmCount.NONE);
         }
     }

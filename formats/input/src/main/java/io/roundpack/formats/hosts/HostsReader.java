@@ -10,7 +10,7 @@ import io.roundpack.formats.binding.Declarations;
 import io.roundpack.formats.binding.Field;
 import io.roundpack.formats.binding.HostFields;
 import io.roundpack.formats.binding.VmFields;
-import io.roundpack.formats.fleet.Clusters;
+import io.roundpack.formats.site.HostClusters;
 import io.roundpack.formats.table.Cell;
 import io.roundpack.formats.table.InputErrors;
 import io.roundpack.formats.table.LabelChecker;
@@ -103,8 +103,8 @@ final class HostsReader {
         rows.findExportedTable().ifPresent(HostsTable::checkTexts);
         List<Optional<String>> names = new LabelReader(reading, errors).parseNames(nameCells);
         checkNames(table, nameCells, names);
-        List<Clusters.Location> locations = readLocations(rows, names);
-        List<Optional<String>> clusters = Lists.transform(locations, Clusters.Location::formatKey);
+        List<HostClusters.Location> locations = readLocations(rows, names);
+        List<Optional<String>> clusters = Lists.transform(locations, HostClusters.Location::formatKey);
         List<Host.State> states = readStates(rows);
         List<Optional<String>> domains = table.readColumns(HostFields.FAILURE_DOMAIN).stream()
                 .findFirst()
@@ -237,16 +237,16 @@ final class HostsReader {
     }
 
     /** A standalone host is a cluster of its own. */
-    private List<Clusters.Location> readLocations(HostRows rows, List<Optional<String>> names) {
+    private List<HostClusters.Location> readLocations(HostRows rows, List<Optional<String>> names) {
         HostsTable table = rows.getTable();
-        List<Clusters.Location> locations =
-                new ArrayList<>(Clusters.readLocations(table.table(), table.binding(), names, reading, table.errors()));
+        List<HostClusters.Location> locations = new ArrayList<>(
+                HostClusters.readLocations(table.table(), table.binding(), names, reading, table.errors()));
         List<Boolean> isStandalone = rows.matchValue(HostFields.STANDALONE, "true");
         for (int index = 0; index < names.size(); index++) {
             if (isStandalone.get(index)) {
                 locations.set(
                         index,
-                        new Clusters.Location(
+                        new HostClusters.Location(
                                 names.get(index), locations.get(index).qualifiers()));
             }
         }

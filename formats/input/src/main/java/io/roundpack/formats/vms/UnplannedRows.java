@@ -11,10 +11,10 @@ import io.roundpack.formats.binding.Binding;
 import io.roundpack.formats.binding.BoundColumn;
 import io.roundpack.formats.binding.Declarations;
 import io.roundpack.formats.binding.VmFields;
-import io.roundpack.formats.fleet.Clusters;
-import io.roundpack.formats.fleet.TableReader;
 import io.roundpack.formats.hosts.HostNameChecks;
 import io.roundpack.formats.hosts.HostsFile;
+import io.roundpack.formats.site.HostClusters;
+import io.roundpack.formats.site.TableReader;
 import io.roundpack.formats.table.Cell;
 import io.roundpack.formats.table.InputErrors;
 import io.roundpack.formats.table.LabelChecker;
@@ -66,7 +66,7 @@ public final class UnplannedRows {
     /** By row number, for the rows that are selected or name a planned host. */
     private final Map<Integer, RuleReader.RowRules> rules;
 
-    private final List<Clusters.UnplannedRow> clusterRows = new ArrayList<>();
+    private final List<HostClusters.UnplannedRow> clusterRows = new ArrayList<>();
     private final Map<Integer, Optional<String>> hostByRow = new LinkedHashMap<>();
 
     private final List<HostsFile.Entry> entries = new ArrayList<>();
@@ -129,8 +129,9 @@ public final class UnplannedRows {
         // An unreadable cluster is unknown, and Clusters refuses a host whose cluster no other row gives.
         Streams.forEachPair(
                 otherRows.getRows().stream().map(Row::number),
-                Clusters.readLocations(otherRows, binding, listHosts(otherRows), options, new InputErrors()).stream(),
-                (row, location) -> clusterRows.add(new Clusters.UnplannedRow(row, getHost(row), location)));
+                HostClusters.readLocations(otherRows, binding, listHosts(otherRows), options, new InputErrors())
+                        .stream(),
+                (row, location) -> clusterRows.add(new HostClusters.UnplannedRow(row, getHost(row), location)));
         hostCells.ifPresent(cells -> {
             HostNameChecks.checkDomains(cells, plannedHosts.keySet(), errors);
             HostNameChecks.checkOutline(
@@ -257,12 +258,12 @@ public final class UnplannedRows {
         for (UnplannedVm vm : vms.values()) {
             if (vm.kind() == Kind.IMMOVABLE && hostNames.add(vm.host())) {
                 Host host = new Host(vm.host(), Host.State.UNAVAILABLE);
-                entries.add(new HostsFile.Entry("row " + vm.row(), host, Clusters.Location.UNKNOWN, true));
+                entries.add(new HostsFile.Entry("row " + vm.row(), host, HostClusters.Location.UNKNOWN, true));
             }
         }
     }
 
-    public List<Clusters.UnplannedRow> listClusterRows() {
+    public List<HostClusters.UnplannedRow> listClusterRows() {
         return clusterRows;
     }
 

@@ -7,12 +7,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.roundpack.formats.advice.Aliases;
 import io.roundpack.formats.binding.Declarations;
 import io.roundpack.formats.binding.VmFields;
-import io.roundpack.formats.fleet.BoundInput;
-import io.roundpack.formats.fleet.FleetBuilder;
-import io.roundpack.formats.fleet.TableReader;
-import io.roundpack.formats.fleet.VbpParser;
 import io.roundpack.formats.hosts.HostsFile;
 import io.roundpack.formats.schema.SchemaDraft;
+import io.roundpack.formats.site.BoundInput;
+import io.roundpack.formats.site.SiteBuilder;
+import io.roundpack.formats.site.TableReader;
+import io.roundpack.formats.site.VbpParser;
 import io.roundpack.formats.table.InputFile;
 import io.roundpack.formats.table.SizeLimits;
 import io.roundpack.model.BadInputException;
@@ -42,7 +42,7 @@ public final class WorkloadReader {
     public static List<Workload> readWorkloads(Path path, InputOptions options) {
         List<Workload> workloads = readFleet(path, options);
         return InputFile.prefixErrors(path, () -> {
-            FleetBuilder.checkNoRefusals(workloads.get(0).getSource());
+            SiteBuilder.checkNoRefusals(workloads.get(0).getSource());
             return workloads;
         });
     }

@@ -7,8 +7,8 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.primitives.ImmutableIntArray;
-import io.roundpack.formats.output.FleetFiles;
 import io.roundpack.formats.output.ScheduleCsv;
+import io.roundpack.formats.output.SiteFiles;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.MoveSchedule;
 import io.roundpack.model.Outcome;
@@ -38,7 +38,7 @@ public final class ScheduleAudit {
 
     /** {@code plan} has passed {@link MigrationReplay}. */
     static void auditFile(Path directory, JsonRecord result, Plan plan) throws IOException {
-        if (!result.hasField(FleetFiles.RESULT_ID_FIELD)) {
+        if (!result.hasField(SiteFiles.RESULT_ID_FIELD)) {
             return;
         }
         ScheduleLimits limits = parseLimits(result);

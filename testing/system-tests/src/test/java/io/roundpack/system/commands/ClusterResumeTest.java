@@ -12,7 +12,7 @@ import io.roundpack.api.Run;
 import io.roundpack.api.RunDeletedException;
 import io.roundpack.api.SolveOptions;
 import io.roundpack.engine.StopReason;
-import io.roundpack.formats.output.FleetIndex;
+import io.roundpack.formats.output.SiteIndex;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.output.OutputDirectory;
@@ -341,7 +341,7 @@ class ClusterResumeTest extends InProcessMasterTestBase {
         Path input = Files.writeString(
                 harness.resolvePath("vms.csv"), "name,cpu,current_host,cluster\na,1,h1,east\nb,1,h2,west\n");
         harness.runCommand("solve", input, "--host=cpu=4", "-o", output, "--detach", cluster.getClusterOption());
-        List<Path> directories = FleetIndex.findRunDirectories(output.directory());
+        List<Path> directories = SiteIndex.findRunDirectories(output.directory());
         Run.open(directories.get(0), new SolveOptions().setBackend(Backend.createDefault()))
                 .close();
 
@@ -410,10 +410,7 @@ class ClusterResumeTest extends InProcessMasterTestBase {
                 harness.resolvePath("vms.csv"), "name,cpu,cluster\na,6,east\nb,6,east\nc,7,east\nd,7,east\ne,1,west\n");
         harness.runCommand("solve", input, "--host=cpu=10", "-o", output, "--max-rounds=0", cluster.getClusterOption());
         harness.runCommand(
-                "resume",
-                FleetIndex.findRunDirectories(output.directory()).get(0),
-                "--backend=local",
-                "--max-rounds=0");
+                "resume", SiteIndex.findRunDirectories(output.directory()).get(0), "--backend=local", "--max-rounds=0");
 
         harness.startCommand("fetch", output, "--max-gap=0").expectExit(1);
 
@@ -442,6 +439,6 @@ class ClusterResumeTest extends InProcessMasterTestBase {
                 harness.resolvePath("vms.csv"), "name,cpu,current_host,cluster\na,1,h1,east\nb,1,h2,west\n");
         harness.runCommand("solve", input, "--host=cpu=4", "-o", output, "--detach", cluster.getClusterOption());
         waitUntil("the end of all runs", () -> client.listRuns().stream().allMatch(RunStatus::hasStop));
-        return FleetIndex.findRunDirectories(output.directory());
+        return SiteIndex.findRunDirectories(output.directory());
     }
 }

@@ -14,7 +14,7 @@ import io.roundpack.check.CheckedBound;
 import io.roundpack.engine.CommittedRun;
 import io.roundpack.engine.RunStop;
 import io.roundpack.engine.StopReason;
-import io.roundpack.formats.output.FleetIndex;
+import io.roundpack.formats.output.SiteIndex;
 import io.roundpack.model.Outcome;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.RunResult;
@@ -238,7 +238,7 @@ class CollectedResultTest extends ApiTestBase {
                         .mapToObj("vm%1$d,1,c%1$d\n"::formatted)
                         .collect(Collectors.joining("", "name,cpu,cluster\n", "")));
         harness.runCommand("solve", input, "--host=cpu=4", "-o", output, "--max-rounds=0", cluster.getClusterOption());
-        List<Path> resultFiles = FleetIndex.findRunDirectories(output.directory()).stream()
+        List<Path> resultFiles = SiteIndex.findRunDirectories(output.directory()).stream()
                 .map(directory -> directory.resolve("result.json"))
                 .toList();
 

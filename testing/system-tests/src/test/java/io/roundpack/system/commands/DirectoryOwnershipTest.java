@@ -9,7 +9,7 @@ import io.roundpack.api.FleetRun;
 import io.roundpack.api.Run;
 import io.roundpack.api.SolveOptions;
 import io.roundpack.engine.StopReason;
-import io.roundpack.formats.output.FleetIndex;
+import io.roundpack.formats.output.SiteIndex;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.output.DirectoryLock;
 import io.roundpack.output.OutputDirectory;
@@ -154,7 +154,7 @@ class DirectoryOwnershipTest extends ApiTestBase {
     @Test
     void statusAsksForNewTotalsAfterACommandOnOneCluster() throws IOException, InterruptedException {
         solveFleet();
-        for (Path cluster : FleetIndex.readIndex(output.directory()).listRunDirectories(output.directory())) {
+        for (Path cluster : SiteIndex.readIndex(output.directory()).listRunDirectories(output.directory())) {
             try (Run run = Run.open(cluster, new SolveOptions())) {
                 assertThat(run.solve(round -> {}).stop().reason()).isEqualTo(StopReason.OPTIMAL);
             }

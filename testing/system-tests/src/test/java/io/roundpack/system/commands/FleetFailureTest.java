@@ -13,7 +13,7 @@ import io.roundpack.api.Run;
 import io.roundpack.api.RunDeletedException;
 import io.roundpack.api.SolveOptions;
 import io.roundpack.engine.StopReason;
-import io.roundpack.formats.output.FleetIndex;
+import io.roundpack.formats.output.SiteIndex;
 import io.roundpack.model.Outcome;
 import io.roundpack.model.Plan;
 import io.roundpack.model.input.WorkloadReader;
@@ -26,7 +26,7 @@ import io.roundpack.system.harness.RoundpackProcess;
 import io.roundpack.system.harness.RunServiceProxy;
 import io.roundpack.system.harness.StoredResults;
 import io.roundpack.system.harness.TestCluster;
-import io.roundpack.verifier.output.FleetAudit;
+import io.roundpack.verifier.output.SiteAudit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -303,7 +303,7 @@ class FleetFailureTest extends ApiTestBase {
         try (FleetRun fleet = createFleet(20, 3, createOptions().setMaxRounds(0))) {
             fleet.solve(name -> round -> {});
         }
-        List<Path> resultFiles = FleetIndex.findRunDirectories(output.directory()).stream()
+        List<Path> resultFiles = SiteIndex.findRunDirectories(output.directory()).stream()
                 .map(directory -> directory.resolve("result.json"))
                 .toList();
 
@@ -388,8 +388,8 @@ class FleetFailureTest extends ApiTestBase {
         List<Plan> plans = List.of(
                 StoredResults.readResult(getRunDirectory(0)).result().plan(),
                 StoredResults.readResult(getRunDirectory(1)).result().plan());
-        assertThatThrownBy(() ->
-                        FleetAudit.auditFleet(output.directory(), FleetIndex.readIndex(output.directory()), plans))
+        assertThatThrownBy(
+                        () -> SiteAudit.auditSite(output.directory(), SiteIndex.readIndex(output.directory()), plans))
                 .hasMessageContaining("differ in max_parallel_moves");
         assertThat(harness.startCommand("status", output).expectExit(1).readStderr())
                 .contains("differ in max_parallel_moves");
@@ -500,6 +500,6 @@ class FleetFailureTest extends ApiTestBase {
     }
 
     private Path getRunDirectory(int index) throws IOException {
-        return FleetIndex.findRunDirectories(output.directory()).get(index);
+        return SiteIndex.findRunDirectories(output.directory()).get(index);
     }
 }

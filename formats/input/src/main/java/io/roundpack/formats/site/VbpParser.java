@@ -1,4 +1,4 @@
-package io.roundpack.formats.fleet;
+package io.roundpack.formats.site;
 
 import static io.roundpack.model.BadInputException.quoteText;
 

@@ -16,11 +16,11 @@ import java.util.Set;
 import java.util.regex.Pattern;
 
 /** Refuses a VM table whose clusters are named only in caption rows, such as "Cluster prod". */
-public final class ClusterCaptions {
+public final class HostClusterCaptions {
     private static final Pattern CAPTION =
             Pattern.compile("(?i)(cluster|site|zone|data ?cent(er|re))[: ].+|.+ cluster");
 
-    private ClusterCaptions() {}
+    private HostClusterCaptions() {}
 
     /** {@code clusters} has the cluster of each row to place. */
     public static void checkRows(

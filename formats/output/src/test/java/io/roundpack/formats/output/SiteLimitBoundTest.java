@@ -3,8 +3,8 @@ package io.roundpack.formats.output;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
-import io.roundpack.formats.output.FleetLimitBound.Cluster;
-import io.roundpack.formats.output.FleetLimitBound.Row;
+import io.roundpack.formats.output.SiteLimitBound.Cluster;
+import io.roundpack.formats.output.SiteLimitBound.Row;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-class FleetLimitBoundTest {
+class SiteLimitBoundTest {
     private static final int MAX_HOST_COUNT = 8;
 
     @Test
@@ -35,7 +35,7 @@ class FleetLimitBoundTest {
                     .min()
                     .orElseThrow();
 
-            assertThat(FleetLimitBound.computeBound(clusters, maxMoves))
+            assertThat(SiteLimitBound.computeBound(clusters, maxMoves))
                     .as("%s within %d", clusters, maxMoves)
                     .isEqualTo(expectedBound);
             raisedCount += expectedBound
@@ -70,15 +70,14 @@ class FleetLimitBoundTest {
         JsonFields hostResult = createResult(Map.of("hosts", 2, "migrations_lower_bound", 4));
         JsonFields costResult = createResult(Map.of("hosts", 2, "cost", 70, "migrations_lower_bound", 4));
 
-        assertThat(FleetLimitBound.findBound(Collections.nCopies(2, hostResult)))
-                .hasValue(5);
-        assertThat(FleetLimitBound.findBound(List.of(hostResult, costResult))).hasValue(4);
-        assertThat(FleetLimitBound.findBound(List.of(hostResult, new JsonFields(Map.of("max_moves", 5)))))
+        assertThat(SiteLimitBound.findBound(Collections.nCopies(2, hostResult))).hasValue(5);
+        assertThat(SiteLimitBound.findBound(List.of(hostResult, costResult))).hasValue(4);
+        assertThat(SiteLimitBound.findBound(List.of(hostResult, new JsonFields(Map.of("max_moves", 5)))))
                 .isEmpty();
     }
 
     private static JsonFields createResult(Map<String, Integer> row) {
         return new JsonFields(
-                Map.of("hosts", 3, "max_moves", 5, FleetLimitBound.FIELD_NAME, 2, "trade_offs", List.of(row)));
+                Map.of("hosts", 3, "max_moves", 5, SiteLimitBound.FIELD_NAME, 2, "trade_offs", List.of(row)));
     }
 }

@@ -3,8 +3,8 @@ package io.roundpack.verifier.output;
 import static io.roundpack.model.BadInputException.quoteText;
 import static io.roundpack.verifier.VerificationException.checkCondition;
 
-import io.roundpack.formats.output.FleetFiles;
-import io.roundpack.formats.output.FleetIndex;
+import io.roundpack.formats.output.SiteFiles;
+import io.roundpack.formats.output.SiteIndex;
 import io.roundpack.model.HostAction;
 import io.roundpack.model.InputSource;
 import io.roundpack.model.Plan;
@@ -20,7 +20,7 @@ import java.util.Map;
 import java.util.Set;
 
 /** Checks that the audited runs of a fleet cover one input, share no host, and imply the fleet's own files. */
-public final class FleetAudit {
+public final class SiteAudit {
     private static final List<String> MOVE_OPTION_FIELDS = List.of(
             "max_moves",
             "max_parallel_moves",
@@ -31,23 +31,21 @@ public final class FleetAudit {
             "max_total_parallel_moves",
             "link_speed");
 
-    private FleetAudit() {}
+    private SiteAudit() {}
 
     /**
      * Checks that {@code sources} are those of the clusters of {@code index}, and of one input.
      *
      * @throws VerificationException if a run is missing or foreign
      */
-    public static void checkSources(FleetIndex index, List<InputSource> sources) {
+    public static void checkSources(SiteIndex index, List<InputSource> sources) {
         checkCondition(
-                Set.copyOf(index.clusterNames()).size() == sources.size(),
-                "%s repeats a cluster",
-                FleetIndex.FILE_NAME);
+                Set.copyOf(index.clusterNames()).size() == sources.size(), "%s repeats a cluster", SiteIndex.FILE_NAME);
         InputSource firstSource = sources.get(0);
         checkCondition(
                 index.skippedClusters().equals(firstSource.skippedClusters()),
                 "%s has other skipped_clusters than the runs",
-                FleetIndex.FILE_NAME);
+                SiteIndex.FILE_NAME);
         int clusterCount = sources.size() + index.listRefusedClusters().size();
         for (int cluster = 0; cluster < sources.size(); cluster++) {
             String name = index.clusterNames().get(cluster);
@@ -68,10 +66,10 @@ public final class FleetAudit {
     }
 
     /** Throws {@link VerificationException} if the results of the clusters state different options for moves. */
-    public static void checkMoveOptions(Path directory, FleetIndex index) throws IOException {
+    public static void checkMoveOptions(Path directory, SiteIndex index) throws IOException {
         List<JsonRecord> results = new ArrayList<>();
         for (Path runDirectory : index.listRunDirectories(directory)) {
-            Path file = runDirectory.resolve(FleetFiles.RESULT_FILE_NAME);
+            Path file = runDirectory.resolve(SiteFiles.RESULT_FILE_NAME);
             results.add(JsonRecord.parseObject(file.toString(), Files.readString(file)));
         }
         // A run without current hosts states no such option.
@@ -94,7 +92,7 @@ public final class FleetAudit {
      * @param plans the audited plan of each cluster of {@code index}
      * @throws VerificationException if a run is missing or foreign, or a file does not follow from the runs
      */
-    public static void auditFleet(Path directory, FleetIndex index, List<Plan> plans) throws IOException {
+    public static void auditSite(Path directory, SiteIndex index, List<Plan> plans) throws IOException {
         checkSources(
                 index,
                 plans.stream().map(plan -> plan.getWorkload().getSource()).toList());
@@ -106,7 +104,7 @@ public final class FleetAudit {
                         hostNames.add(action.hostName()), "host %s is in two clusters", quoteText(action.hostName()));
             }
         }
-        Map<String, byte[]> expectedFiles = FleetFiles.deriveFiles(directory, index);
+        Map<String, byte[]> expectedFiles = SiteFiles.deriveFiles(directory, index);
         for (Map.Entry<String, byte[]> expected : expectedFiles.entrySet()) {
             Path file = directory.resolve(expected.getKey());
             checkCondition(
@@ -115,7 +113,7 @@ public final class FleetAudit {
                             + " the whole directory",
                     expected.getKey());
         }
-        for (String fileName : FleetFiles.TABLE_FILE_NAMES) {
+        for (String fileName : SiteFiles.TABLE_FILE_NAMES) {
             checkCondition(
                     expectedFiles.containsKey(fileName) || Files.notExists(directory.resolve(fileName)),
                     "%s exists, but no cluster has that file",

@@ -33,7 +33,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Takes one cluster from its plan to its end. It decides and records, and leaves all calls and waits to the {@link EventLoop}. */
-final class ClusterExecution {
+final class HostClusterExecution {
     private static final int MAX_IDLE_PLAN_COUNT = 2;
     /** How long an idle cluster awaits the migrations that block the repair of an affinity group. */
     private static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(15);
@@ -71,7 +71,7 @@ final class ClusterExecution {
     private Plan plan;
     private MoveQueue queue;
     private Phase phase = Phase.EXECUTING;
-    private @Nullable ClusterState state;
+    private @Nullable HostClusterState state;
     /** The last pass over {@link #state}, while it has started moves that are not confirmed. */
     private @Nullable MoveDispatcher dispatcher;
 
@@ -83,7 +83,7 @@ final class ClusterExecution {
     private @Nullable String inventoryFailure;
 
     /** Restores the state that {@code events}, which are those of this cluster, describe. */
-    ClusterExecution(VerifiedResult bound, List<ApplyEvent> events, Replanner replanner, Context context)
+    HostClusterExecution(VerifiedResult bound, List<ApplyEvent> events, Replanner replanner, Context context)
             throws IOException {
         this.bound = bound;
         this.context = context;
@@ -216,7 +216,7 @@ final class ClusterExecution {
      * @throws BadInputException if the inventory lacks this cluster or contradicts its rules. Nothing has changed then.
      */
     void advance(Platform.Inventory inventory, Instant time, boolean isCancelled) {
-        ClusterState newState = new ClusterState(merger.mergeInventory(inventory.workloads()), context.usesIds);
+        HostClusterState newState = new HostClusterState(merger.mergeInventory(inventory.workloads()), context.usesIds);
         StateReview review = new StateReview(newState, history, queue);
         if (state == null && history.isCompared) {
             // This process may have the options of another platform, on which not even an enable is safe.
@@ -266,7 +266,7 @@ final class ClusterExecution {
     }
 
     /** Someone may have enabled a host since an earlier process disabled it. */
-    private void forgetEnabledHosts(ClusterState newState) {
+    private void forgetEnabledHosts(HostClusterState newState) {
         for (String host : List.copyOf(history.disabledHosts)) {
             if (newState.getHostState(host) == Host.State.ON && !isChanging(host)) {
                 addActionEvent(
@@ -293,7 +293,7 @@ final class ClusterExecution {
                         action instanceof HostChange change && change.host().equals(host));
     }
 
-    private void confirmActions(ClusterState newState, Platform.Inventory inventory, Instant time) {
+    private void confirmActions(HostClusterState newState, Platform.Inventory inventory, Instant time) {
         for (Attempt attempt : List.copyOf(attempts.values())) {
             attempt.judgeInventory(newState, inventory, time).ifPresent(verdict -> endAttempt(attempt, verdict));
         }

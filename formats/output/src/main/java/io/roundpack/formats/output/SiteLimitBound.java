@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.OptionalInt;
 
 /** The hosts that every plan of several clusters needs within a limit on their total moves. docs/design/move-bound.md has the argument. */
-public final class FleetLimitBound {
+public final class SiteLimitBound {
     static final String FIELD_NAME = "lower_bound_within_max_moves";
 
     /** Every placement of a cluster on at most {@code hostCount} hosts moves at least {@code moveBound} VMs. */
@@ -20,7 +20,7 @@ public final class FleetLimitBound {
      */
     public record Cluster(int hostCount, int hostBound, List<Row> rows) {}
 
-    private FleetLimitBound() {}
+    private SiteLimitBound() {}
 
     /** Returns the fewest hosts in all for which the clusters' bounds on moves add up to at most {@code maxMoves}. */
     public static int computeBound(List<Cluster> clusters, int maxMoves) {
@@ -56,7 +56,7 @@ public final class FleetLimitBound {
         return results.stream()
                         .allMatch(result -> result.hasField(FIELD_NAME) && result.findCount("max_moves") == maxMoves)
                 ? OptionalInt.of(computeBound(
-                        results.stream().map(FleetLimitBound::parseCluster).toList(), maxMoves))
+                        results.stream().map(SiteLimitBound::parseCluster).toList(), maxMoves))
                 : OptionalInt.empty();
     }
 

@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class FleetMoveBoundTest {
+class SiteMoveBoundTest {
     /** Each cluster has its gap, then the bounds on moves for its host count and above. A dash is a count without a row. */
     @ParameterizedTest
     @CsvSource({
@@ -23,9 +23,9 @@ class FleetMoveBoundTest {
         "1 7; 0 9, 7"
     })
     void aGapInOneClusterCanSaveMovesInAnother(String clusters, int expectedBound) {
-        assertThat(FleetMoveBound.computeBound(Splitter.on("; ")
+        assertThat(SiteMoveBound.computeBound(Splitter.on("; ")
                         .splitToStream(clusters)
-                        .map(FleetMoveBoundTest::parseCluster)
+                        .map(SiteMoveBoundTest::parseCluster)
                         .toList()))
                 .isEqualTo(expectedBound);
     }

@@ -7,8 +7,8 @@ import io.roundpack.api.FleetRun;
 import io.roundpack.cli.Console;
 import io.roundpack.engine.StopReason;
 import io.roundpack.formats.hosts.NextHostsCsv;
-import io.roundpack.formats.output.FleetFiles;
 import io.roundpack.formats.output.PlanCsv;
+import io.roundpack.formats.output.SiteFiles;
 import io.roundpack.model.HostAction;
 import io.roundpack.model.Plan;
 import io.roundpack.model.SkippedCluster;
@@ -31,7 +31,7 @@ import java.util.function.Function;
 import java.util.function.ToIntFunction;
 
 /** Presents the runs of an input with several clusters, under the output options of {@code presenter}. */
-record FleetPresenter(RunPresenter presenter, Path directory) {
+record SitePresenter(RunPresenter presenter, Path directory) {
     private record Column(String header, Function<List<RunResult>, String> formatter) {
         static Column forCount(String header, ToIntFunction<RunResult> value) {
             return new Column(
@@ -111,11 +111,11 @@ record FleetPresenter(RunPresenter presenter, Path directory) {
                     + directory.resolve(PlanCsv.HOSTS_FILE_NAME));
             presenter.printLine("Next hosts:   " + directory.resolve(NextHostsCsv.FILE_NAME));
         }
-        presenter.printLine("Result:       " + directory.resolve(FleetFiles.RESULT_FILE_NAME));
+        presenter.printLine("Result:       " + directory.resolve(SiteFiles.RESULT_FILE_NAME));
         presenter.printReportPath(directory);
         StopReason reason = results.stream()
                 .map(RunResult::stop)
-                .min(Comparator.comparing(Stop::formatReason, FleetFiles.STOP_REASON_ORDER))
+                .min(Comparator.comparing(Stop::formatReason, SiteFiles.STOP_REASON_ORDER))
                 .orElseThrow()
                 .reason();
         presenter.printLine((StopText.isFinal(reason) ? "To verify:    " : "To resume:    ")

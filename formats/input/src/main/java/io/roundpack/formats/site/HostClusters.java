@@ -1,4 +1,4 @@
-package io.roundpack.formats.fleet;
+package io.roundpack.formats.site;
 
 import static io.roundpack.model.BadInputException.quoteText;
 import static java.util.stream.Collectors.toSet;
@@ -36,7 +36,7 @@ import java.util.stream.Stream;
  * The cluster of each row and host. A VM without a cluster of its own is in that of its current host. A name that occurs
  * in several datacenters becomes DATACENTER/NAME, and likewise for vCenters.
  */
-public final class Clusters {
+public final class HostClusters {
     private static final List<Field> QUALIFIERS = List.of(VmFields.DATACENTER, VmFields.VCENTER);
 
     /** The last alternative is the parent folder that PowerCLI shows for a standalone host. */
@@ -68,7 +68,7 @@ public final class Clusters {
     private final Map<Optional<String>, Location> locationByCluster = new HashMap<>();
 
     /** Creates the assignment from the name, cluster and current host of each row that is placed. */
-    Clusters(
+    HostClusters(
             List<Cell> names,
             List<Location> locations,
             List<Optional<String>> hosts,

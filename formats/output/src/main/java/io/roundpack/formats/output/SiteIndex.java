@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
  *
  * @param clusterNames the clusters that have a run
  */
-public record FleetIndex(List<String> clusterNames, List<SkippedCluster> skippedClusters, SiteLimits limits) {
+public record SiteIndex(List<String> clusterNames, List<SkippedCluster> skippedClusters, SiteLimits limits) {
     public static final String FILE_NAME = "clusters.json";
     public static final String RUNS_DIRECTORY_NAME = "clusters";
 
@@ -37,14 +37,14 @@ public record FleetIndex(List<String> clusterNames, List<SkippedCluster> skipped
             .or(CharMatcher.inRange('0', '9'))
             .or(CharMatcher.is('-'));
 
-    public FleetIndex {
+    public SiteIndex {
         clusterNames = List.copyOf(clusterNames);
         skippedClusters = List.copyOf(skippedClusters);
     }
 
     /** Creates the index of all workloads of one input. */
-    public static FleetIndex fromWorkloads(List<Workload> workloads, SiteLimits limits) {
-        return new FleetIndex(
+    public static SiteIndex fromWorkloads(List<Workload> workloads, SiteLimits limits) {
+        return new SiteIndex(
                 workloads.stream()
                         .map(workload -> requireNonNull(workload.getSource().cluster()))
                         .toList(),
@@ -65,7 +65,7 @@ public record FleetIndex(List<String> clusterNames, List<SkippedCluster> skipped
         return holdsFleet(directory) ? readIndex(directory).listRunDirectories(directory) : List.of(directory);
     }
 
-    public static FleetIndex readIndex(Path directory) throws IOException {
+    public static SiteIndex readIndex(Path directory) throws IOException {
         Path file = directory.resolve(FILE_NAME);
         try {
             JsonFields fields = new JsonFields(JSON.std.mapFrom(Files.readAllBytes(file)));
@@ -73,7 +73,7 @@ public record FleetIndex(List<String> clusterNames, List<SkippedCluster> skipped
             if (version != FORMAT_VERSION) {
                 throw new BadInputException("format_version (" + version + ") must be " + FORMAT_VERSION + ".");
             }
-            FleetIndex index = new FleetIndex(
+            SiteIndex index = new SiteIndex(
                     fields.getObjects("clusters").stream()
                             .map(entry -> entry.getText("name"))
                             .toList(),

@@ -1,15 +1,15 @@
 package io.roundpack.cli.run;
 
 import com.google.common.collect.Iterables;
-import io.roundpack.formats.output.FleetFiles;
-import io.roundpack.formats.output.FleetIndex;
 import io.roundpack.formats.output.InstanceJson;
+import io.roundpack.formats.output.SiteFiles;
+import io.roundpack.formats.output.SiteIndex;
 import io.roundpack.model.InputSource;
 import io.roundpack.output.Json;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.result.ClaimLimits;
 import io.roundpack.verifier.VerificationException;
-import io.roundpack.verifier.output.FleetAudit;
+import io.roundpack.verifier.output.SiteAudit;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
@@ -22,18 +22,18 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Combines the states of the runs of an input with several clusters. */
-final class FleetStatus {
+final class SiteStatus {
     /** The fleet has the first of these states that any of its runs has. */
     private static final List<String> STATES = List.of("running", "failed", "interrupted", "cancelled", "finished");
 
     /** The fleet's next command is the first of these that any of its runs needs. */
     private static final List<String> COMMANDS = List.of("status", "fetch", "resume", "verify");
 
-    private FleetStatus() {}
+    private SiteStatus() {}
 
     /** Until the totals describe them, the runs' results need not be the selection for the limits on them. */
-    static List<RunState> limitClaims(Path directory, FleetIndex index, List<RunState> runs) throws IOException {
-        if (FleetFiles.matchesClusters(directory, index)) {
+    static List<RunState> limitClaims(Path directory, SiteIndex index, List<RunState> runs) throws IOException {
+        if (SiteFiles.matchesClusters(directory, index)) {
             return runs;
         }
         List<RunState> limited = new ArrayList<>();
@@ -52,9 +52,9 @@ final class FleetStatus {
     }
 
     /** Returns why the runs cannot join the same totals, if all are readable and none is active. */
-    static Optional<String> findMismatch(Path directory, FleetIndex index, List<RunState> runs) throws IOException {
+    static Optional<String> findMismatch(Path directory, SiteIndex index, List<RunState> runs) throws IOException {
         if (runs.stream().map(RunState::summary).anyMatch(run -> run.isUnreadable() || run.active())
-                || FleetFiles.matchesClusters(directory, index)) {
+                || SiteFiles.matchesClusters(directory, index)) {
             return Optional.empty();
         }
         List<InputSource> sources = new ArrayList<>();
@@ -66,15 +66,15 @@ final class FleetStatus {
                     .getSource());
         }
         try {
-            FleetAudit.checkSources(index, sources);
+            SiteAudit.checkSources(index, sources);
             for (Path runDirectory : index.listRunDirectories(directory)) {
-                var unused = Json.readObject(runDirectory.resolve(FleetFiles.RESULT_FILE_NAME));
+                var unused = Json.readObject(runDirectory.resolve(SiteFiles.RESULT_FILE_NAME));
             }
-            FleetAudit.checkMoveOptions(directory, index);
+            SiteAudit.checkMoveOptions(directory, index);
             return Optional.empty();
         } catch (VerificationException e) {
             return Optional.of(
-                    directory.resolve(FleetIndex.RUNS_DIRECTORY_NAME) + " holds a run of another cluster or input ("
+                    directory.resolve(SiteIndex.RUNS_DIRECTORY_NAME) + " holds a run of another cluster or input ("
                             + e.getMessage() + "). Restore the original run, or solve the input again.");
         } catch (IOException e) {
             // A missing or damaged result.json states no options.
@@ -83,12 +83,12 @@ final class FleetStatus {
     }
 
     /** Returns the fields of a single run's status, without those that identify a run or a round. */
-    static Map<String, Object> combineStates(Path directory, FleetIndex index, List<RunState> runs) {
+    static Map<String, Object> combineStates(Path directory, SiteIndex index, List<RunState> runs) {
         List<Map<String, Object>> runFields =
                 runs.stream().map(run -> run.summary().toFields()).toList();
         Map<String, Object> fields = new LinkedHashMap<>(runFields.stream()
                 .min(Comparator.<Map<String, Object>>comparingInt(run -> STATES.indexOf(run.get("state")))
-                        .thenComparing(run -> String.valueOf(run.get("stop_reason")), FleetFiles.STOP_REASON_ORDER))
+                        .thenComparing(run -> String.valueOf(run.get("stop_reason")), SiteFiles.STOP_REASON_ORDER))
                 .orElseThrow());
         fields.keySet().retainAll(List.of("state", "stop_reason", "cause", "remaining_seconds"));
         boolean hasPlans = runFields.stream().allMatch(run -> run.containsKey("gap"));
@@ -117,7 +117,7 @@ final class FleetStatus {
         return fields;
     }
 
-    private static String formatNextCommand(Path directory, FleetIndex index, List<RunState> runs) {
+    private static String formatNextCommand(Path directory, SiteIndex index, List<RunState> runs) {
         List<String> command = runs.stream()
                 .map(RunState::nextCommand)
                 .min(Comparator.comparingInt(words -> COMMANDS.indexOf(words.get(0))))

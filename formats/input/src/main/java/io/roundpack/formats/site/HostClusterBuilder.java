@@ -1,4 +1,4 @@
-package io.roundpack.formats.fleet;
+package io.roundpack.formats.site;
 
 import static io.roundpack.model.BadInputException.quoteText;
 
@@ -33,13 +33,14 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the workload of one cluster. */
-final class ClusterBuilder {
+final class HostClusterBuilder {
     private final List<ResourceColumn> columns;
     private final List<Vm> vms;
     private final List<Host> inventory;
     private final List<UnplannedVm> unplannedVms;
 
-    ClusterBuilder(List<ResourceColumn> columns, List<Vm> vms, List<Host> inventory, List<UnplannedVm> unplannedVms) {
+    HostClusterBuilder(
+            List<ResourceColumn> columns, List<Vm> vms, List<Host> inventory, List<UnplannedVm> unplannedVms) {
         this.columns = columns;
         this.vms = new ArrayList<>(vms);
         this.inventory = new ArrayList<>(inventory);

@@ -1,4 +1,4 @@
-package io.roundpack.formats.fleet;
+package io.roundpack.formats.site;
 
 import static io.roundpack.model.BadInputException.quoteText;
 
@@ -19,11 +19,11 @@ import java.util.stream.Collectors;
 final class SharedSpreadGroups {
     private final Map<Optional<String>, String> problemByCluster = new HashMap<>();
     private final Map<Optional<String>, Set<String>> domainsByCluster = new HashMap<>();
-    private final Clusters clusters;
+    private final HostClusters clusters;
 
     private record Member(Optional<String> cluster, Vm vm) {}
 
-    SharedSpreadGroups(Map<Optional<String>, List<Vm>> vmsByCluster, Clusters clusters) {
+    SharedSpreadGroups(Map<Optional<String>, List<Vm>> vmsByCluster, HostClusters clusters) {
         this.clusters = clusters;
         Map<String, Map<Optional<String>, Member>> membersByGroup = new LinkedHashMap<>();
         vmsByCluster.forEach((cluster, vms) -> {

@@ -1,4 +1,4 @@
-package io.roundpack.formats.fleet;
+package io.roundpack.formats.site;
 
 import static io.roundpack.model.BadInputException.quoteText;
 
@@ -33,10 +33,10 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /** Builds the workload of each cluster of a table. An error that is confined to one cluster skips only that one. */
-public record FleetBuilder(
+public record SiteBuilder(
         InputOptions options,
         List<ResourceColumn> columns,
-        Clusters clusters,
+        HostClusters clusters,
         RowRoles roles,
         List<UnplannedVm> unplannedVms,
         StartDemands startDemands,
@@ -101,7 +101,7 @@ public record FleetBuilder(
                         .toList();
                 workloads.put(
                         cluster,
-                        new ClusterBuilder(
+                        new HostClusterBuilder(
                                         clusterColumns,
                                         restrictedVms,
                                         listedHosts,

@@ -22,7 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 
 /** One inventory of a cluster, with the actions that may still change it. A moving VM occupies both its hosts. */
-final class ClusterState {
+final class HostClusterState {
     final Workload workload;
     final List<VmRow> rows;
 
@@ -42,7 +42,7 @@ final class ClusterState {
     private int runningMoveCount;
     private boolean hasMoveWithoutTarget;
 
-    ClusterState(Workload workload, boolean usesIds) {
+    HostClusterState(Workload workload, boolean usesIds) {
         this.workload = workload;
         rows = VmRow.listRows(workload, usesIds);
         for (VmRow row : rows) {

@@ -1,4 +1,4 @@
-package io.roundpack.formats.fleet;
+package io.roundpack.formats.site;
 
 import io.roundpack.formats.advice.Suggester;
 import io.roundpack.formats.binding.SharedDeclarations;

@@ -7,8 +7,8 @@ import java.util.List;
  * The moves that every plan on at most a fleet's total of hosts needs. Such a plan can save the gap of one cluster and
  * spend those hosts on fewer moves in another, so the clusters' bounds add up only if no cluster has a gap.
  */
-final class FleetMoveBound {
-    private FleetMoveBound() {}
+final class SiteMoveBound {
+    private SiteMoveBound() {}
 
     /** Returns the least sum of the clusters' bounds over all ways to spend the total gap. */
     static int computeBound(List<JsonFields> results) {

@@ -22,7 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Clusters, host files and RVTools. */
-class FleetInputTest {
+class SiteInputTest {
     private static final String RVTOOLS_HOST = "cpu=64,memory=512GiB,disk=8TiB";
     private static final String V_INFO = """
             VM;Powerstate;Template;CPUs;Memory;Provisioned MB;Cluster rule(s);Cluster rule name(s);Datacenter;Cluster;Host;VM ID

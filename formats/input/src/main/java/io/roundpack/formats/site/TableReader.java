@@ -1,4 +1,4 @@
-package io.roundpack.formats.fleet;
+package io.roundpack.formats.site;
 
 import static io.roundpack.model.BadInputException.quoteText;
 import static io.roundpack.model.Names.normalizeName;
@@ -12,7 +12,7 @@ import io.roundpack.formats.hosts.HostNameChecks;
 import io.roundpack.formats.hosts.HostsFile;
 import io.roundpack.formats.hosts.UnlistedVms;
 import io.roundpack.formats.rows.AgentNames;
-import io.roundpack.formats.rows.ClusterCaptions;
+import io.roundpack.formats.rows.HostClusterCaptions;
 import io.roundpack.formats.rows.MergedGroups;
 import io.roundpack.formats.rows.RowsAboveHeader;
 import io.roundpack.formats.rows.SummaryRows;
@@ -102,9 +102,9 @@ public final class TableReader {
         List<Optional<String>> currentHosts = binding.readCells(table, VmFields.CURRENT_HOST)
                 .map(new LabelReader(reading, errors)::parseNames)
                 .orElse(Collections.nCopies(nameCells.size(), Optional.empty()));
-        Clusters clusters = new Clusters(
+        HostClusters clusters = new HostClusters(
                 nameCells,
-                Clusters.readLocations(table, binding, currentHosts, reading, errors),
+                HostClusters.readLocations(table, binding, currentHosts, reading, errors),
                 currentHosts,
                 unplannedRows.listClusterRows(),
                 unplannedRows.listHostEntries(),
@@ -131,7 +131,7 @@ public final class TableReader {
                             errors)
                     .checkRows(nameCells, currentHosts, clusters.getRowClusters(), roles::isPinned);
         }
-        ClusterCaptions.checkRows(allRows, clusters.getRowClusters(), reading, errors);
+        HostClusterCaptions.checkRows(allRows, clusters.getRowClusters(), reading, errors);
         List<UnplannedVm> unplannedVms = unplannedRows.readVms(columns);
         if (!errors.isEmpty() && reading.schema().clusters().isEmpty()) {
             // Alone, such a row refuses only its cluster.
@@ -189,7 +189,7 @@ public final class TableReader {
                                 .anyMatch(policy -> policy.spareHosts() != null),
                 unplannedVms.stream().anyMatch(vm -> vm.kind() == UnplannedVm.Kind.STOPPED),
                 List.of());
-        List<Workload> workloads = new FleetBuilder(
+        List<Workload> workloads = new SiteBuilder(
                         options,
                         columns,
                         clusters,
@@ -256,7 +256,7 @@ public final class TableReader {
                 errors);
     }
 
-    private void checkHosts(UnplannedRows unplannedRows, Clusters clusters) {
+    private void checkHosts(UnplannedRows unplannedRows, HostClusters clusters) {
         List<Host> plannedHosts = unplannedRows.listPlannedHosts();
         HostNameChecks.checkPlannedNames(plannedHosts.stream().map(Host::name).toList(), clusters, reading, errors);
         HostNameChecks.checkStateSuffixes(
@@ -264,7 +264,7 @@ public final class TableReader {
     }
 
     /** A policy for a misspelled cluster would leave the real one without its headroom. A filter may have removed the cluster. */
-    private void checkPolicyNames(Table allRows, Clusters clusters) {
+    private void checkPolicyNames(Table allRows, HostClusters clusters) {
         Set<String> unknownNames = new TreeSet<>(reading.schema().clusters().keySet());
         if (!unknownNames.isEmpty()) {
             Stream.concat(clusters.getRowClusters().stream(), clusters.listHostClusters().stream())
@@ -298,7 +298,8 @@ public final class TableReader {
     }
 
     /** The rows of one cluster must agree in the columns that no VM may cross. A row that is not placed describes its host. */
-    private void checkUniformColumns(Table allRows, List<Cell> names, Clusters clusters, UnplannedRows unplannedRows) {
+    private void checkUniformColumns(
+            Table allRows, List<Cell> names, HostClusters clusters, UnplannedRows unplannedRows) {
         List<BoundColumn> columns = Stream.of(VmFields.UNIFORM, VmFields.DATACENTER, VmFields.VCENTER)
                 .flatMap(field -> binding.listColumns(field).stream())
                 .filter(column -> column.origin() != BoundColumn.Origin.SOURCE_FORMAT)

@@ -30,7 +30,7 @@ import java.util.function.BinaryOperator;
  * Derives a fleet's result files from those of its clusters' runs. Clusters share no host, so their host counts and
  * lower bounds add up, and their moves may be interleaved in any way.
  */
-public final class FleetFiles {
+public final class SiteFiles {
     public static final String RESULT_FILE_NAME = "result.json";
     /** Absent in a result of a release up to 0.7.0. */
     public static final String RESULT_ID_FIELD = "result_id";
@@ -97,12 +97,12 @@ public final class FleetFiles {
 
     /** Orders values of stop_reason. The totals, the status and the summary of a fleet all state the first one of any cluster. */
     public static final Comparator<String> STOP_REASON_ORDER =
-            Comparator.comparingInt(FleetFiles::rankStopReason).thenComparing(Comparator.naturalOrder());
+            Comparator.comparingInt(SiteFiles::rankStopReason).thenComparing(Comparator.naturalOrder());
 
     private static final JSON CODEC =
             JSON.std.with(JSON.Feature.USE_BIG_DECIMAL_FOR_FLOATS, JSON.Feature.PRETTY_PRINT_OUTPUT);
 
-    private FleetFiles() {}
+    private SiteFiles() {}
 
     /**
      * The result of one cluster.
@@ -113,7 +113,7 @@ public final class FleetFiles {
     public record ClusterFiles(Map<String, Object> fields, Map<String, byte[]> tables) {}
 
     /** Returns the content of each file of the totals by its name. result.json is last. */
-    public static Map<String, byte[]> deriveFiles(List<ClusterFiles> clusters, FleetIndex index) throws IOException {
+    public static Map<String, byte[]> deriveFiles(List<ClusterFiles> clusters, SiteIndex index) throws IOException {
         Map<String, byte[]> contents = new LinkedHashMap<>();
         Map<String, Object> total = sumResults(clusters, index);
         for (String fileName : TABLE_FILE_NAMES) {
@@ -132,7 +132,7 @@ public final class FleetFiles {
     }
 
     /** Returns the totals that the files of the clusters in {@code directory} imply, for a check of the stored ones. */
-    public static Map<String, byte[]> deriveFiles(Path directory, FleetIndex index) throws IOException {
+    public static Map<String, byte[]> deriveFiles(Path directory, SiteIndex index) throws IOException {
         List<ClusterFiles> clusters = new ArrayList<>();
         for (Path runDirectory : index.listRunDirectories(directory)) {
             Map<String, byte[]> tables = new LinkedHashMap<>();
@@ -155,8 +155,8 @@ public final class FleetFiles {
         return stopReason.equals("optimal") ? 1 : 0;
     }
 
-    /** Returns whether {@code directory} holds the files of {@link #deriveFiles(Path, FleetIndex)}. */
-    public static boolean matchesClusters(Path directory, FleetIndex index) throws IOException {
+    /** Returns whether {@code directory} holds the files of {@link #deriveFiles(Path, SiteIndex)}. */
+    public static boolean matchesClusters(Path directory, SiteIndex index) throws IOException {
         try {
             for (Map.Entry<String, byte[]> expected :
                     deriveFiles(directory, index).entrySet()) {
@@ -172,8 +172,7 @@ public final class FleetFiles {
     }
 
     /** Concatenates the tables with a further column, cluster. Rows with a step are merged in its order. */
-    private static byte[] joinTables(List<ClusterFiles> clusters, String fileName, FleetIndex index)
-            throws IOException {
+    private static byte[] joinTables(List<ClusterFiles> clusters, String fileName, SiteIndex index) throws IOException {
         List<String> header = new ArrayList<>();
         List<List<String>> rows = new ArrayList<>();
         for (int cluster = 0; cluster < clusters.size(); cluster++) {
@@ -206,7 +205,7 @@ public final class FleetFiles {
         return PlanCsv.formatTable(header, rows);
     }
 
-    private static Map<String, Object> sumResults(List<ClusterFiles> files, FleetIndex index) {
+    private static Map<String, Object> sumResults(List<ClusterFiles> files, SiteIndex index) {
         List<JsonFields> results = new ArrayList<>();
         List<Map<String, Object>> clusters = new ArrayList<>();
         for (int cluster = 0; cluster < files.size(); cluster++) {
@@ -219,7 +218,7 @@ public final class FleetFiles {
             clusters.add(fields);
         }
         Map<String, Object> total = new LinkedHashMap<>();
-        total.put("format_version", FleetIndex.FORMAT_VERSION);
+        total.put("format_version", SiteIndex.FORMAT_VERSION);
         boolean hasIds = results.stream().allMatch(result -> result.hasField(RESULT_ID_FIELD));
         if (hasIds) {
             total.put(RESULT_ID_FIELD, computeId(results, index));
@@ -237,7 +236,7 @@ public final class FleetFiles {
             // Hosts and units of cost have no sum.
             total.remove("gap");
         }
-        FleetLimitBound.findBound(results).ifPresent(bound -> total.put(FleetLimitBound.FIELD_NAME, bound));
+        SiteLimitBound.findBound(results).ifPresent(bound -> total.put(SiteLimitBound.FIELD_NAME, bound));
         MAXIMIZED_FIELDS.forEach(name -> combineField(results, name, BigDecimal::max, total));
         combineField(results, "tolerated_failures", BigDecimal::min, total);
         if (results.stream().anyMatch(result -> result.hasField("exempt_vms"))) {
@@ -258,7 +257,7 @@ public final class FleetFiles {
                         .sum());
         // The totals of results that release 0.2.0 wrote stay as they are.
         if (results.stream().anyMatch(result -> result.hasField("proof_check"))) {
-            total.computeIfPresent("migrations_lower_bound", (name, sum) -> FleetMoveBound.computeBound(results));
+            total.computeIfPresent("migrations_lower_bound", (name, sum) -> SiteMoveBound.computeBound(results));
             selectWorstValue(results, "proof_check", List.of("failed", "owed", "passed"), total);
             selectWorstValue(results, "migrations_proof_check", List.of("failed", "owed", "passed"), total);
             selectWorstValue(results, "migration_phase", List.of("not_run", "incomplete", "complete"), total);
@@ -292,7 +291,7 @@ public final class FleetFiles {
     }
 
     /** The totals are a function of the clusters' results and of the limits on their sums. */
-    private static String computeId(List<JsonFields> results, FleetIndex index) {
+    private static String computeId(List<JsonFields> results, SiteIndex index) {
         Hasher hasher = Hashing.sha256().newHasher();
         results.forEach(result -> hasher.putString(result.getText(RESULT_ID_FIELD), UTF_8));
         return hasher.putInt(index.limits().maxHosts().orElse(-1))
@@ -309,7 +308,7 @@ public final class FleetFiles {
     }
 
     /** A result of a release before 0.3.0 has no outcome. One without a gap keeps an earlier max_gap. */
-    private static void putOutcome(List<JsonFields> results, FleetIndex index, Map<String, Object> total) {
+    private static void putOutcome(List<JsonFields> results, SiteIndex index, Map<String, Object> total) {
         if (results.stream().allMatch(result -> result.hasField("outcome"))) {
             OptionalInt maxGap = results.stream()
                     .filter(result -> result.getNumber("gap").signum() > 0 && result.hasField("max_gap"))
