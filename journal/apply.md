@@ -152,5 +152,4 @@ daemons of one machine share their range of ports, and a further plan completed 
 ## What stays open
 
 - A VM can arrive between an inventory and the call that follows it. Only the platform can refuse that move.
-- The reader's checks on names still apply to an inventory. If the moves leave one of several equal VMs with similar names on each host, it may take them for agents, and the cluster stops.
 - A further plan treats a VM that cannot move as pinned, which exempts it from restarts. The check before a power-off does not, so with `--tolerate-failures 1` a host may stay on.
