@@ -38,7 +38,7 @@ final class InitialStates {
                 new Incumbent(root.getHosts().getSupply(), CurrentPlacement.repairPatterns(record, rootTypes), 0);
         // First fit would move nearly every item, and a run that ends early would need many seconds to order those
         // moves.
-        if (!ShardTasks.staysNear(root, record, root.getHosts().computeObjective(fresh))) {
+        if (!ShardTasks.staysNear(rootTypes, record, root.getHosts().computeObjective(fresh))) {
             best.offer(fresh);
         }
         return best.getHosts();

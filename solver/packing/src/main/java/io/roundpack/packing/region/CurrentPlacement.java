@@ -1,6 +1,7 @@
 package io.roundpack.packing.region;
 
 import com.google.common.primitives.Ints;
+import io.roundpack.model.HostSupply;
 import io.roundpack.packing.local.FirstFitDecreasing;
 import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.node.RootTypes;
@@ -16,6 +17,16 @@ public final class CurrentPlacement {
     /** Returns the patterns of the current hosts of {@code record}, with the items that do not fit there added by first fit. */
     public static List<Pattern> repairPatterns(ProblemRecord record, RootTypes rootTypes) {
         return FirstFitDecreasing.repairPatterns(rootTypes.getNode(), groupItems(record, rootTypes));
+    }
+
+    /**
+     * Returns whether {@link #repairPatterns} adds a host, as for the standby of a tolerated failure if no host is empty. All existing
+     * hosts then count, and a shard with a bonus for staying may not remove that host for many rounds.
+     */
+    static boolean needsAddedHost(ProblemRecord record, RootTypes rootTypes) {
+        return record.getHostTypesCount() > 0
+                && repairPatterns(record, rootTypes).stream()
+                        .anyMatch(pattern -> pattern.getHostType() == HostSupply.UNLIMITED_TYPE);
     }
 
     /** As {@link #repairPatterns}, without prices. */

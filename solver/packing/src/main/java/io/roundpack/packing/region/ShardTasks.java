@@ -185,11 +185,12 @@ public final class ShardTasks implements TaskKind {
         if (hints.getRegion().hasPlacement()) {
             return hints.getRegion().getHostPrice();
         }
-        return staysNear(rootTypes.getNode(), record, state.incumbent().objective()) ? FIRST_HOST_PRICE : 0;
+        return staysNear(rootTypes, record, state.incumbent().objective()) ? FIRST_HOST_PRICE : 0;
     }
 
     /** Returns whether the shards of {@code problem}, which has a placement with {@code objective}, will stay near its current hosts. */
-    public static boolean staysNear(PackingNode root, ProblemRecord problem, int objective) {
+    public static boolean staysNear(RootTypes rootTypes, ProblemRecord problem, int objective) {
+        PackingNode root = rootTypes.getNode();
         return problem.getCurrentHostsCount() > 0
                 && PlanningContext.isRegion(root, problem.getParameters())
                 && root.countItems()
@@ -197,7 +198,8 @@ public final class ShardTasks implements TaskKind {
                                 * objective
                                 / root.getHosts().getSupply().getMeanCost()
                 && root.getTypeCount() >= MIN_STAYING_TYPE_COUNT
-                && !mayPinItems(root, problem);
+                && !mayPinItems(root, problem)
+                && !CurrentPlacement.needsAddedHost(problem, rootTypes);
     }
 
     /**

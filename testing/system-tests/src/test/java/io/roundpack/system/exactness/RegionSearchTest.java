@@ -175,6 +175,37 @@ class RegionSearchTest {
         assertThat(rounds).hasSizeBetween(100, 110);
     }
 
+    /** Each host has four items. The last item fills a host and has no current one, like the standby of a tolerated failure. */
+    @Test
+    void regionStartsFromFirstFitIfItsCurrentPlacementNeedsAnAddedHost() throws Exception {
+        Random random = new Random(1);
+        int hostCount = 300;
+        long[] capacities = {CAPACITY, CAPACITY, CAPACITY};
+        long[][] demands = IntStream.rangeClosed(0, 4 * hostCount)
+                .mapToObj(
+                        item -> item < 4 * hostCount ? random.longs(3, 50, 200).toArray() : capacities)
+                .toArray(long[][]::new);
+        HostSupply supply = new HostSupply(
+                List.of(new HostType(ImmutableLongArray.copyOf(capacities), 0, hostCount)),
+                List.of(),
+                ImmutableIntArray.of(),
+                0);
+        ProblemRecord.Builder problem =
+                PackingRecords.toRecord(new Instance(capacities, demands, new int[demands.length][0], supply))
+                        .toBuilder();
+        IntStream.range(0, 4 * hostCount).forEach(item -> problem.addCurrentHosts(item / 4));
+        IntStream.range(0, hostCount).forEach(host -> problem.addCurrentHostTypes(1));
+
+        List<RoundReport> rounds = runRounds(
+                problem.addCurrentHosts(-1).setParameters(configureRegion(300)),
+                10_000_000,
+                new InMemoryRunStore(),
+                1,
+                new Faults(1, 0, 0, 0));
+
+        assertThat(rounds.get(0).incumbentObjective()).isLessThan(hostCount * 2 / 3);
+    }
+
     private static SolverParameters.Builder configureRegion(int shardItemCount) {
         return SolverParameters.newBuilder().setMinRegionItemCount(1).setMinShardItemCount(shardItemCount);
     }
