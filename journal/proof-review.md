@@ -268,7 +268,7 @@ The search is not exact on such small fleets. In 15 of the 1,694 runs, the model
 
 # Review of apply, the recorded trees, the early check and the outlier prover
 
-A model that had written none of this code reviewed it. It then wrote the three fixes below, which nobody else has read. No person has reviewed any of it.
+A model that had written none of this code reviewed it. It then wrote the fixes below, which nobody else has read. No person has reviewed any of it.
 
 **Result:** no false bound and no unsafe plan. `apply` had three faults, each of which now has a test.
 
@@ -308,8 +308,16 @@ A model that had written none of this code reviewed it. It then wrote the three 
 | `WindowFitTest`, with four windows for each plan | 72 plans; the suite has 3 | 0 |
 | 120 to 300 VMs with outliers, zero demands, groups and capacities up to 2^53 + 1. The outlier prover ran in 7, which passed `verify --full`. None reached strong branching | 60 | 0 |
 | Tight fleets with `verify --full` and `check_run.py`. The three plans that move a VM twice were also applied | 20 | 0 |
+| `SeededNight`, seeds 81000 to 81199: 161 ended as `all` and 39 as `part` | 200 | 0 |
 | Nights through the command driver with a window, failures, arrivals, `kill -9` and Ctrl-C | 8 | 0 |
 | 3,000 to 28,000 VMs with every rule, limits, short deadlines and a resume, with `verify --full` and `check_run.py` | 24 runs | 0 |
 
-The large runs had 3 workers on a machine with two to four times as many busy threads as cores, and showed two weaknesses. One pool of 22,000 VMs with rules delivered 21,559 moves after 90 s, beside 5,092 for one more host.
-With whole rounds it needs 5,092 on its own host count. And a run whose only round of moves was shortened may end with most of its deadline left, and still warn that the phase did not finish.
+## Large pools
+
+These single runs had 3 workers, on a machine with two to four times as many busy threads as cores. The pools have 22,000 VMs, about six per host, with labels, pins and groups.
+
+With `--tolerate-failures 1`, one delivered 3,357 hosts after 90 s, where the search without a bonus for staying delivers the optimum of 2,282. No host was empty, so the repaired current placement put the standby on an added host.
+Its shard did not remove that host, and until then all existing hosts count. Such a region now starts from first fit and has no bonus, and reaches 2,283 in its first round. Why that shard stalls was not studied.
+
+One weakness remains. If the rounds of moves are shortened, such a pool may be delivered with nearly every VM moving, and a warning: 21,831 moves beside 5,125 for one more host. Whole rounds gave 5,092 on the fewer hosts,
+without the tolerated failure. With a fifth of the hosts overloaded and 60 s, it was 21,713 beside 4,097 for two more hosts.
