@@ -328,7 +328,7 @@ plans on mixed hosts against the input's tables, the verdict on the bound on mov
 Copies of two histories got 20 planted violations: a lost probe, a lost run, an older round, a reopened run, a changed digest of a reference, a false bound, a late result, status 0 without a result or without a search, "unreachable" without a fault,
 a dropped move of the pool, a restart on the failed host, an exceeded sample, a missing label, a repeated rack, an accepted request of another team, a readable directory, a name in a log, a missing audit line, and a changed digest of the pool's reference.
 The checker found 18 at once. **It missed both digests, because the load was wrong:** deadlines of 3 to 40 s had shortened the first round of the references and of most larger nights, so nothing was compared. The references now have a long deadline
-and are stopped by a signal, one client solves mixed nights with 60 s, and the report counts the compared rounds of each input. The checker then found the changed digest.
+and are stopped by a signal, one client solves mixed nights with 60 s, and the report counts the compared rounds of each input. The checker then found both changed digests.
 
 The pool completed no round under faults at first: its client took 16 to 37 s to submit it, the leader changed about every 30 s, and a round needs 15 s on idle workers. It now runs with `--max-budget 1s`.
 
@@ -338,7 +338,7 @@ None gives a wrong answer or loses a commit.
 
 | Change | Judgement |
 |---|---|
-| Due times and preemption (44003674), admission by size (836cb0fb) | A large run is slowed, but was not starved. Without faults, beside ten clients of short nights on six slots, the pool's first round took 56 s instead of 15 s, and 17 attempts for 3 tasks. Nothing limits how often a run with an eight times later deadline is preempted |
+| Due times and preemption (44003674), admission by size (836cb0fb) | A large run is slowed, but was not starved without faults. Beside ten clients of short nights on six slots, the pool's first round took 56 s instead of 15 s, and 17 attempts for 3 tasks. Nothing limits how often a run with an eight times later deadline is preempted |
 | `fetch` of an earlier round (5175385c) | Sound: that round is audited, and a directory never goes back. The manual did not state it, and now does |
 | Status 5 (52f78ced, 5da9bdcb, b660f5b7) | Every accepted plan is still replayed, and a new incumbent discards the refinement that would accept it. The weaker meaning of status 0, a safe plan that may move most VMs, is in the manual |
 | The cache of `TlsSnapshot` (da71d4cf) | Permissions are checked at every read. The key has each file's inode, change time and size, and is read before the content, so a race can only give newer content |
@@ -351,3 +351,50 @@ None gives a wrong answer or loses a commit.
 
 At b41a6c45, a private Slurm with two CPUs solved 300 VMs on three host types with labels, spread groups, a tolerated failure and eight samples, and a pool of 24,000 VMs. With `--launch-cost 0s`, all 15 and 6 rounds had the digests of local runs.
 The moves were byte-identical, and `check_run.py` accepted both. No fault was injected.
+
+### Runs
+
+The load has 17 inputs. Four have mixed hosts with labels, of which two add spread groups and a tolerated failure, and two have eight samples. One is a pool of 24,000 VMs on four host types with current hosts.
+`faults` hits up to two masters at once, also of three, so three masters are expected to stop writing. 35306f1d is the frozen code, and 54caf11f adds one later fix of the solver.
+
+| Commit | Scenario, masters | Seed | Minutes | Load average | Faults | Runs | Rounds equal to a reference; of the pool | Late results | Time in intervals above 2.5 s without a write; the longest |
+|---|---|---|---|---|---|---|---|---|---|
+| b41a6c45 | `faults`, 3 | 8101 | 8 | 35 to 108 | 70 | 497 | 238; 0 | 1 of 442 | 45%; 46 s |
+| 6ccb75f3 | `faults`, 5 | 8102 | 8 | 61 to 133 | 73 | 879 | 676; 0 | 2 of 733 | 12.5%; 26 s |
+| 41917aad | `changes-with-faults` | 8103 | 5 | 45 to 108 | 6 | 565 | 504; 17 | 1 of 457 | 2.1%; 6.6 s |
+| 35306f1d | `faults`, 5 | 8111 | 7 | 9 to 94 | 70 | 857 | 671; 27 | 0 of 700 | 12.5%; 37 s |
+| 35306f1d | `faults`, 3 | 8112 | 7 | 29 to 94 | 66 | 619 | 474; 26 | 1 of 522 | 45%; 32 s |
+| 35306f1d | `changes-with-faults` | 8113 | 7 | 82 to 123 | 14 | 909 | 862; 18 | 0 of 711 | 5.4%; 12 s |
+| 54caf11f | `faults`, 5 | 8114 | 5 | 25 to 121 | 59 | 674 | 487; 32 | 2 of 559 | 0% |
+
+A first attempt with seed 8101 was stopped after a minute, because a generated VM had no second host and its input was rightly refused. The generator now pins such a VM.
+
+### Promises
+
+| Source | Promise | Verdict |
+|---|---|---|
+| README 1, DESIGN | Every placement and every step is feasible under all rules and samples, and committed rounds never get worse | Held |
+| README 2 | Optimality only with every subtree accounted for; no false bound | Held, by the product's proof check, `verify` of 15 or 16 runs per history, and all known plans. `verify --full` did not run |
+| README 3, DESIGN | Retries, duplicates and load change no round | Held |
+| README 4, durability.md | No acknowledged run or round is lost, also with old or empty disks and changes of the masters. No read is stale, and stops and deletions last | Held |
+| README 5 | The result at the deadline has a true gap | Held |
+| commands.md | The result is on disk by the deadline | **Violated** in 7 of 4,124 results: finding 1 |
+| commands.md | The outcome gives the exit status, and each failure has a real cause | Held for the statuses 0, 1, 5, 6 and 7 |
+| durability.md | Five masters stay available through any two failures | Writes always resumed, but once only after 13 s: finding 2 |
+| operations.md | A change of the masters fails no request, and an unsafe one is refused or reverted | Held |
+| security.md | Another team reaches no run. Directories are private. No log has a VM's name. Each `cancel` and `delete` is audited | Held |
+| DESIGN | Rounds on Slurm equal local ones | Held, without faults |
+| durability.md, operations.md, security.md | Unsynced writes at a power loss, damaged, slow or full disks, wrong clocks, backups, upgrades, revocation, the other roles, and names in tasks or metrics | Not tested |
+| verification.md, DESIGN | A faulty worker's false proof fails. The frontier has a byte limit. Other JDKs and vector widths give equal rounds | Not tested |
+
+### Findings
+
+| | Finding | Judgement |
+|---|---|---|
+| 1 | Seven results with deadlines of 3 or 6 s were 0.07 to 1.8 s late | All were requested in the first 3 s of the load, by a cold JVM that began several runs at once. During two of them, `schedstat` showed that the clients' threads waited 12 to 17 s for a core, and ran for 4 to 7 s. No later request was late. So both cold code and the machine are causes; an idle machine was not tried |
+| 2 | At 6ccb75f3, a healthy cluster of five lost a follower and its leader within 0.2 s. The others needed 13 s and three terms to elect a leader, at a load average of 105 | Open. Two elections with the extended timeout of 5 s would explain it, but the logs do not show that. The other seven intervals above 2.5 s with five masters began with a third master down, cut off or just restarted |
+| 3 | Twice, `fetch` of a running run wrote an executable plan with one host more than the last round | Intended, and now in the manual. The checker accepts it only from `fetch`, as `detached` and `executable`, if it equals its own round and a later round has fewer hosts |
+| 4 | At 54caf11f, 10 results and 12 statuses had 67 hosts beside a round with 62 | Documented: the plan on 62 needed a temporary host that does not exist. The checker was wrong, and now accepts this only if every row of `trade_offs` with fewer hosts needs such a host |
+| 5 | A local night of 300 VMs with all rules ended with status 5 in four of five runs with deadlines of 8 or 15 s, at a load average of 50 to 100 | Open. The only round of the migration phase was cut short without a complete task. It was executable with 30 s. Not separated from the load |
+
+The two exemptions of findings 3 and 4 have had no second reader.

@@ -5,7 +5,7 @@ import math
 from typing import Any
 
 from .check_plans import find_output_defect
-from .findings import Findings, HistoryIndex, Output, Problem, list_new_results
+from .findings import Findings, HistoryIndex, Output, Problem, avoids_temporary_host, list_new_results
 from .history import Event
 
 Round = dict[str, Any]
@@ -87,7 +87,7 @@ class OutputChecker:
             )
             self._check_rule("The result is that of the last round", is_of_last_round, event)
             detail = (problem, result["hosts"], last_round["hosts"])
-            has_best_hosts = result["hosts"] <= last_round["hosts"]
+            has_best_hosts = result["hosts"] <= last_round["hosts"] or avoids_temporary_host(result)
             self._check_rule("A result has no more hosts than its round", has_best_hosts, event, detail)
             verdicts = (result["proof_check"], result.get("migrations_proof_check"))
             self._check_rule("No proof check fails", "failed" not in verdicts, event)

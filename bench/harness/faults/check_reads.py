@@ -3,7 +3,7 @@
 import collections
 
 from .check_outputs import Round
-from .findings import Findings, HistoryIndex, Interval, list_new_results
+from .findings import Findings, HistoryIndex, Interval, avoids_temporary_host, list_new_results
 from .history import Event, select_events
 from .observations import Observation, collect_reads, list_effects
 
@@ -93,7 +93,11 @@ class RunChecker:
             has_bound = read.status["lower_bound"] == row["lower_bound"]
             self._check_rule("A status has the bound of its round", has_bound, read)
             detail = (self._index.submission_by_run[self._run_id].problem, read.status["hosts"], row["hosts"])
-            has_best_hosts = read.status["hosts"] <= row["hosts"]
+            has_best_hosts = read.status["hosts"] <= row["hosts"] or any(
+                output["result"]["hosts"] == read.status["hosts"] and avoids_temporary_host(output["result"])
+                for request in self._index.list_requests(self._run_id, "solve", "resume", "fetch")
+                for output in list_new_results(request)
+            )
             self._check_rule("A status has no more hosts than its round", has_best_hosts, read, detail)
 
     def _check_state(self, read: Observation) -> None:

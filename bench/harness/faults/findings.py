@@ -75,6 +75,12 @@ class HistoryIndex:
         ]
 
 
+def avoids_temporary_host(result: dict[str, Any]) -> bool:
+    """A plan that the existing hosts can execute is preferred to those on fewer hosts that need a further one."""
+    rows = [row for row in result.get("trade_offs", []) if row["hosts"] < result["hosts"]]
+    return bool(rows) and result["temporary_hosts"] == 0 and all(row["temporary_hosts"] > 0 for row in rows)
+
+
 def has_new_result(event: Event, output: Output) -> bool:
     return output.get("result_time", 0) >= event["start"] - 0.01
 
