@@ -65,6 +65,7 @@ That was not built. Nor was writing round 0 together with round 1, which saves f
 Once workers recorded the steps, the proofs of 184 nights took 3 s of the client's CPU time instead of 70 when the nights were spread over minutes. In a burst they took 15 s instead of 310, and decoding the records 8 s more: threads that run the same code
 before it is optimized write to the same profile counters. The decoding ran without a permit, and a check ranked by its items, although a night of 200 VMs can have a record of megabytes.
 Both steps now take a `ProofPermit` that also ranks by the size of the record. The run's threads and the checks then took 29 s instead of 36, in one run each on a busy machine.
+On a quiet one, with the 200 nights of seed 6102, 24 workers and a client on 4 cores, the p50 was 1.9, 2.1 and 2.8 s with it, and 2.1, 2.3 and 3.5 s without. That is within the noise.
 
 ## A short deadline in a cold process
 
