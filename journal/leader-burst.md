@@ -48,6 +48,9 @@ Except in the first row, the clients skipped the proofs of the bounds on moves, 
 
 ## What stands in the way
 
-In the best trial, a night that was submitted in the first 3 s took 3 s, and one in the last 3 s took 1.0 to 1.3 s. So the leader now keeps up, and the median is the backlog from the cold start of both sides.
+In the best trial, a night that was submitted in the first 3 s took 3 s, and one in the last 3 s took 1.0 to 1.3 s. So the leader kept up with this load, and the median was the backlog from the cold start of both sides.
 The remaining profile is flat. Of the leader's samples, the compiler has 26%, decoding the problem 13%, the collector and first touches of pages 24%, and round 0 only 4%. So round 0 on the client would gain little, and was not built.
 Drivers on the followers would divide the 29% of the drivers by three, but add a round trip to each commit.
+
+The trials overstated the gain. They lacked the heaviest nights and the recorded proofs, and the [third measurement](time-breakdown.md#third-measurement-at-35306f1d) had a p50 of 7.0 s. There the doubled threads let every run start at once,
+so the backlog formed in the uploads, before the order by size. Keeping 128 threads may have been better, and was not tried on that cluster.

@@ -447,7 +447,7 @@ A worker's time per work unit, relative to the median, at p1, p10, p90 and p99: 
 | `migration_incumbent` | 3 | 17 | 11 | 5.49 | 5.76 |
 | `migration_boxes` | 2 | 13 | 4 | 3.86 | 9.44 |
 
-## What stands in the way of twice the limit
+## What stood in the way at the second measurement
 
 | Figure | Measured | Limit with these tasks | What stands in the way | The measurement | What to try |
 |---|---|---|---|---|---|
@@ -460,6 +460,254 @@ One loss has grown. The first rounds had 1,174 attempts without a used result, f
 originals, so they rest on estimates of speed and not on a late attempt. The replay that chose the [rule for duplicates](stragglers.md#duplicates-on-a-saturated-cluster) has no cold code and showed none of this. Requiring
 that an attempt is overdue before any duplicate, unless its worker has several samples, is the next thing to try.
 
-## Third measurement
+## Third measurement, at 35306f1d
 
 The questions: what do the [order by size](leader-burst.md), the recorded proofs of moves and the new searches gain on a fresh seed, what do 1,000 machines add, and does the median reach 2 s with one worker core for two nights?
+
+A cluster of 1,000 was refused again, so these are 500 new machines of the same kind. `check_run.py` replayed all 5,987 plans of the runs below: none was unsafe, lost or late, and every proof check passed.
+The runs have three defects of method:
+
+- The hypervisor withheld 30% to 50% of two of the three masters' cores for much of the time. Which master leads is chance, and it decides the median.
+- The shell loops that waited for later runs took about 8% of each worker's core in the first run, and less in each later one. They are in the row of other processes.
+- The processes of the first run were 25 s old instead of 35. In an attempt before it they were only 5 s old, because the build was copied late. It had a p50 of 10.4 s and a p90 of 25 s, and we stopped it after a minute.
+
+### Midnight
+
+The seed is 7301, on which nothing was tuned. The second measurement had other nights, so hosts and moves do not compare.
+
+| | 2,000 nights | The leader and 49 workers lose power after 8 s | 992 of them | The same again |
+|---|---|---|---|---|
+| p50, p90, p99 | 7.0, 20.4, 69 s | 17.4, 43.2, 84 s | 12.0, 19.0, 75 s | 2.2, 8.1, 65 s |
+| The leader's cores withheld in the burst | 3% | 36% of the second leader's | 29% | 1% |
+| Worker-seconds | 30,700 | 29,500 | 18,500 | 18,600 |
+| Proven | 1,994 | 1,994 | 988 | 988 |
+| Hosts | 127,922 | 127,922 | 64,615 | 64,615 |
+| Moves, and their bound | 98,880; 64,432 | 98,758; 64,496 | 58,098; 34,326 | 58,103; 34,326 |
+| Plans with a temporary host | 56 | 56 | 32 | 32 |
+
+We repeated the run of 992 nights once, because its leader had lost so much time, and decided beforehand to report both. With the fault, the next master led about 2 s later. Eight nights have other digests than without it:
+the seven that reached their deadline, and one of 10,000 VMs. Attempts of round 1 without a used result took 72 worker-seconds instead of 1,600, after the [rule for workers of unknown speed](stragglers.md#workers-of-unknown-speed).
+
+Without a fault:
+
+2000 nights on 492 worker cores took 300.5 s. Their 21502 attempts ran for 30429 s, 88% of it on a core. Those that supplied results needed 25402 core-seconds.
+
+| Seconds of a night | p50 | p90 | p99 | Slowest |
+| --- | --- | --- | --- | --- |
+| Measured | 6.96 | 20.39 | 69.22 | 291.90 |
+| Limit with these rounds and tasks | 0.80 | 5.15 | 46.15 | 250.86 |
+| Limit if work divided freely | 0.00 | 0.17 | 19.18 | 48.49 |
+
+| Phase | Machines | Half, 90% and the last had finished at | Nights | Half, 90% and the last had finished at | p50 of a night | p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Submission | 5 | 16.74, 17.65, 17.65 | 2000 | 8.58, 14.27, 17.65 | 3.95 | 7.40 |
+| Host search | 492 | 75.66, 257.81, 298.17 | 1746 | 11.84, 17.54, 298.17 | 1.48 | 35.67 |
+| Moves | 491 | 49.59, 248.56, 300.18 | 582 | 18.85, 34.07, 300.19 | 2.96 | 41.62 |
+| Copy and proof check | 5 | 294.35, 300.36, 300.36 | 2000 | 13.39, 24.88, 300.36 | 1.23 | 6.77 |
+| Output | 5 | 294.37, 300.45, 300.45 | 2000 | 13.54, 25.03, 300.45 | 0.08 | 0.67 |
+
+90% had finished after 25.0 s.
+
+| Core time | Workers, up to 90% | Workers, the tail | Busiest master, up to 90% | Clients, up to 90% |
+| --- | --- | --- | --- | --- |
+| Computing | 59.1% | 14.1% | 34.1% | 30.8% |
+| JIT compiler | 24.2% | 1.6% | 20.2% | 22.8% |
+| Garbage collector | 1.8% | 0.5% | 3.6% | 1.2% |
+| Sending: RPC and TLS threads | 0.9% | 0.5% | 7.9% | 1.5% |
+| Sending: kernel, other processes | 9.4% | 9.0% | 9.8% | 1.5% |
+| Disk | 0.0% | 0.0% | 0.6% | 2.7% |
+| Withheld by the hypervisor | 1.7% | 2.9% | 3.1% | 14.5% |
+| This measurement | 0.2% | 0.1% | 0.2% | 0.2% |
+| Waiting | 2.7% | 71.3% | 20.5% | 24.7% |
+
+| Share of the slot time waiting for | Up to 90% | The tail |
+| --- | --- | --- |
+| An input | 0.4% | 0.2% |
+| The scheduler, or a proof check's task | 4.5% | 0.9% |
+| Other tasks of the round | 1.1% | 79.6% |
+| A driver | 0.1% | 2.4% |
+| A client, or a submission | 13.0% | 1.8% |
+
+| Mean seconds on the critical path | Fastest half | To 90% | To 99% | Slowest 1% |
+| --- | --- | --- | --- | --- |
+| The last task's work | 0.59 | 2.15 | 11.36 | 133.80 |
+| A slower machine | 0.04 | 0.29 | 1.58 | 5.25 |
+| Waiting for a slot | 0.07 | 1.05 | 8.76 | 11.92 |
+| Fault or duplicate | 0.00 | 0.02 | 0.35 | 3.85 |
+| Inputs, results, combining | 0.10 | 0.10 | 0.21 | 0.98 |
+| Driver | 0.18 | 0.16 | 0.36 | 3.52 |
+| Upload, admission, round 0 | 2.84 | 4.06 | 3.30 | 3.98 |
+| Client | 1.67 | 2.61 | 3.48 | 2.94 |
+
+| Kind of task | Attempts | Worker-seconds | Without a used result | p50 | p99 |
+| --- | --- | --- | --- | --- | --- |
+| `opening` | 3486 | 5018 | 21 | 0.94 | 6.77 |
+| `main_tree` | 2612 | 2811 | 387 | 0.66 | 8.76 |
+| `migration_proof` | 613 | 2711 | 68 | 3.61 | 14.49 |
+| `migration_shard` | 497 | 2355 | 76 | 4.74 | 17.58 |
+| `migration_repack` | 222 | 2134 | 336 | 7.19 | 32.52 |
+| `shards` | 1344 | 2046 | 66 | 0.76 | 23.12 |
+| `bound_tree` | 6704 | 1924 | 134 | 0.12 | 1.42 |
+| `staged_dive` | 139 | 1696 | 94 | 8.35 | 51.66 |
+| `recombination` | 838 | 1434 | 18 | 1.30 | 7.37 |
+| `backtracking_dive` | 1213 | 1370 | 31 | 0.60 | 9.06 |
+
+| Night | Seconds | Worker-seconds | Rounds: hosts, moves | Gap | Main causes, in seconds |
+| --- | --- | --- | --- | --- | --- |
+| `analytics-n1000-01` | 291.9 | 612 | 57, 4 | 1 | The last task's work 274; A slower machine 6; Upload, admission, round 0 5 |
+| `cloud-groups-n200-16` | 291.5 | 681 | 116, 0 | 1 | The last task's work 270; Waiting for a slot 10; Upload, admission, round 0 4 |
+| `cloud-groups-n200-06` | 291.1 | 677 | 116, 0 | 1 | The last task's work 261; Waiting for a slot 15; Fault or duplicate 10 |
+| `cloud-noise-n10000-01` | 290.6 | 2382 | 10, 5 | 0 | The last task's work 240; Waiting for a slot 24; A slower machine 11 |
+| `in-memory-n200-50` | 286.6 | 3247 | 165, 0 | 1 | The last task's work 197; Driver 49; Waiting for a slot 17 |
+| `cloud-noise-n1000-06` | 283.8 | 576 | 36, 0 | 1 | The last task's work 260; A slower machine 11; Waiting for a slot 9 |
+| `database-replicas-n3000-00` | 263.7 | 1457 | 23, 1 | 1 | The last task's work 239; A slower machine 9; Upload, admission, round 0 6 |
+| `analytics-n200-20` | 247.1 | 1057 | 133, 3 | 0 | The last task's work 222; Waiting for a slot 8; Upload, admission, round 0 4 |
+| `cloud-noise-n10000-00` | 176.5 | 1187 | 9, 2 | 0 | The last task's work 126; Waiting for a slot 22; Fault or duplicate 11 |
+| `services-equal-n3000-00` | 114.2 | 507 | 8, 5 | 0 | The last task's work 95; Upload, admission, round 0 5; Fault or duplicate 4 |
+
+With the fault:
+
+2000 nights on 492 worker cores took 301.0 s. Their 21175 attempts ran for 29056 s, 96% of it on a core. Those that supplied results needed 26295 core-seconds.
+
+| Seconds of a night | p50 | p90 | p99 | Slowest |
+| --- | --- | --- | --- | --- |
+| Measured | 17.45 | 43.20 | 84.47 | 292.49 |
+| Limit with these rounds and tasks | 0.77 | 5.12 | 47.18 | 255.69 |
+| Limit if work divided freely | 0.00 | 0.09 | 19.25 | 50.30 |
+
+90% had finished after 49.9 s.
+
+| Core time | Workers, up to 90% | Workers, the tail | Busiest master, up to 90% | Clients, up to 90% |
+| --- | --- | --- | --- | --- |
+| Computing | 42.2% | 16.2% | 21.4% | 15.2% |
+| JIT compiler | 12.3% | 1.8% | 12.8% | 11.6% |
+| Garbage collector | 1.4% | 0.6% | 5.0% | 0.6% |
+| Sending: RPC and TLS threads | 2.0% | 1.1% | 9.8% | 0.9% |
+| Sending: kernel, other processes | 7.8% | 7.4% | 4.0% | 1.8% |
+| Disk | 0.0% | 0.0% | 0.4% | 1.8% |
+| Withheld by the hypervisor | 2.5% | 2.9% | 35.6% | 7.3% |
+| This measurement | 0.2% | 0.2% | 0.2% | 0.2% |
+| Waiting | 31.6% | 69.9% | 10.8% | 60.6% |
+
+| Share of the slot time waiting for | Up to 90% | The tail |
+| --- | --- | --- |
+| An input | 0.5% | 0.3% |
+| The scheduler, or a proof check's task | 7.3% | 0.9% |
+| Other tasks of the round | 4.4% | 77.7% |
+| A driver | 8.1% | 3.7% |
+| A client, or a submission | 36.7% | 2.5% |
+
+| Mean seconds on the critical path | Fastest half | To 90% | To 99% | Slowest 1% |
+| --- | --- | --- | --- | --- |
+| The last task's work | 0.63 | 1.86 | 10.19 | 124.19 |
+| A slower machine | 0.03 | 0.15 | 0.94 | 4.65 |
+| Waiting for a slot | 0.05 | 0.05 | 0.14 | 1.71 |
+| Fault or duplicate | 0.00 | 1.01 | 2.15 | 4.84 |
+| Inputs, results, combining | 0.13 | 0.26 | 0.75 | 2.53 |
+| Driver | 0.41 | 3.20 | 10.64 | 18.17 |
+| Upload, admission, round 0 | 3.13 | 13.31 | 20.79 | 19.95 |
+| Client | 4.10 | 9.36 | 7.41 | 4.13 |
+
+| Night | Seconds | Worker-seconds | Rounds: hosts, moves | Gap | Main causes, in seconds |
+| --- | --- | --- | --- | --- | --- |
+| `analytics-n1000-01` | 292.5 | 583 | 43, 4 | 1 | The last task's work 249; Upload, admission, round 0 30; Driver 6 |
+| `cloud-groups-n200-16` | 290.6 | 673 | 103, 0 | 1 | The last task's work 252; Driver 22; Upload, admission, round 0 6 |
+| `cloud-groups-n200-06` | 290.0 | 698 | 104, 0 | 1 | The last task's work 253; Fault or duplicate 19; Driver 8 |
+| `cloud-noise-n10000-01` | 289.9 | 2376 | 10, 13 | 0 | The last task's work 196; Fault or duplicate 39; Driver 24 |
+| `in-memory-n200-50` | 287.4 | 3139 | 142, 0 | 1 | The last task's work 172; Driver 74; Fault or duplicate 17 |
+| `cloud-noise-n1000-06` | 286.2 | 604 | 31, 0 | 1 | The last task's work 237; Upload, admission, round 0 20; Driver 19 |
+| `analytics-n200-20` | 279.0 | 1070 | 133, 3 | 0 | The last task's work 226; Driver 30; Upload, admission, round 0 9 |
+| `database-replicas-n3000-00` | 243.9 | 1375 | 20, 1 | 1 | The last task's work 196; Upload, admission, round 0 22; Client 8 |
+| `cloud-noise-n10000-00` | 184.6 | 1282 | 9, 2 | 0 | The last task's work 136; Driver 24; Fault or duplicate 8 |
+| `services-equal-n3000-00` | 143.9 | 509 | 8, 5 | 0 | The last task's work 96; Upload, admission, round 0 22; Driver 14 |
+
+### One pool of 100,000 VMs
+
+`analytics-t1` with the fresh seed 7302, whose 23,650 hosts are at 87% load. The cluster of 8 workers had one master.
+
+| Workers | Hosts | Bound | Moves | Their bound | Worker-seconds | Result after |
+|---|---|---|---|---|---|---|
+| 8 | 20,740 | 20,723 | 39,021 | 10,619 | 1,340 | 263 s |
+| 400 | 20,732 | 20,726 | 52,704 | 10,896 | 7,800 | 273 s |
+| 400, of which 5% are killed every 10 s | 20,733 | 20,726 | 52,787 | 10,730 | 7,000 | 273 s |
+
+400 workers reach the final hosts and bound of 8 after 87 s instead of 182, and end with a third of their gap. But their 8 fewer hosts come with 13,700 more moves. 458 worker processes were killed and restarted at once.
+That run has the same hosts and bound up to round 22, which it ends after 241 s instead of 201. That is 20% later, against 7% at the second measurement. On 400 workers without faults:
+
+One pool on 400 worker cores took 272.5 s. Its 1515 attempts ran for 7664 s, 100% of it on a core. Those that supplied results needed 7576 core-seconds.
+
+| Seconds of a night | p50 | p90 | p99 | Slowest |
+| --- | --- | --- | --- | --- |
+| Measured | 272.54 | 272.54 | 272.54 | 272.54 |
+| Limit with these rounds and tasks | 204.82 | 204.82 | 204.82 | 204.82 |
+| Limit if work divided freely | 18.94 | 18.94 | 18.94 | 18.94 |
+
+| Phase | Machines | Half, 90% and the last had finished at | Nights | Half, 90% and the last had finished at | p50 of a night | p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Submission | 1 | 11.68, 11.68, 11.68 | 1 | 11.68, 11.68, 11.68 | 11.68 | 11.68 |
+| Host search | 107 | 112.28, 243.57, 244.52 | 1 | 244.66, 244.66, 244.66 | 232.98 | 232.98 |
+| Moves | 164 | 251.19, 252.41, 256.30 | 1 | 266.22, 266.22, 266.22 | 21.56 | 21.56 |
+| Copy and proof check | 1 | 269.61, 269.61, 269.61 | 1 | 269.61, 269.61, 269.61 | 3.39 | 3.39 |
+| Output | 1 | 272.54, 272.54, 272.54 | 1 | 272.54, 272.54, 272.54 | 2.93 | 2.93 |
+
+90% had finished after 252.3 s.
+
+| Core time | Workers, up to 90% | Workers, the tail | Busiest master, up to 90% | Clients, up to 90% |
+| --- | --- | --- | --- | --- |
+| Computing | 9.9% | 0.8% | 2.3% | 3.4% |
+| JIT compiler | 1.6% | 0.3% | 1.0% | 0.9% |
+| Garbage collector | 0.3% | 0.1% | 0.0% | 0.3% |
+| Sending: RPC and TLS threads | 0.5% | 0.4% | 3.1% | 0.1% |
+| Sending: kernel, other processes | 3.2% | 3.2% | 5.6% | 0.7% |
+| Disk | 0.0% | 0.0% | 0.0% | 0.0% |
+| Withheld by the hypervisor | 2.0% | 1.8% | 47.7% | 3.0% |
+| This measurement | 0.1% | 0.1% | 0.1% | 0.0% |
+| Waiting | 82.3% | 93.3% | 40.1% | 91.5% |
+
+| Share of the slot time waiting for | Up to 90% | The tail |
+| --- | --- | --- |
+| An input | 0.1% | 0.0% |
+| The scheduler, or a proof check's task | 0.1% | 0.0% |
+| Other tasks of the round | 82.0% | 19.6% |
+| A driver | 5.6% | 49.0% |
+| A client, or a submission | 4.6% | 31.2% |
+
+| Mean seconds on the critical path | All |
+| --- | --- |
+| The last task's work | 194.86 |
+| A slower machine | 13.63 |
+| Waiting for a slot | 0.06 |
+| Fault or duplicate | 12.79 |
+| Inputs, results, combining | 9.16 |
+| Driver | 24.05 |
+| Upload, admission, round 0 | 7.76 |
+| Client | 10.23 |
+
+| Kind of task | Attempts | Worker-seconds | Without a used result | p50 | p99 |
+| --- | --- | --- | --- | --- | --- |
+| `shards` | 1058 | 6096 | 16 | 4.73 | 15.58 |
+| `migration_shard` | 164 | 789 | 2 | 4.81 | 7.53 |
+| `waste_bound` | 152 | 434 | 34 | 2.31 | 12.65 |
+| `class_bound` | 43 | 177 | 7 | 4.43 | 7.93 |
+| `bound_tree` | 92 | 140 | 15 | 1.27 | 4.97 |
+| `migration_boxes` | 3 | 17 | 7 | 3.63 | 9.61 |
+| `migration_incumbent` | 3 | 12 | 8 | 3.93 | 4.17 |
+
+| Night | Seconds | Worker-seconds | Rounds: hosts, moves | Gap | Main causes, in seconds |
+| --- | --- | --- | --- | --- | --- |
+| `region-analytics-t1-n100000-s7302` | 272.5 | 7783 | 26, 1 | 6 | The last task's work 195; Driver 24; A slower machine 14 |
+
+### The first plan of 2,000 VMs
+
+Beside the pool, one master and 26 workers solved the twelve nights of [client-path.md](client-path.md#result), one after the other. The listener got the first executable plan after 2.2 to 6.4 s, with a median of 3.5 s.
+Only three were within 3 s, against eight earlier on one quiet machine, which was not measured again. All came from round 1, whose two tasks have 1.0 to 2.5 s of work units each.
+
+## What stands in the way of twice the limit
+
+| Figure | Measured | Limit with these tasks | What stands in the way | The measurement | What to try |
+|---|---|---|---|---|---|
+| 2,000 nights, p50 | 7.0 s | 0.8 s | The leader is still saturated, at about 140 runs per second. Its queue has moved into the clients' uploads, which are not ordered by size, so the [order of admission](leader-burst.md) has nothing to order | From second 2 to 14 it has 0.8 idle cores: drivers 2.5, the compiler 0.8, RPC 0.6, the collector 0.5. It sends 70 MB/s. A small night is stored 1.4 to 4.6 s after its submission, and its driver starts at once | Rank uploads by size, and admit fewer large runs while the cores are busy. Keep the recorded proofs, which made a night's store about five times as large, out of the rounds' state |
+| 992 nights, p50 | 2.2 s, and 12.0 s | | The cold start of both sides, and no reserve: a leader that loses 29% of its cores falls behind at 100 runs per second | In the better run, small nights of the first second take 3.4 s, and those from the fourth on 1.2 to 1.6 s | A connection that is opened before midnight, and drivers on the followers |
+| Midnight, p99 | 69 s | 46 s | Within twice this limit, but 3.6 times that of freely divided work: the chains of rounds of the nights of 3,000 and 10,000 VMs, and six open ones | In the tail 80% of the slot time waits for other tasks. `staged_dive`, `migration_repack` and `shards` have tasks of 23 to 52 s | Divide those tasks |
+| One pool | 273 s | 205 s | Within twice this limit, but 14 times that of freely divided work. A round of the host search has about 50 tasks for 400 workers | The workers compute for 10% of their time, and 82% waits for other tasks | Divide the LP of a shard among tasks |
+| The first plan | 3.5 s | | The search and the opening of the moves follow each other in one task | The driver and the client add under 0.5 s in a warm process | A first plan from the current placement, in a short job beside round 1 |
