@@ -59,9 +59,15 @@ def format_summary(suite: Suite, measurements: list[Measurement], deadline_secon
     return "\n".join(lines)
 
 
+def compute_relative_gap(result: dict) -> float:
+    if "cost" in result:
+        return (result["cost"] - result["cost_lower_bound"]) / (result["cost"] or 1)
+    return result["gap"] / result["hosts"]
+
+
 def format_totals(solved: list[Measurement]) -> list[str]:
     results = [measurement.result for measurement in solved]
-    mean_gap = statistics.mean(result["gap"] / result["hosts"] for result in results)
+    mean_gap = statistics.mean(compute_relative_gap(result) for result in results)
     durations = [f"worker {sum(result['worker_seconds'] for result in results):.0f}"]
     for label in ("solve", "verify", "full"):
         if seconds := [each.command_seconds[label] for each in solved if label in each.command_seconds]:
