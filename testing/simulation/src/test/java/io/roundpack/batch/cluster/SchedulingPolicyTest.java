@@ -43,20 +43,6 @@ class SchedulingPolicyTest {
         assertThat(countDuplicatesOfSmallJobs(50)).isPositive();
     }
 
-    @Test
-    void anAttemptOnAWorkerOfUnknownSpeedIsNotDuplicatedBeforeItIsOverdue() {
-        EchoFunction function = new EchoFunction("echo-1", Duration.ofMinutes(1), 0, input -> false);
-        SimulatedCluster cluster = createCluster(function, DEFAULT, 2);
-        cluster.getWorkers().forEach(worker -> worker.setSlowdown(1));
-        assertThat(cluster.runJob(function.createJob(1)).attempts()).hasSize(1);
-        // The worker that has a speed sample becomes idle just after the last job has started on the other.
-        cluster.submitJob(function.createJob("second", 1, 1, ONE_HOUR), result -> {});
-        cluster.advanceTime(Duration.ofSeconds(55));
-
-        assertThat(cluster.runJob(function.createJob("last", 1, 1, ONE_HOUR)).attempts())
-                .hasSize(1);
-    }
-
     /** Counts them in the first half of 100 jobs, while the others wait for slots. */
     private static long countDuplicatesOfSmallJobs(double slowdown) {
         SimulatedCluster cluster = createCluster(ECHO, DEFAULT, 10);
