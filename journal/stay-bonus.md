@@ -113,3 +113,11 @@ At an earlier commit, with 8 workers and five runs at once, eight fresh regions 
 - The bonus in the search for hosts on a catalogue, which would turn its few item types into one for each VM.
 - The bonus in pinned shards, and weights for affinity groups, which count as one VM.
 - A penalty for cycles of moves. On tight nights, a tenth of the rows are VMs that wait on a third host.
+
+## The release's figures
+
+The 15 steady nights with the largest gaps in moves ran together on 32 workers with a deadline of 120 s, in three alternating runs. Release 0.7.0 needed 6,060 hosts and 9,399 to 9,491 moves, against a
+bound of 2,492, and left one plan not executable. a90e3d39 needed 6,058 hosts and 6,851 moves in each run, against a bound of 3,483, with 38% fewer worker-seconds.
+
+On fresh seeds, the cliff remains in three kinds of input. A catalogue of 100,000 VMs had 65,417 moves, against 19,577 on one more host. Two of four mixed nights of 10,000 VMs had 8,599 and 9,677 moves.
+10,000 VMs with 48 samples had 3,359 moves on 443 hosts, against a bound of 1,713.
