@@ -2,13 +2,11 @@ package io.roundpack.service.master;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
-import io.grpc.Status;
 import io.roundpack.engine.CommittedRun;
 import io.roundpack.engine.RunStop;
 import io.roundpack.engine.SearchTaskFunction;
 import io.roundpack.records.ledger.Manifest;
 import io.roundpack.rpc.Caller;
-import io.roundpack.rpc.Role;
 import io.roundpack.service.proto.BlobList;
 import io.roundpack.service.proto.ListRunsRequest;
 import io.roundpack.service.proto.ReadBlobsRequest;
@@ -42,6 +40,7 @@ final class RunQueries {
     private static final int MAX_INLINE_BLOB_BYTES = 1 << 20;
 
     private final RunCatalog catalog;
+    private final RunAccess access;
     private final SearchTaskFunction function;
     private final RunSupervisor supervisor;
     private final RunWatches watches;
@@ -49,6 +48,7 @@ final class RunQueries {
     RunQueries(RunCatalog catalog, SearchTaskFunction function, RunSupervisor supervisor, RunWatches watches) {
         this.watches = watches;
         this.catalog = catalog;
+        access = new RunAccess(catalog);
         this.function = function;
         this.supervisor = supervisor;
     }
@@ -57,33 +57,12 @@ final class RunQueries {
         return RunDefinition.parseFrom(store.readBlob(run.attachmentIds().get(0)));
     }
 
-    /** Fails the calling RPC if the run exists and belongs to a team that {@code caller} may not reach. */
-    void checkAccess(String runId, Caller caller) throws IOException {
-        if (caller.role().includes(Role.ADMIN)) {
-            return;
-        }
-        // A run's team never changes, so only its absence needs a linearizable read.
-        Optional<RunInfo> run = catalog.peekRun(runId);
-        if (run.isEmpty()) {
-            run = catalog.findRun(runId);
-        }
-        if (run.isPresent() && !caller.canAccessTeam(getTeam(run.get()))) {
-            throw Status.PERMISSION_DENIED
-                    .withDescription("Run " + runId + " does not belong to the team " + caller.team() + ".")
-                    .asRuntimeException();
-        }
-    }
-
-    private static String getTeam(RunInfo run) throws IOException {
-        return getTeam(RunMetadata.parseFrom(run.metadata()));
-    }
-
     static String getTeam(RunMetadata metadata) {
         return metadata.getTeam().isEmpty() ? Caller.DEFAULT_TEAM : metadata.getTeam();
     }
 
-    RunDefinition getDefinition(String runId) throws IOException {
-        return readDefinition(supervisor.getRun(runId), catalog.openStore(runId));
+    RunDefinition getDefinition(String runId, Caller caller) throws IOException {
+        return readDefinition(access.getRun(runId, caller), catalog.openStore(runId));
     }
 
     /** Returns the size of the run's definition, which no other blob of an ordinary run exceeds, if it is recorded. */
@@ -94,8 +73,8 @@ final class RunQueries {
         return byteCount > 0 ? OptionalInt.of(byteCount) : OptionalInt.empty();
     }
 
-    RunStatus getStatus(String runId) throws IOException {
-        return describeRun(supervisor.getRun(runId), catalog.openStore(runId));
+    RunStatus getStatus(String runId, Caller caller) throws IOException {
+        return describeRun(access.getRun(runId, caller), catalog.openStore(runId));
     }
 
     RunList listRuns(ListRunsRequest request, Caller caller) throws IOException {
@@ -104,7 +83,7 @@ final class RunQueries {
         RunList.Builder list = RunList.newBuilder().setNextPageToken(page.nextPageToken());
         for (RunInfo run : page.runs()) {
             try {
-                if (caller.canAccessTeam(getTeam(run))) {
+                if (RunAccess.isAccessible(run, caller)) {
                     list.addRuns(describeRun(run, catalog.openStore(run.runId())));
                 }
             } catch (WriteRejectedException e) {
@@ -115,10 +94,11 @@ final class RunQueries {
     }
 
     /** Returns a future that completes when the run has committed {@code round} or has stopped, or after the timeout. */
-    CompletableFuture<?> watchRound(String runId, int round, long timeoutMillis, long lingerMillis) throws IOException {
+    CompletableFuture<?> watchRound(String runId, Caller caller, int round, long timeoutMillis, long lingerMillis)
+            throws IOException {
         RunWatches.Watch watch = watches.addWatch(runId, timeoutMillis, lingerMillis);
         // A stale view only delays the response, which has a linearizable read of its own.
-        RunInfo run = catalog.peekRun(runId).orElse(null);
+        RunInfo run = access.peekRun(runId, caller).orElse(null);
         if (run == null || !run.isOpen() || run.commitCount() > round + 1) {
             watch.signalStatusChange();
         } else if (run.commitCount() > round) {
@@ -127,8 +107,8 @@ final class RunQueries {
         return watch.end();
     }
 
-    RunUpdate readUpdate(WatchRunRequest request) throws IOException {
-        RunInfo run = supervisor.getRun(request.getRunId());
+    RunUpdate readUpdate(WatchRunRequest request, Caller caller) throws IOException {
+        RunInfo run = access.getRun(request.getRunId(), caller);
         RunReader store = catalog.openStore(run.runId());
         RunUpdate.Builder update = RunUpdate.newBuilder().setStatus(describeRun(run, store));
         int endRound = Math.min(run.commitCount(), request.getFirstRound() + MAX_COMMITS_PER_RESPONSE);
@@ -149,9 +129,9 @@ final class RunQueries {
         return update.build();
     }
 
-    BlobList readBlobs(ReadBlobsRequest request) throws IOException {
+    BlobList readBlobs(ReadBlobsRequest request, Caller caller) throws IOException {
         RunReader store =
-                catalog.openStore(supervisor.getRun(request.getRunId()).runId());
+                catalog.openStore(access.getRun(request.getRunId(), caller).runId());
         return BlobList.newBuilder()
                 .addAllContents(readFirstBlobs(
                         store, Lists.transform(request.getBlobIdsList(), BlobId::new), TARGET_RESPONSE_BYTES))

@@ -141,75 +141,57 @@ final class RunService extends RunServiceGrpc.RunServiceImplBase implements Rpc.
 
     @Override
     public void submitRun(SubmitRunRequest request, StreamObserver<Empty> response) {
-        String team = Caller.getCurrent().team();
+        Caller caller = Caller.getCurrent();
         Deadline deadline =
                 statusReporter.clock().resolveDeadline(request.getRemainingMillis(), request.getLatestDeadline());
-        Action accessCheck = createAccessCheck(request.getDefinition().getRunId());
-        // A submission changes no existing run. Checking afterwards saves a new run a linearizable read.
         serveCall(
                 submissionBudget,
                 request,
                 response,
-                () -> writeAsLeader(() -> {
-                    try {
-                        supervisor.submitRun(request, team, deadline);
-                    } catch (WriteRejectedException e) {
-                        accessCheck.run();
-                        throw e;
-                    }
-                    accessCheck.run();
-                }));
+                () -> writeAsLeader(() -> supervisor.submitRun(request, caller, deadline)));
     }
 
     @Override
     public void resumeRun(ResumeRunRequest request, StreamObserver<Empty> response) {
         Deadline deadline =
                 statusReporter.clock().resolveDeadline(request.getRemainingMillis(), request.getLatestDeadline());
-        Action accessCheck = createAccessCheck(request.getRunId());
+        Caller caller = Caller.getCurrent();
         serveCall(
                 writeBudget,
                 request,
                 response,
-                () -> writeAsLeader(() -> {
-                    accessCheck.run();
-                    supervisor.resumeRun(request, deadline);
-                }));
+                () -> writeAsLeader(() -> supervisor.resumeRun(request, caller, deadline)));
     }
 
     @Override
     public void cancelRun(CancelRunRequest request, StreamObserver<RunStatus> response) {
         String runId = request.getRunId();
-        Action accessCheck = createAccessCheck(runId);
+        Caller caller = Caller.getCurrent();
         // Round 0 gives even a run that is cancelled at once a result.
         serveCall(
                 writeBudget,
                 request,
                 response,
-                () -> writeAsLeader(() -> {
-                            accessCheck.run();
-                            supervisor.getDrivers().requestInitialRound(runId);
-                        })
-                        .thenCompose(unused -> watchRound(runId, 0, CANCEL_TIMEOUT_MILLIS, 0))
+                () -> writeAsLeader(() -> supervisor.requestInitialRound(runId, caller))
+                        .thenCompose(unused -> watchRound(runId, caller, 0, CANCEL_TIMEOUT_MILLIS, 0))
                         .thenCompose(unused -> callAsLeader(writeThreads, () -> {
-                            accessCheck.run();
-                            supervisor.cancelRun(request);
-                            return queries.getStatus(runId);
+                            supervisor.cancelRun(request, caller);
+                            return queries.getStatus(runId, caller);
                         })));
     }
 
     @Override
     public void deleteRun(DeleteRunRequest request, StreamObserver<DeleteRunResponse> response) {
+        Caller caller = Caller.getCurrent();
         serveCall(
                 writeBudget,
                 request,
                 response,
                 () -> callAsLeader(
                         writeThreads,
-                        restrictToTeam(
-                                request.getRunId(),
-                                () -> DeleteRunResponse.newBuilder()
-                                        .setKept(!supervisor.deleteRun(request))
-                                        .build())));
+                        () -> DeleteRunResponse.newBuilder()
+                                .setKept(!supervisor.deleteRun(request, caller))
+                                .build()));
     }
 
     @Override
@@ -224,38 +206,47 @@ final class RunService extends RunServiceGrpc.RunServiceImplBase implements Rpc.
 
     @Override
     public void getRunStatus(RunRequest request, StreamObserver<RunStatus> response) {
+        Caller caller = Caller.getCurrent();
         serveCall(
                 readBudget,
                 request,
                 response,
-                () -> callAsLeader(
-                        readThreads, restrictToTeam(request.getRunId(), () -> queries.getStatus(request.getRunId()))));
+                () -> callAsLeader(readThreads, () -> queries.getStatus(request.getRunId(), caller)));
     }
 
     @Override
     public void getRunDefinition(RunRequest request, StreamObserver<RunDefinition> response) {
+        Caller caller = Caller.getCurrent();
         sendBlobs(
                 request,
                 response,
                 request.getRunId(),
                 () -> completedFuture(true),
-                () -> queries.getDefinition(request.getRunId()));
+                () -> queries.getDefinition(request.getRunId(), caller));
     }
 
     @Override
     public void watchRun(WatchRunRequest request, StreamObserver<RunUpdate> response) {
+        Caller caller = Caller.getCurrent();
         long timeoutMillis = Math.max(request.getTimeoutMillis(), DEFAULT_WATCH_TIMEOUT_MILLIS);
         sendBlobs(
                 request,
                 response,
                 request.getRunId(),
-                () -> watchRound(request.getRunId(), request.getFirstRound(), timeoutMillis, WATCH_LINGER_MILLIS),
-                () -> queries.readUpdate(request));
+                () -> watchRound(
+                        request.getRunId(), caller, request.getFirstRound(), timeoutMillis, WATCH_LINGER_MILLIS),
+                () -> queries.readUpdate(request, caller));
     }
 
     @Override
     public void readBlobs(ReadBlobsRequest request, StreamObserver<BlobList> response) {
-        sendBlobs(request, response, request.getRunId(), () -> completedFuture(true), () -> queries.readBlobs(request));
+        Caller caller = Caller.getCurrent();
+        sendBlobs(
+                request,
+                response,
+                request.getRunId(),
+                () -> completedFuture(true),
+                () -> queries.readBlobs(request, caller));
     }
 
     @Override
@@ -268,20 +259,6 @@ final class RunService extends RunServiceGrpc.RunServiceImplBase implements Rpc.
                 response,
                 () -> callAsLeader(readThreads, () -> clientJobs.startJob(request, team, call))
                         .thenCompose(job -> job));
-    }
-
-    /** Returns an action that fails unless the caller of this thread's RPC may reach the run. Any thread may run it. */
-    private Action createAccessCheck(String runId) {
-        Caller caller = Caller.getCurrent();
-        return () -> queries.checkAccess(runId, caller);
-    }
-
-    private <T> Callable<T> restrictToTeam(String runId, Callable<T> handler) {
-        Action accessCheck = createAccessCheck(runId);
-        return () -> {
-            accessCheck.run();
-            return handler.call();
-        };
     }
 
     private static <T> void serveCall(
@@ -299,13 +276,12 @@ final class RunService extends RunServiceGrpc.RunServiceImplBase implements Rpc.
         Context call = Context.current();
         CompletableFuture<T> result = new CompletableFuture<>();
         sendResponse(response, result);
-        Callable<T> restrictedHandler = restrictToTeam(runId, handler);
         Callable<Boolean> read = () -> {
             int byteCount = Math.min(
                     maxReadBytes, queries.findDefinitionBytes(runId).orElse(maxReadBytes / UNSIZED_READ_COUNT));
             readPermits.acquire(byteCount);
             try {
-                return call.isCancelled() ? result.cancel(false) : result.complete(restrictedHandler.call());
+                return call.isCancelled() ? result.cancel(false) : result.complete(handler.call());
             } finally {
                 readPermits.release(byteCount);
             }
@@ -315,8 +291,9 @@ final class RunService extends RunServiceGrpc.RunServiceImplBase implements Rpc.
                 .exceptionally(result::completeExceptionally);
     }
 
-    private CompletableFuture<?> watchRound(String runId, int round, long timeoutMillis, long lingerMillis) {
-        return callAsLeader(readThreads, () -> queries.watchRound(runId, round, timeoutMillis, lingerMillis))
+    private CompletableFuture<?> watchRound(
+            String runId, Caller caller, int round, long timeoutMillis, long lingerMillis) {
+        return callAsLeader(readThreads, () -> queries.watchRound(runId, caller, round, timeoutMillis, lingerMillis))
                 .thenCompose(end -> end);
     }
 

@@ -7,7 +7,9 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.Deadline;
 import io.grpc.Status;
 import io.roundpack.engine.StopReason;
+import io.roundpack.rpc.Caller;
 import io.roundpack.rpc.DaemonThreads;
+import io.roundpack.rpc.Role;
 import io.roundpack.service.client.RunDefinitions;
 import io.roundpack.service.client.RunLabels;
 import io.roundpack.service.proto.CancelRunRequest;
@@ -47,9 +49,12 @@ final class RunSupervisor implements LeadershipListener, Closeable {
      */
     private static final int MAX_SUSPECTED_RUN_COUNT = 4;
 
+    private static final Caller RETENTION_CALLER = new Caller("retention", Role.ADMIN, Caller.DEFAULT_TEAM, "0");
+
     private final DriverContext context;
     private final RunPolicy policy;
     private final RunCatalog catalog;
+    private final RunAccess access;
     private final RunWatches watches;
     private final ScheduledExecutorService timer = DaemonThreads.createPool("run-supervisor", 2);
 
@@ -70,6 +75,7 @@ final class RunSupervisor implements LeadershipListener, Closeable {
         this.policy = policy;
         this.context = context;
         this.catalog = catalog;
+        access = new RunAccess(catalog);
         this.watches = watches;
     }
 
@@ -112,30 +118,14 @@ final class RunSupervisor implements LeadershipListener, Closeable {
         return findDrivers().map(DriverPool::countQueuedRuns).orElse(0);
     }
 
-    /** Fails the calling RPC with NOT_FOUND if there is no such run. Only a tombstone shows that it was deleted. */
-    RunInfo getRun(String runId) throws IOException {
-        Optional<RunInfo> run = catalog.findRun(runId);
-        if (run.isEmpty()) {
-            throw Status.NOT_FOUND
-                    .withDescription(
-                            catalog.peekTombstone(runId)
-                                    ? "Run " + runId + " has been deleted from its cluster."
-                                    : "The cluster has no run " + runId + " and no record of its deletion. It may have"
-                                            + " been restored from a backup that is older than the run, or be another"
-                                            + " cluster.")
-                    .asRuntimeException();
-        }
-        return run.get();
-    }
-
-    void submitRun(SubmitRunRequest request, String team, Deadline deadline) throws IOException {
+    void submitRun(SubmitRunRequest request, Caller caller, Deadline deadline) throws IOException {
         RunDefinition definition = request.getDefinition();
         String clientVersion = request.getClientCodeVersion().isEmpty()
                 ? definition.getSpec().getCodeVersion()
                 : request.getClientCodeVersion();
         // A resume repeats the submission of a run that an earlier version may have accepted.
         if (!clientVersion.equals(context.function().getCodeVersion())
-                && catalog.findRun(definition.getRunId()).isEmpty()) {
+                && access.findRun(definition.getRunId(), caller).isEmpty()) {
             context.function().checkCodeVersion(definition.getSpec());
         }
         RunLabels.checkLabels(definition.getTags().getLabelsMap());
@@ -160,33 +150,38 @@ final class RunSupervisor implements LeadershipListener, Closeable {
             }
             RunInfo run = catalog.createRun(
                     definition.getRunId(),
-                    createMetadata(request).toBuilder().setTeam(team).build().toByteString(),
+                    createMetadata(request).toBuilder()
+                            .setTeam(caller.team())
+                            .build()
+                            .toByteString(),
                     List.of(Blob.of(definition.toByteString())),
                     getRemainingTime(deadline));
+            // The result may be a run that existed before.
+            RunAccess.checkTeam(run, caller);
             getDrivers().addRun(run, /* suspected= */ false);
         } catch (WriteRejectedException e) {
-            if (e.getReason() != WriteRejectedException.Reason.CONFLICT || !isStored(definition)) {
+            if (e.getReason() != WriteRejectedException.Reason.CONFLICT || !isStored(definition, caller)) {
                 throw e;
             }
         }
     }
 
     /** Equal definitions differ in bytes if another release or zlib compressed one of them. */
-    private boolean isStored(RunDefinition definition) throws IOException {
-        RunDefinition stored =
-                RunQueries.readDefinition(getRun(definition.getRunId()), catalog.openStore(definition.getRunId()));
+    private boolean isStored(RunDefinition definition, Caller caller) throws IOException {
+        RunDefinition stored = RunQueries.readDefinition(
+                access.getRun(definition.getRunId(), caller), catalog.openStore(definition.getRunId()));
         return RunDefinitions.expandAttachment(stored).equals(RunDefinitions.expandAttachment(definition));
     }
 
     /** @param deadline is used if the request has one */
-    void resumeRun(ResumeRunRequest request, Deadline deadline) throws IOException {
+    void resumeRun(ResumeRunRequest request, Caller caller, Deadline deadline) throws IOException {
         try (RunLock unused = lockRun(request.getRunId())) {
-            RunInfo run = getRun(request.getRunId());
+            RunInfo run = access.getRun(request.getRunId(), caller);
             RunMetadata metadata = RunMetadata.parseFrom(run.metadata());
             if (!ResumeRules.changesRun(request, run, metadata)) {
                 return;
             }
-            run = stopDriver(run);
+            run = stopDriver(run, caller);
             if (!ResumeRules.changesRun(request, run, metadata)) {
                 return;
             }
@@ -199,29 +194,33 @@ final class RunSupervisor implements LeadershipListener, Closeable {
         }
     }
 
-    void cancelRun(CancelRunRequest request) throws IOException {
+    void requestInitialRound(String runId, Caller caller) throws IOException {
+        getDrivers().requestInitialRound(access.getRun(runId, caller).runId());
+    }
+
+    void cancelRun(CancelRunRequest request, Caller caller) throws IOException {
         try (RunLock unused = lockRun(request.getRunId())) {
-            RunInfo run = getRun(request.getRunId());
+            RunInfo run = access.getRun(request.getRunId(), caller);
             if (run.isOpen()
                     && request.getExpectedReopenCount() == getReopenCount(run)
-                    && stopDriver(run).isOpen()) {
+                    && stopDriver(run, caller).isOpen()) {
                 context.host().closeRun(run.runId(), new CloseReason(StopReason.CANCELLED, ""));
             }
         }
     }
 
     /** Returns the state of {@code run} once its driver, which does not take the run's lock, can no longer close it. */
-    private RunInfo stopDriver(RunInfo run) throws IOException {
+    private RunInfo stopDriver(RunInfo run, Caller caller) throws IOException {
         getDrivers().findDriver(run.runId()).ifPresent(HostedDriver::stopDriver);
-        return run.isOpen() ? getRun(run.runId()) : run;
+        return run.isOpen() ? access.getRun(run.runId(), caller) : run;
     }
 
     /** Returns false if the run is kept, because it fails the request's precondition. */
     @CanIgnoreReturnValue
-    boolean deleteRun(DeleteRunRequest request) throws IOException {
+    boolean deleteRun(DeleteRunRequest request, Caller caller) throws IOException {
         String runId = request.getRunId();
         try (RunLock unused = lockRun(runId)) {
-            RunInfo run = catalog.findRun(runId).orElse(null);
+            RunInfo run = access.findRun(runId, caller).orElse(null);
             if (run == null) {
                 return true;
             } else if (run.isOpen() && !request.hasExpectedReopenCount()) {
@@ -261,11 +260,13 @@ final class RunSupervisor implements LeadershipListener, Closeable {
             addMissingDrivers(drivers);
             if (policy.retention().isPresent()) {
                 for (RunInfo run : catalog.listClosedRuns(policy.retention().get(), MAX_EXPIRED_RUNS_PER_PASS)) {
-                    deleteRun(DeleteRunRequest.newBuilder()
-                            .setRunId(run.runId())
-                            .setExpectedReopenCount(getReopenCount(run))
-                            .setMinAgeMillis(policy.retention().get().toMillis())
-                            .build());
+                    deleteRun(
+                            DeleteRunRequest.newBuilder()
+                                    .setRunId(run.runId())
+                                    .setExpectedReopenCount(getReopenCount(run))
+                                    .setMinAgeMillis(policy.retention().get().toMillis())
+                                    .build(),
+                            RETENTION_CALLER);
                 }
             }
         } catch (IOException | RuntimeException | OutOfMemoryError e) {

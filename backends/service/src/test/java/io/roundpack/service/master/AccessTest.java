@@ -46,9 +46,14 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -191,6 +196,46 @@ class AccessTest {
 
         assertThatThrownBy(() -> submitRun(blue, "red-run"))
                 .hasMessage("Run red-run does not belong to the team blue.");
+    }
+
+    /** Each call of the other team must find no run, or be refused. DeleteRun succeeds for an absent run. */
+    @Test
+    void runIsNeverAccessibleToAnotherTeamDuringItsSubmission() throws Exception {
+        Credentials red = issueCredentials("red", Role.CLIENT, "red");
+        submitRun(red, "first-run");
+        ManagedChannel channel = Rpc.openChannel(address, issueCredentials("blue", Role.CLIENT, "blue"));
+        ExecutorService threads = Executors.newCachedThreadPool();
+        try {
+            for (int index = 0; index < 30; index++) {
+                RunRequest request =
+                        RunRequest.newBuilder().setRunId("run-" + index).build();
+                Map<String, Future<Status.Code>> codeByMethod = new TreeMap<>();
+                for (MethodDescriptor<?, ?> method : METHODS) {
+                    String name = method.getBareMethodName();
+                    if (TEAM_CALLS.contains(name)) {
+                        Status.Code absenceCode = name.equals("DeleteRun") ? Status.Code.OK : Status.Code.NOT_FOUND;
+                        codeByMethod.put(
+                                name,
+                                threads.submit(
+                                        () -> Stream.generate(() -> callMethod(channel, method, request, TIMEOUT))
+                                                .dropWhile(absenceCode::equals)
+                                                .findFirst()
+                                                .orElseThrow()));
+                    }
+                }
+
+                submitRun(red, request.getRunId());
+
+                for (var code : codeByMethod.entrySet()) {
+                    assertThat(code.getValue().get(TIMEOUT.toSeconds(), TimeUnit.SECONDS))
+                            .as(code.getKey())
+                            .isEqualTo(Status.Code.PERMISSION_DENIED);
+                }
+            }
+        } finally {
+            channel.shutdownNow();
+            threads.shutdownNow();
+        }
     }
 
     @Test

@@ -12,8 +12,10 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.roundpack.batch.cluster.master.BatchMaster;
 import io.roundpack.batch.cluster.scheduler.SchedulerOptions;
 import io.roundpack.engine.StopReason;
+import io.roundpack.rpc.Caller;
 import io.roundpack.rpc.Credentials;
 import io.roundpack.rpc.DaemonThreads;
+import io.roundpack.rpc.Role;
 import io.roundpack.service.proto.ResumeRunRequest;
 import io.roundpack.service.proto.RunMetadata;
 import io.roundpack.service.proto.SubmitRunRequest;
@@ -36,6 +38,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** A call that reads its run as open while the run's driver is closing it. */
 class ConcurrentCloseTest {
+    private static final Caller CALLER = new Caller("client", Role.CLIENT, Caller.DEFAULT_TEAM, "1");
+
     private final RunWatches watches = new RunWatches();
     private final CountDownLatch closeStarted = new CountDownLatch(1);
     private final CountDownLatch closeAllowed = new CountDownLatch(1);
@@ -43,6 +47,8 @@ class ConcurrentCloseTest {
 
     @TempDir
     private Path directory;
+
+    private RunAccess access;
 
     @AfterEach
     void stopSupervisor() throws IOException {
@@ -62,6 +68,7 @@ class ConcurrentCloseTest {
                                 .setRunId("run")
                                 .setMaxRound(7)
                                 .build(),
+                        CALLER,
                         Deadline.after(1, TimeUnit.HOURS)));
 
         RunMetadata metadata = RunMetadata.parseFrom(run.metadata());
@@ -75,12 +82,12 @@ class ConcurrentCloseTest {
                 SubmitRunRequest.newBuilder()
                         .setDefinition(MasterFixture.createDefinition("run"))
                         .build(),
-                "default",
+                CALLER,
                 Deadline.after(1, TimeUnit.HOURS));
         assertThat(closeStarted.await(1, TimeUnit.MINUTES)).isTrue();
         FutureTask<RunInfo> call = new FutureTask<>(() -> {
             change.run();
-            return supervisor.getRun("run");
+            return access.getRun("run", CALLER);
         });
         Thread thread = new Thread(call);
 
@@ -97,6 +104,7 @@ class ConcurrentCloseTest {
         Replica replica = resources.register(Replica.open(
                 new ReplicaOptions(directory, masters, 0, ReplicaOptions.StartMode.CREATE, 0),
                 Credentials.createEphemeral()));
+        access = new RunAccess(replica.getCatalog());
         BatchMaster batchMaster = new BatchMaster(SchedulerOptions.DEFAULT);
         resources.register(batchMaster::close);
         DriverHost leaderHost = new LeaderHost(
