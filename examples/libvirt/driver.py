@@ -9,6 +9,10 @@ hosts            For each name its uri, and the commands power_off and power_on 
 state_directory  Where this program records each host's size, and whether it is disabled or off.
 migrate_options  Further options of virsh migrate --live.
 virsh            The path of virsh, if it is not on PATH.
+
+A domain is pinned if a migration would leave a part of it behind: snapshots, checkpoints or a managed save image. A
+stopped domain moves only as a definition. It is therefore also pinned by a TPM, UEFI variables or a device of its host,
+and by a disk that is neither a network disk nor in a pool of one of the SHARED_POOL_TYPES, such as netfs.
 """
 import csv
 import json
@@ -19,19 +23,36 @@ import sys
 import time
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
+from pathlib import Path, PurePosixPath
 from typing import Any, Iterable, NamedTuple, Optional
 from urllib.parse import quote
+from xml.etree import ElementTree
 
 QUERY_TIMEOUT_SECONDS = 60
 BOOT_POLL_SECONDS = 2
+# The time after its power-off command for which a host may still be shutting down.
+SHUTDOWN_SECONDS = 300
+POWER_ON_RETRY_SECONDS = 20
+# The highest exit status that means a definite failure, and the one that this program gives for an unknown outcome.
+MAX_FAILURE_STATUS = 127
+TIMEOUT_STATUS = 124
+UNKNOWN_OUTCOME_STATUS = 255
 STATE_SHUT_OFF = 5
-# The state and the reason of a domain that is paused for its migration, as it is on the target until the end.
-STATE_MIGRATING = (3, 2)
+# The states and reasons of a domain that is paused for its migration, as it is on the target until the end.
+MIGRATING_STATES = {(3, 2), (3, 11)}
+SHARED_POOL_TYPES = "netfs,iscsi,iscsi-direct,rbd,gluster,vstorage"
+# The elements of a definition that stand for files or devices of its host.
+HOST_STATE_ELEMENTS = ("os/nvram", "os/varstore", "os[@firmware='efi']", "devices/tpm", "devices/hostdev",
+                       "devices/interface[@type='hostdev']", "devices/filesystem", "devices/memory/source/path",
+                       "devices/smartcard", "devices/pstore")
 
 
 class DriverError(Exception):
     pass
+
+
+class UnknownOutcomeError(DriverError):
+    """The command may have taken effect."""
 
 
 class Domain(NamedTuple):
@@ -42,6 +63,7 @@ class Domain(NamedTuple):
     memory_mib: int
     is_active: bool
     is_migrating: bool
+    pin_reason: Optional[str] = None
 
 
 class Host:
@@ -55,8 +77,10 @@ class Host:
         self.virsh = config.get("virsh", "virsh")
         directory = Path(config["state_directory"])
         directory.mkdir(parents=True, exist_ok=True)
-        self.disabled_file, self.off_file, self.size_file = (
-            directory / f"{quote(name, safe='')}.{suffix}" for suffix in ("disabled", "off", "size"))
+        # stopping_file marks a power-off of unknown outcome, and off_file a confirmed one.
+        self.disabled_file, self.stopping_file, self.off_file, self.size_file = (
+            directory / f"{quote(name, safe='')}.{suffix}" for suffix in ("disabled", "stopping", "off", "size"))
+        self.shared_pools: Optional[dict[str, Optional[str]]] = None
 
     def run_virsh(self, *arguments: str, timeout: Optional[float] = QUERY_TIMEOUT_SECONDS) -> str:
         return run_command([self.virsh, "--connect", self.settings["uri"], *arguments], timeout)
@@ -75,6 +99,16 @@ class Host:
         temporary_file.write_text(json.dumps(size))
         temporary_file.replace(self.size_file)
         return size
+
+    def is_reachable(self) -> bool:
+        try:
+            self.read_size()
+            return True
+        except (DriverError, subprocess.TimeoutExpired):
+            return False
+
+    def list_uuids(self, *filters: str) -> set[str]:
+        return set(self.run_virsh("list", "--all", "--uuid", *filters).split())
 
     def list_domains(self) -> list[Domain]:
         """Raises a DriverError unless two listings agree, so that no domain is omitted because it has just arrived."""
@@ -95,7 +129,65 @@ class Host:
     def create_domain(self, uuid: str, name: str, fields: dict[str, str]) -> Domain:
         state = int(fields["state.state"]), int(fields["state.reason"])
         return Domain(uuid, name, self.name, int(fields["vcpu.current"]), -(-int(fields["balloon.maximum"]) // 1024),
-                      state[0] != STATE_SHUT_OFF, state == STATE_MIGRATING)
+                      state[0] != STATE_SHUT_OFF, state in MIGRATING_STATES)
+
+    def add_pin_reasons(self, domains: list[Domain]) -> list[Domain]:
+        if not domains:
+            return []
+        saved_uuids = self.list_uuids("--with-managed-save")
+        # A migration deletes the metadata of checkpoints, and libvirt refuses that of a domain with snapshots.
+        plain_uuids = self.list_uuids("--without-snapshot", "--without-checkpoint")
+
+        def find_pin_reason(domain: Domain) -> Optional[str]:
+            if domain.uuid in saved_uuids:
+                return "a managed save image"
+            if domain.uuid not in plain_uuids:
+                return "a snapshot or a checkpoint"
+            # A live migration carries the TPM and the UEFI variables, and libvirt refuses one that would lose more.
+            try:
+                return None if domain.is_active else self.find_local_state(self.read_definition(domain))
+            except DriverError as error:
+                return f"a definition or a pool that cannot be read ({error})"
+
+        reasons = {domain.uuid: find_pin_reason(domain) for domain in domains}
+        # A domain that has left since its listing has a false reason.
+        present_uuids = self.list_uuids() if any(reasons.values()) else set()
+        return [domain._replace(pin_reason=reasons[domain.uuid]) if domain.uuid in present_uuids else domain
+                for domain in domains]
+
+    def read_definition(self, domain: Domain) -> ElementTree.Element:
+        return ElementTree.fromstring(self.run_virsh("dumpxml", "--domain", domain.uuid))
+
+    def find_local_state(self, definition: ElementTree.Element) -> Optional[str]:
+        """Describes a part of definition that is not known to be on shared storage of this host."""
+        for path in HOST_STATE_ELEMENTS:
+            if definition.find(path) is not None:
+                return f"the element {path}"
+        for element in definition.findall("os/kernel") + definition.findall("os/initrd"):
+            if not self.is_shared_path(element.text or ""):
+                return f"the local file {element.text!r}"
+        # A disk's backing images are nested in its element.
+        for source in definition.findall("devices/disk//source"):
+            path = source.get("file") or source.get("dev") or source.get("dir")
+            is_empty_drive = source.attrib.keys() <= {"startupPolicy", "index"} and len(source) == 0
+            if not (is_empty_drive or "protocol" in source.attrib or (
+                    self.is_shared_path(path) if path else source.get("pool") in self.read_shared_pools())):
+                return f"the local disk {path or source.get('volume') or source.get('type')!r}"
+        return None
+
+    def is_shared_path(self, path: str) -> bool:
+        return any(directory and PurePosixPath(os.path.normpath(path)).is_relative_to(directory)
+                   for directory in self.read_shared_pools().values())
+
+    def read_shared_pools(self) -> dict[str, Optional[str]]:
+        """Returns the active pools of the SHARED_POOL_TYPES by name, with the directory of each mounted one."""
+        if self.shared_pools is None:
+            pools = [ElementTree.fromstring(self.run_virsh("pool-dumpxml", "--pool", uuid))
+                     for uuid in self.run_virsh("pool-list", "--type", SHARED_POOL_TYPES, "--uuid").split()]
+            # The directory of an iSCSI pool, such as /dev/disk/by-path, also has the host's own disks.
+            self.shared_pools = {pool.findtext("name", ""): None if pool.get("type") == "iscsi" else pool.findtext(
+                "target/path") for pool in pools}
+        return self.shared_pools
 
     def read_inventory(self) -> tuple[list[Any], list[Domain]]:
         """Returns the row of hosts.csv and the domains."""
@@ -103,36 +195,61 @@ class Host:
             size = self.read_size()
         except (DriverError, subprocess.TimeoutExpired):
             size = json.loads(self.size_file.read_text()) if self.size_file.exists() else ("unknown", "unknown")
-            return [self.name, "off" if self.off_file.exists() else "disconnected", *size], []
-        domains = self.list_domains()
-        if self.off_file.exists() and not domains:
+            is_off = self.off_file.exists() or self.stopping_file.exists()
+            return [self.name, "off" if is_off else "disconnected", *size], []
+        domains = self.add_pin_reasons(self.list_domains())
+        if domains:
+            self.forget_power_off()
+        elif self.off_file.exists():
             # It is still shutting down.
             return [self.name, "off", *size], []
         return [self.name, "maintenance" if self.disabled_file.exists() else "on", *size], domains
 
-    def power_on(self) -> None:
-        self.run_hook("power_on", is_required=True)
-        while True:
-            try:
-                self.read_size()
-                break
-            except (DriverError, subprocess.TimeoutExpired):
-                time.sleep(BOOT_POLL_SECONDS)
+    def may_be_shutting_down(self) -> bool:
+        return any(file.exists() and time.time() - file.stat().st_mtime < SHUTDOWN_SECONDS
+                   for file in (self.stopping_file, self.off_file))
+
+    def forget_power_off(self) -> None:
+        self.stopping_file.unlink(missing_ok=True)
         self.off_file.unlink(missing_ok=True)
+
+    def power_on(self) -> None:
+        """A host that is shutting down first still answers, and then still ignores the power_on command."""
+        while self.may_be_shutting_down() and self.is_reachable():
+            time.sleep(BOOT_POLL_SECONDS)
+        while True:
+            may_be_ignored = self.may_be_shutting_down()
+            self.run_hook("power_on", is_required=True)
+            retry_time = time.monotonic() + POWER_ON_RETRY_SECONDS
+            while not may_be_ignored or time.monotonic() < retry_time:
+                if self.is_reachable():
+                    self.forget_power_off()
+                    return
+                time.sleep(BOOT_POLL_SECONDS)
 
     def power_off(self) -> None:
         if self.list_domains():
             raise DriverError(f"Host {self.name!r} has domains.")
-        self.run_hook("power_off", is_required=True)
-        self.off_file.touch()
+        self.stopping_file.touch()
+        try:
+            self.run_hook("power_off", is_required=True)
+        except UnknownOutcomeError:
+            raise
+        except (DriverError, OSError):
+            self.stopping_file.unlink()
+            raise
+        self.stopping_file.replace(self.off_file)
 
 
 def run_command(arguments: list[str], timeout: Optional[float]) -> str:
     result = subprocess.run(arguments, capture_output=True, encoding="utf-8", timeout=timeout,
                             env={**os.environ, "LC_ALL": "C.UTF-8"})
     if result.returncode != 0:
+        # A negative status is a signal, and ssh exits with 255 if it loses its connection.
+        has_failed = 0 < result.returncode <= MAX_FAILURE_STATUS and result.returncode != TIMEOUT_STATUS
         # The arguments may hold a password.
-        raise DriverError(f"{arguments[0]} exited with status {result.returncode}: {result.stderr.strip()}")
+        raise (DriverError if has_failed else UnknownOutcomeError)(
+            f"{arguments[0]} exited with status {result.returncode}: {result.stderr.strip()}")
     return result.stdout
 
 
@@ -155,9 +272,10 @@ def write_inventory(config: dict[str, Any], directory: Path) -> None:
         migrations += [(other.uuid, active[0].host, other.host) for other in active[1:]]
     directory.mkdir(parents=True, exist_ok=True)
     write_table(directory / "hosts.csv", ["name", "state", "cpu", "memory (MiB)"], (row for row, _ in results))
-    write_table(directory / "vms.csv", ["name", "id", "cpu", "memory (MiB)", "current_host", "state"],
+    write_table(directory / "vms.csv", ["name", "id", "cpu", "memory (MiB)", "current_host", "state", "pinned"],
                 ((domain.name, domain.uuid, domain.cpu, domain.memory_mib, domain.host,
-                  "running" if domain.is_active else "stopped") for domain in domains))
+                  "running" if domain.is_active else "stopped", "true" if domain.pin_reason else "false")
+                 for domain in domains))
     write_table(directory / "running-migrations.csv", ["vm", "from_host", "to_host"], migrations)
 
 
@@ -165,8 +283,16 @@ def migrate_domain(config: dict[str, Any], vm: str, source: Host, target: Host) 
     domain = next((domain for domain in source.list_domains() if vm in (domain.uuid, domain.name)), None)
     if domain is None:
         raise DriverError(f"Host {source.name!r} has no domain {vm!r}.")
+    pin_reason = source.add_pin_reasons([domain])[0].pin_reason
+    if not pin_reason and not domain.is_active:
+        pin_reason = target.find_local_state(source.read_definition(domain))
+    if pin_reason:
+        raise DriverError(f"Domain {vm!r} has {pin_reason}, which would not move to host {target.name!r}.")
+    if domain.uuid in target.list_uuids("--with-managed-save"):
+        raise DriverError(f"Host {target.name!r} has an old managed save image of domain {vm!r}.")
+    has_autostart = domain.uuid in source.list_uuids("--autostart")
     arguments = ["migrate", "--domain", domain.uuid, "--desturi", target.settings["uri"]]
-    if domain.uuid in source.run_virsh("list", "--all", "--persistent", "--uuid").split():
+    if domain.uuid in source.list_uuids("--persistent"):
         arguments += ["--persistent", "--undefinesource"]
     arguments += ["--live", *config.get("migrate_options", [])] if domain.is_active else ["--offline"]
 
@@ -175,7 +301,21 @@ def migrate_domain(config: dict[str, Any], vm: str, source: Host, target: Host) 
         raise DriverError("The migration was aborted.")
 
     signal.signal(signal.SIGTERM, abort_migration)
-    source.run_virsh(*arguments, timeout=None)
+    try:
+        source.run_virsh(*arguments, timeout=None)
+    finally:
+        if has_autostart:
+            restore_autostart(domain, source, target)
+
+
+def restore_autostart(domain: Domain, source: Host, target: Host) -> None:
+    """The flag is a file of the source host. A migration that ends with an error may have moved the domain too."""
+    try:
+        if domain.uuid not in source.list_uuids():
+            target.run_virsh("autostart", "--domain", domain.uuid)
+    except (DriverError, subprocess.TimeoutExpired) as error:
+        raise UnknownOutcomeError(
+            f"Domain {domain.name!r} may have moved to host {target.name!r} without its autostart flag: {error}")
 
 
 def perform_action(config: dict[str, Any], arguments: list[str]) -> None:
@@ -206,7 +346,8 @@ def main() -> None:
     try:
         perform_action(json.loads(config_path.read_text(encoding="utf-8")), sys.argv[1:])
     except (DriverError, OSError, subprocess.TimeoutExpired) as error:
-        sys.exit(str(error))
+        print(error, file=sys.stderr)
+        sys.exit(UNKNOWN_OUTCOME_STATUS if isinstance(error, UnknownOutcomeError) else 1)
 
 
 if __name__ == "__main__":
