@@ -22,6 +22,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -29,10 +30,16 @@ import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.TrustManagerFactory;
@@ -40,8 +47,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Authenticated requests to the services of one region, with retries. It follows no redirect, so no other host gets the token. */
 final class ApiClient {
-    static final int NOT_FOUND = 404;
-
+    private static final int NOT_FOUND = 404;
     private static final int UNAUTHORIZED = 401;
     private static final int FORBIDDEN = 403;
     private static final int TOO_MANY_REQUESTS = 429;
@@ -50,14 +56,15 @@ final class ApiClient {
     private static final int MAX_MESSAGE_LENGTH = 300;
     private static final int MAX_ATTEMPT_COUNT = 6;
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
-    private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(2);
     private static final ObjectMapper MAPPER =
             new ObjectMapper().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
 
     /** The microversions are those of the release Train. In them, no live migration can be forced. */
     enum Service {
         COMPUTE("2.79"),
-        PLACEMENT("1.28");
+        PLACEMENT("1.28"),
+        /** Neutron has no microversions, and ignores the header. */
+        NETWORK("2.0");
 
         private final String microversion;
 
@@ -101,9 +108,11 @@ final class ApiClient {
     private final byte[] tokenRequest;
     private final HttpClient client;
     private final Duration firstRetryDelay;
+    private final Duration requestTimeout;
     private @Nullable Session session;
 
-    ApiClient(CloudConfig config, Duration firstRetryDelay) throws IOException {
+    ApiClient(CloudConfig config, Duration firstRetryDelay, Duration requestTimeout) throws IOException {
+        this.requestTimeout = requestTimeout;
         this.config = config;
         this.firstRetryDelay = firstRetryDelay;
         tokenUri = URI.create(config.getIdentityUrl() + "/auth/tokens");
@@ -149,19 +158,47 @@ final class ApiClient {
         return send(service, "GET", path, null);
     }
 
-    /** Returns all pages of the array {@code name}. {@code path} has a query or ends in {@code ?}. */
-    List<JsonNode> listPages(String path, String name, String markerField) throws IOException, InterruptedException {
-        List<JsonNode> items = new ArrayList<>();
-        String marker = "";
-        while (true) {
-            JsonNode page = get(Service.COMPUTE, path + "&limit=" + PAGE_SIZE + marker);
-            page.required(name).forEach(items::add);
-            // The link itself may name an internal address.
-            if (page.path(name + "_links").isEmpty() || page.required(name).isEmpty()) {
-                return items;
+    /** Returns the response, or nothing for the status 404. */
+    Optional<JsonNode> find(Service service, String path) throws IOException, InterruptedException {
+        try {
+            return Optional.of(get(service, path));
+        } catch (StatusException e) {
+            if (e.status != NOT_FOUND) {
+                throw e;
             }
-            marker = "&marker="
-                    + items.get(items.size() - 1).required(markerField).asText();
+            return Optional.empty();
+        }
+    }
+
+    /** Returns the array {@code name} of all linked pages. {@code path} has a query or ends in {@code ?}. */
+    List<JsonNode> listPages(Service service, String path, String name, String markerField)
+            throws IOException, InterruptedException {
+        // The link itself may name an internal address.
+        return listPages(
+                service,
+                path,
+                name,
+                markerField,
+                page -> page.path(name + "_links").findValuesAsText("rel").contains("next"));
+    }
+
+    /** Reads pages until one has no new item, or does not satisfy {@code mayHaveSuccessor}. */
+    List<JsonNode> listPages(
+            Service service, String path, String name, String markerField, Predicate<JsonNode> mayHaveSuccessor)
+            throws IOException, InterruptedException {
+        Map<String, JsonNode> itemsByMarker = new LinkedHashMap<>();
+        String markerQuery = "";
+        while (true) {
+            JsonNode page = get(service, path + "&limit=" + PAGE_SIZE + markerQuery);
+            int earlierCount = itemsByMarker.size();
+            for (JsonNode item : page.required(name)) {
+                String marker = item.required(markerField).asText();
+                itemsByMarker.put(marker, item);
+                markerQuery = "&marker=" + marker;
+            }
+            if (itemsByMarker.size() == earlierCount || !mayHaveSuccessor.test(page)) {
+                return List.copyOf(itemsByMarker.values());
+            }
         }
     }
 
@@ -214,6 +251,11 @@ final class ApiClient {
         return findEndpoint(getSession().catalog, service);
     }
 
+    boolean hasService(Service service) throws IOException, InterruptedException {
+        return Streams.stream(getSession().catalog)
+                .anyMatch(entry -> entry.path("type").asText().equals(service.getType()));
+    }
+
     private String findEndpoint(JsonNode catalog, Service service) {
         Optional<String> region = config.findValue("region_name");
         List<String> urls = Streams.stream(catalog)
@@ -236,7 +278,6 @@ final class ApiClient {
 
     private static HttpRequest.Builder createRequest(URI uri) {
         return HttpRequest.newBuilder(uri)
-                .timeout(REQUEST_TIMEOUT)
                 .header("Accept", "application/json")
                 .header("Content-Type", "application/json");
     }
@@ -270,7 +311,7 @@ final class ApiClient {
     private HttpResponse<byte[]> sendOnce(HttpRequest request) throws IOException, InterruptedException {
         HttpResponse<byte[]> response;
         try {
-            response = client.send(request, HttpResponse.BodyHandlers.ofByteArray());
+            response = awaitResponse(request);
         } catch (SSLHandshakeException e) {
             throw new IOException(
                     describeRequest(request) + " has failed: " + e.getMessage()
@@ -289,6 +330,20 @@ final class ApiClient {
                     status, describeRequest(request) + " has returned status " + status + "." + detail);
         }
         return response;
+    }
+
+    /** The timeout of an HttpRequest would end with the response's headers, and leave its body without one. */
+    private HttpResponse<byte[]> awaitResponse(HttpRequest request) throws IOException, InterruptedException {
+        Future<HttpResponse<byte[]>> response = client.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
+        try {
+            return response.get(requestTimeout.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (TimeoutException e) {
+            throw new HttpTimeoutException("The response was not complete after " + requestTimeout.toSeconds() + " s.");
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof IOException failure ? failure : new IOException(e);
+        } finally {
+            response.cancel(true);
+        }
     }
 
     private static String readMessage(HttpResponse<byte[]> response) {

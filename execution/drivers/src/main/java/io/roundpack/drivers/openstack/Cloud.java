@@ -5,17 +5,19 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * What Nova and Placement report, without bare-metal nodes. The parts are read one after the other.
+ * What Nova, Placement and Neutron report, without bare-metal nodes. The parts are read one after the other.
  *
  * @param migrationTargets by the id of each server that is migrating; empty while Nova has not selected one
  * @param movingConsumers the ids of recent live migrations and of their servers, whose allocations may be on either host
+ * @param devices by the id of a server, a description of a device of its host that neither its flavor nor its compute node shows
  */
 record Cloud(
         List<Compute> computes,
         List<Server> servers,
         List<ServerGroup> groups,
         Map<String, String> migrationTargets,
-        Set<String> movingConsumers) {
+        Set<String> movingConsumers,
+        Map<String, String> devices) {
     /**
      * One host.
      *

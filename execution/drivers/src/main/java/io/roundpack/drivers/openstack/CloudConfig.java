@@ -38,7 +38,7 @@ public final class CloudConfig {
 
     /**
      * Reads the entry {@code cloudName}, or else that of OS_CLOUD, from clouds.yaml and secure.yaml. Without a name, it reads
-     * the other OS_ variables of {@code environment}.
+     * the other OS_ variables of {@code environment}. OS_REGION_NAME applies in both cases.
      *
      * @throws BadInputException if the files lack the entry, or are malformed
      */
@@ -66,7 +66,22 @@ public final class CloudConfig {
         if (secureFile.isPresent()) {
             findEntry(secureFile.get(), name.get()).ifPresent(entry -> addValues(entry, values));
         }
-        return new CloudConfig(values, "cloud " + quoteText(name.get()) + " of " + file);
+        CloudConfig config = new CloudConfig(values, "cloud " + quoteText(name.get()) + " of " + file);
+        return findVariable(environment, "OS_REGION_NAME")
+                .map(config::withRegion)
+                .orElse(config);
+    }
+
+    /** The command openstack prefers the variable, and an older job may rely on the entry, so a conflict is refused. */
+    private CloudConfig withRegion(String region) {
+        String entryRegion = findValue("region_name").orElse(region);
+        if (!entryRegion.equals(region)) {
+            throw new BadInputException("OS_REGION_NAME (" + quoteText(region) + ") differs from region_name ("
+                    + quoteText(entryRegion) + ") of " + origin + ". Remove one of them.");
+        }
+        Map<String, String> regionValues = new HashMap<>(values);
+        regionValues.put("region_name", region);
+        return new CloudConfig(regionValues, origin);
     }
 
     private static Optional<String> findVariable(Map<String, String> environment, String name) {

@@ -36,6 +36,11 @@ import java.util.concurrent.TimeoutException;
 final class CloudReader {
     private static final int THREAD_COUNT = 8;
     private static final int GROUP_PAGE_SIZE = 1000;
+    private static final String VIRTUAL_PORT_TYPE = "normal";
+    /** Neutron creates such an aggregate, without metadata, for each segment of a routed network. */
+    private static final String SEGMENT_AGGREGATE_PREFIX = "Neutron segment id ";
+
+    private static final String SEGMENT_KEY = "network_segment";
     private static final Set<String> ENDED_MIGRATION_STATUSES = Set.of("completed", "error", "failed", "cancelled");
     /** It covers the duration of a reading, and the difference between the clocks. */
     private static final Duration RECENT_MIGRATION_AGE = Duration.ofMinutes(15);
@@ -72,15 +77,22 @@ final class CloudReader {
         Future<List<JsonNode>> hypervisors = executor.submit(() -> listHypervisors(client));
         Future<JsonNode> aggregates = executor.submit(() -> client.get(Service.COMPUTE, "/os-aggregates"));
         Future<JsonNode> services = executor.submit(() -> client.get(Service.COMPUTE, ComputeService.PATH));
-        List<Server> servers = call(() -> client.listPages("/servers/detail?all_tenants=1", "servers", "id")).stream()
-                .map(Server::parseServer)
-                .sorted(Comparator.comparing(Server::id))
-                .toList();
+        List<Server> servers =
+                call(() -> client.listPages(Service.COMPUTE, "/servers/detail?all_tenants=1", "servers", "id")).stream()
+                        .map(Server::parseServer)
+                        .sorted(Comparator.comparing(Server::id))
+                        .toList();
         Future<List<ServerGroup>> groups = executor.submit(this::readGroups);
+        Future<Map<String, String>> portDevices = executor.submit(this::readPortDevices);
         List<Compute> computes = readComputes(await(services), await(hypervisors), await(aggregates));
+        Map<String, String> devices = readChildAllocations();
+        devices.putAll(await(portDevices));
         Set<String> movingConsumers = new HashSet<>();
         for (JsonNode migration : call(() -> client.listPages(
-                "/os-migrations?migration_type=live-migration&changes-since=" + since, "migrations", "uuid"))) {
+                Service.COMPUTE,
+                "/os-migrations?migration_type=live-migration&changes-since=" + since,
+                "migrations",
+                "uuid"))) {
             movingConsumers.add(migration.required("uuid").asText());
             movingConsumers.add(migration.required("instance_uuid").asText());
         }
@@ -99,11 +111,47 @@ final class CloudReader {
                     server.id(),
                     migration.map(found -> findTarget(found, server)).orElse(""));
         }
-        return new Cloud(computes, servers, await(groups), targets, movingConsumers);
+        return new Cloud(computes, servers, await(groups), targets, movingConsumers, devices);
+    }
+
+    /** A live migration unplugs a direct port, and any other special one needs a device on the target. No flavor shows them. */
+    private Map<String, String> readPortDevices() throws IOException, InterruptedException {
+        Map<String, String> devices = new HashMap<>();
+        if (client.hasService(Service.NETWORK)) {
+            // Neutron cannot filter by the type.
+            String path = "/v2.0/ports?fields=id&fields=device_id&fields=binding:vnic_type";
+            for (JsonNode port : client.listPages(Service.NETWORK, path, "ports", "id")) {
+                String type = port.path("binding:vnic_type").asText(VIRTUAL_PORT_TYPE);
+                if (!type.equals(VIRTUAL_PORT_TYPE)) {
+                    devices.put(port.required("device_id").asText(), "port of the type " + type);
+                }
+            }
+        }
+        return devices;
+    }
+
+    /** Describes by consumer an allocation below a compute node, such as guaranteed bandwidth or a virtual GPU. */
+    private Map<String, String> readChildAllocations() throws IOException, InterruptedException {
+        List<Future<Map<String, Map<String, Long>>>> children = new ArrayList<>();
+        for (JsonNode provider :
+                call(() -> client.get(Service.PLACEMENT, "/resource_providers")).path("resource_providers")) {
+            if (provider.hasNonNull("parent_provider_uuid")) {
+                children.add(executor.submit(() -> Provider.readAllocations(
+                        client, provider.required("uuid").asText())));
+            }
+        }
+        Map<String, String> devices = new HashMap<>();
+        for (Future<Map<String, Map<String, Long>>> child : children) {
+            await(child)
+                    .forEach((consumer, amounts) -> devices.put(
+                            consumer, "resource class " + String.join(", ", new TreeSet<>(amounts.keySet()))));
+        }
+        return devices;
     }
 
     private static List<JsonNode> listHypervisors(ApiClient client) throws IOException, InterruptedException {
-        return client.listPages("/os-hypervisors/detail?", "hypervisors", "id");
+        // Nova drops orphaned nodes after it has cut a page, and then omits the link to the next one.
+        return client.listPages(Service.COMPUTE, "/os-hypervisors/detail?", "hypervisors", "id", page -> true);
     }
 
     /** Returns the servers and migrations that have an allocation on {@code host}. */
@@ -112,8 +160,7 @@ final class CloudReader {
         for (JsonNode node : listHypervisors(client)) {
             if (node.requiredAt("/service/host").asText().equals(host)) {
                 consumers.addAll(
-                        Provider.readProvider(client, node.required("id").asText())
-                                .allocations()
+                        Provider.readAllocations(client, node.required("id").asText())
                                 .keySet());
             }
         }
@@ -132,7 +179,9 @@ final class CloudReader {
 
     static Optional<JsonNode> findLastMigration(ApiClient client, String serverId)
             throws IOException, InterruptedException {
-        return client.listPages("/os-migrations?instance_uuid=" + serverId, "migrations", "uuid").stream()
+        return client
+                .listPages(Service.COMPUTE, "/os-migrations?instance_uuid=" + serverId, "migrations", "uuid")
+                .stream()
                 .max(Comparator.comparingLong(
                         migration -> migration.required("id").asLong()));
     }
@@ -191,16 +240,21 @@ final class CloudReader {
     private static Map<String, Map<String, Set<String>>> collectMetadata(JsonNode aggregates) {
         Map<String, Map<String, Set<String>>> metadataByHost = new HashMap<>();
         for (JsonNode aggregate : aggregates.required("aggregates")) {
+            Map<String, String> metadata = new HashMap<>();
+            aggregate
+                    .path("metadata")
+                    .properties()
+                    .forEach(entry ->
+                            metadata.put(entry.getKey(), entry.getValue().asText()));
+            String name = aggregate.path("name").asText();
+            if (name.startsWith(SEGMENT_AGGREGATE_PREFIX)) {
+                metadata.put(SEGMENT_KEY, name.substring(SEGMENT_AGGREGATE_PREFIX.length()));
+            }
             for (JsonNode host : aggregate.required("hosts")) {
-                for (Map.Entry<String, JsonNode> entry :
-                        aggregate.path("metadata").properties()) {
-                    metadataByHost
-                            .computeIfAbsent(host.asText(), unused -> new TreeMap<>())
-                            .computeIfAbsent(entry.getKey(), unused -> new TreeSet<>())
-                            .addAll(Splitter.on(',')
-                                    .trimResults()
-                                    .splitToList(entry.getValue().asText()));
-                }
+                metadata.forEach((key, values) -> metadataByHost
+                        .computeIfAbsent(host.asText(), unused -> new TreeMap<>())
+                        .computeIfAbsent(key, unused -> new TreeSet<>())
+                        .addAll(Splitter.on(',').trimResults().splitToList(values)));
             }
         }
         return metadataByHost;

@@ -114,6 +114,7 @@ final class CloudTables {
     private VmRow createRow(Server server, Compute host, HostRequirements requirements) {
         Set<String> labels = requirements.listRequiredLabels(server, getDemands(server), host);
         Optional<String> pinReason = rules.findPinReason(server, getDemands(server))
+                .or(() -> Optional.ofNullable(cloud.devices().get(server.id())))
                 .or(() -> labels.stream()
                         .filter(label -> !requirements.hasLabel(host, label))
                         .map(label -> "its host lacks " + label)
@@ -124,7 +125,9 @@ final class CloudTables {
     /** A disabled host that cannot be evacuated is left as it is. */
     private String selectState(Compute compute, List<VmRow> rows) {
         ComputeService service = compute.service();
-        if (service.isUnused()
+        if (compute.provider().inventories().isEmpty()) {
+            return "disconnected";
+        } else if (service.isUnused()
                 && rows.isEmpty()
                 && listForeignAllocations(compute).isEmpty()) {
             return "off";

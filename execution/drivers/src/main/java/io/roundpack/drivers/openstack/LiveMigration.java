@@ -14,8 +14,9 @@ import java.util.Optional;
 
 /** One live migration. Nova accepts a request that it later rejects, and its record can lag, so the server decides the outcome. */
 record LiveMigration(ApiClient client, Poller poller, Action.Migration move) {
-    /** A multiple of the interval of the polls. */
+    // Multiples of the interval of the polls.
     private static final int ABORT_INTERVAL_COUNT = 30;
+    private static final int RELEASE_INTERVAL_COUNT = 150;
 
     void perform(Duration timeout) throws IOException, InterruptedException {
         start();
@@ -32,6 +33,21 @@ record LiveMigration(ApiClient client, Poller poller, Action.Migration move) {
                     .orElse("missing");
             throw new ActionFailedException("The migration's status is " + status + ", and the server is "
                     + server.status() + " on " + quoteText(server.host()) + ". Its events in Nova have the cause.");
+        }
+        awaitSourceRelease();
+    }
+
+    /** Nova shows the server on its target before it deletes the allocation on the source, whose room the next move may need. */
+    private void awaitSourceRelease() throws IOException, InterruptedException {
+        Optional<JsonNode> migration = CloudReader.findLastMigration(client, move.vmId());
+        if (migration.isPresent()) {
+            String path = "/allocations/" + migration.get().required("uuid").asText();
+            // The move is complete even if Nova has leaked that allocation.
+            poller.waitUntil(
+                    poller.maxInterval().multipliedBy(RELEASE_INTERVAL_COUNT),
+                    () -> client.find(Service.PLACEMENT, path)
+                            .filter(response -> !response.path("allocations").isEmpty())
+                            .isEmpty());
         }
     }
 
@@ -78,15 +94,7 @@ record LiveMigration(ApiClient client, Poller poller, Action.Migration move) {
     }
 
     private Optional<Server> findServer() throws IOException, InterruptedException {
-        try {
-            return Optional.of(
-                    Server.parseServer(client.get(Service.COMPUTE, getPath()).required("server")));
-        } catch (ApiClient.StatusException e) {
-            if (e.status != ApiClient.NOT_FOUND) {
-                throw e;
-            }
-            return Optional.empty();
-        }
+        return client.find(Service.COMPUTE, getPath()).map(response -> Server.parseServer(response.required("server")));
     }
 
     private String getPath() {

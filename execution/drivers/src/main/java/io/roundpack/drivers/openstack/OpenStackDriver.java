@@ -27,6 +27,7 @@ public final class OpenStackDriver implements PlatformDriver {
     public static final String SCHEMA_FILE_NAME = "schema.yaml";
 
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
+    private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(2);
     /** The poll intervals within which a scheduler that has selected a host before its disabling claims it. */
     private static final int SCHEDULER_INTERVAL_COUNT = 15;
 
@@ -42,13 +43,14 @@ public final class OpenStackDriver implements PlatformDriver {
      */
     public OpenStackDriver(CloudConfig config, Optional<CommandDriver> powerDriver)
             throws IOException, InterruptedException {
-        this(config, powerDriver, POLL_INTERVAL);
+        this(config, powerDriver, POLL_INTERVAL, REQUEST_TIMEOUT);
     }
 
-    OpenStackDriver(CloudConfig config, Optional<CommandDriver> powerDriver, Duration pollInterval)
+    OpenStackDriver(
+            CloudConfig config, Optional<CommandDriver> powerDriver, Duration pollInterval, Duration requestTimeout)
             throws IOException, InterruptedException {
         this.powerDriver = powerDriver;
-        client = new ApiClient(config, pollInterval.dividedBy(4));
+        client = new ApiClient(config, pollInterval.dividedBy(4), requestTimeout);
         poller = new Poller(pollInterval);
         // Unlike that of Nova, this address never holds a project.
         platformId = client.getEndpoint(Service.PLACEMENT);

@@ -1,6 +1,7 @@
 package io.roundpack.drivers.openstack;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import io.roundpack.drivers.openstack.ApiClient.Service;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -30,6 +31,7 @@ record Provider(Map<String, Inventory> inventories, Set<String> traits, Map<Stri
         }
     }
 
+    /** A node that Placement does not know has no inventories. */
     static Provider readProvider(ApiClient client, String id) throws IOException, InterruptedException {
         Map<String, Inventory> inventories = new HashMap<>();
         readField(client, id, "inventories")
@@ -37,6 +39,12 @@ record Provider(Map<String, Inventory> inventories, Set<String> traits, Map<Stri
                 .forEach(entry -> inventories.put(entry.getKey(), parseInventory(entry.getValue())));
         Set<String> traits = new TreeSet<>();
         readField(client, id, "traits").forEach(trait -> traits.add(trait.asText()));
+        return new Provider(inventories, traits, readAllocations(client, id));
+    }
+
+    /** Returns the allocations on the provider {@code id} itself, by consumer and resource class. */
+    static Map<String, Map<String, Long>> readAllocations(ApiClient client, String id)
+            throws IOException, InterruptedException {
         Map<String, Map<String, Long>> allocations = new HashMap<>();
         for (Map.Entry<String, JsonNode> consumer :
                 readField(client, id, "allocations").properties()) {
@@ -48,13 +56,14 @@ record Provider(Map<String, Inventory> inventories, Set<String> traits, Map<Stri
                             amounts.put(amount.getKey(), amount.getValue().asLong()));
             allocations.put(consumer.getKey(), amounts);
         }
-        return new Provider(inventories, traits, allocations);
+        return allocations;
     }
 
     private static JsonNode readField(ApiClient client, String id, String name)
             throws IOException, InterruptedException {
-        return client.get(Service.PLACEMENT, "/resource_providers/" + id + "/" + name)
-                .required(name);
+        return client.find(Service.PLACEMENT, "/resource_providers/" + id + "/" + name)
+                .map(response -> response.required(name))
+                .orElse(MissingNode.getInstance());
     }
 
     private static Inventory parseInventory(JsonNode inventory) {

@@ -56,7 +56,7 @@ class CloudTablesTest {
 
     private Workload readWorkload(List<Compute> computes, List<Server> servers, List<ServerGroup> groups)
             throws IOException {
-        CloudTables tables = new CloudTables(new Cloud(computes, servers, groups, Map.of(), Set.of()));
+        CloudTables tables = new CloudTables(new Cloud(computes, servers, groups, Map.of(), Set.of(), Map.of()));
         return WorkloadReader.readWorkload(
                 Files.write(directory.resolve("vms.csv"), tables.formatVms()),
                 InputOptions.NONE.withReading(new ReadOptions.Builder()

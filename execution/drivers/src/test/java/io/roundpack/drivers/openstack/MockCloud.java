@@ -19,8 +19,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 
-/** Keystone, Nova and Placement on a loopback port, with two hosts and pages of two servers. */
+/** Keystone, Nova, Placement and Neutron on a loopback port, with two hosts and pages of two servers. */
 final class MockCloud implements AutoCloseable {
     static final String PASSWORD = "0123";
 
@@ -37,6 +39,17 @@ final class MockCloud implements AutoCloseable {
 
     volatile MigrationMode migrationMode = MigrationMode.SUCCEED;
     volatile boolean rejectsServiceUpdates;
+    /** The first page of hypervisors is short and has no link, as after Nova has dropped an orphaned node. */
+    volatile boolean hasOrphanedNode;
+
+    volatile String hostWithoutProvider = "";
+    /** The number of further requests for which a migration still has its allocation. */
+    final AtomicInteger heldAllocationCount = new AtomicInteger();
+    /** The number of further responses that stop within their bodies, without the end of their connections. */
+    final AtomicInteger stalledResponseCount = new AtomicInteger();
+
+    final List<Map<String, Object>> ports = new CopyOnWriteArrayList<>();
+    final List<Map<String, Object>> aggregates = new CopyOnWriteArrayList<>();
 
     private final HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     private final Map<String, ObjectNode> servers = new TreeMap<>();
@@ -93,6 +106,11 @@ final class MockCloud implements AutoCloseable {
         allocationsByHost.put(host, Map.of(serverId, Map.of("resources", Map.of("VCPU", 2))));
     }
 
+    /** Gives the server an allocation on a provider below the host a. */
+    synchronized void allocateBandwidth(String serverId) {
+        allocationsByHost.put("bridge", Map.of(serverId, Map.of("resources", Map.of("NET_BW_EGR_KILOBIT_PER_SEC", 1))));
+    }
+
     synchronized long countRequests(String prefix) {
         return requests.stream().filter(request -> request.startsWith(prefix)).count();
     }
@@ -102,6 +120,12 @@ final class MockCloud implements AutoCloseable {
     }
 
     private synchronized void handleExchange(HttpExchange exchange) throws IOException {
+        if (stalledResponseCount.getAndUpdate(count -> Math.max(0, count - 1)) > 0) {
+            exchange.sendResponseHeaders(200, 2);
+            exchange.getResponseBody().write('{');
+            exchange.getResponseBody().flush();
+            return;
+        }
         try (exchange) {
             String request =
                     exchange.getRequestMethod() + " " + exchange.getRequestURI().getPath();
@@ -128,7 +152,10 @@ final class MockCloud implements AutoCloseable {
     private static Map<String, String> parseQuery(String query) {
         return query == null
                 ? Map.of()
-                : Splitter.on('&').omitEmptyStrings().withKeyValueSeparator('=').split(query);
+                : Splitter.on('&')
+                        .omitEmptyStrings()
+                        .withKeyValueSeparator('=')
+                        .split(query.replaceAll("fields=[^&]*", ""));
     }
 
     private Response issueToken(HttpExchange exchange, JsonNode body) {
@@ -147,12 +174,16 @@ final class MockCloud implements AutoCloseable {
                                 "catalog",
                                 List.of(
                                         Map.of("type", "compute", "endpoints", endpoints),
+                                        Map.of("type", "network", "endpoints", endpoints),
                                         Map.of("type", "placement", "endpoints", endpoints)))));
     }
 
     private Response respond(String request, Map<String, String> query, JsonNode body) {
         List<String> path = Splitter.on('/').splitToList(request);
         String id = path.size() > 2 ? path.get(2) : "";
+        if (request.startsWith("GET /resource_providers/") && id.equals(hostWithoutProvider)) {
+            return new Response(404, Map.of());
+        }
         return switch (request.replaceFirst("(servers|services|providers)/(?!detail)\\w+", "$1/ID")) {
             case "GET /servers/detail" -> listServers(query.getOrDefault("marker", ""));
             case "GET /servers/ID" ->
@@ -169,12 +200,20 @@ final class MockCloud implements AutoCloseable {
                 rejectsServiceUpdates
                         ? new Response(409, Map.of())
                         : createResponse("service", getEntry(services, id).setAll((ObjectNode) body));
-            case "GET /os-aggregates" -> createResponse("aggregates", List.of());
+            case "GET /os-aggregates" -> createResponse("aggregates", aggregates);
+            case "GET /v2.0/ports" -> listPorts(query.getOrDefault("marker", ""));
+            case "GET /resource_providers" ->
+                createResponse("resource_providers", List.of(Map.of("uuid", "bridge", "parent_provider_uuid", "a")));
+            case "GET /allocations/migration" ->
+                createResponse(
+                        "allocations", heldAllocationCount.getAndDecrement() > 0 ? Map.of("a", Map.of()) : Map.of());
             case "GET /os-server-groups" -> createResponse("server_groups", List.of());
             case "GET /os-hypervisors/detail" ->
                 createResponse(
                         "hypervisors",
                         HOSTS.stream()
+                                .filter(host -> host.compareTo(query.getOrDefault("marker", "")) > 0)
+                                .limit(hasOrphanedNode ? 1 : HOSTS.size())
                                 .map(host -> Map.of(
                                         "id",
                                         host,
@@ -211,6 +250,17 @@ final class MockCloud implements AutoCloseable {
             body.put("servers_links", List.of(Map.of("rel", "next")));
         }
         return new Response(200, body);
+    }
+
+    private Response listPorts(String marker) {
+        List<Map<String, Object>> remaining = ports.stream()
+                .filter(port -> String.valueOf(port.get("id")).compareTo(marker) > 0)
+                .toList();
+        return new Response(
+                200,
+                Map.of(
+                        "ports", remaining.stream().limit(1).toList(),
+                        "ports_links", List.of(Map.of("rel", remaining.size() > 1 ? "next" : "previous"))));
     }
 
     private Response startMigration(ObjectNode vm, JsonNode action) {

@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class OpenStackDriverTest {
@@ -42,7 +43,7 @@ class OpenStackDriverTest {
     private OpenStackDriver createDriver(Map<String, String> environment, Optional<CommandDriver> powerDriver)
             throws Exception {
         return new OpenStackDriver(
-                CloudConfig.readConfig(Optional.empty(), environment), powerDriver, Duration.ofMillis(8));
+                CloudConfig.readConfig(Optional.empty(), environment), powerDriver, Duration.ofMillis(8), TIMEOUT);
     }
 
     private Map<String, String> createEnvironment(String password) {
@@ -80,6 +81,91 @@ class OpenStackDriverTest {
 
         assertThat(readTable(driver, "vms.csv")).hasSize(1 + 5);
         assertThat(cloud.countRequests("POST /v3/auth/tokens")).isEqualTo(2);
+    }
+
+    @Test
+    void serverWithADeviceThatItsFlavorDoesNotShowIsPinned() throws Exception {
+        List<String> types = List.of("normal", "direct", "direct-physical");
+        for (int index = 0; index < types.size(); index++) {
+            cloud.ports.add(
+                    Map.of("id", "port" + index, "device_id", "vm" + index, "binding:vnic_type", types.get(index)));
+        }
+        cloud.allocateBandwidth("vm3");
+
+        assertThat(readTable(createDriver(), "vms.csv"))
+                .filteredOn(row -> row.contains(",true,"))
+                .extracting(row -> row.replaceFirst(",.*,", ": "))
+                .containsExactly(
+                        "vm1: port of the type direct",
+                        "vm2: port of the type direct-physical",
+                        "vm3: resource class NET_BW_EGR_KILOBIT_PER_SEC");
+    }
+
+    @Test
+    void serverRequiresTheNetworkSegmentOfItsHost() throws Exception {
+        cloud.aggregates.add(Map.of("name", "Neutron segment id 1", "hosts", List.of("a"), "metadata", Map.of()));
+        cloud.aggregates.add(Map.of("name", "Neutron segment id 2", "hosts", List.of("b"), "metadata", Map.of()));
+        OpenStackDriver driver = createDriver();
+
+        assertThat(readTable(driver, "vms.csv").get(1)).contains("network_segment");
+        assertThat(readTable(driver, "hosts.csv"))
+                .filteredOn(row -> row.contains("network_segment"))
+                .singleElement()
+                .asString()
+                .startsWith("a,");
+    }
+
+    @Test
+    void shortPageWithoutALinkDoesNotEndTheHosts() throws Exception {
+        cloud.hasOrphanedNode = true;
+
+        assertThat(readTable(createDriver(), "hosts.csv")).hasSize(1 + 2);
+    }
+
+    @Test
+    void hostThatPlacementDoesNotKnowIsDisconnected() throws Exception {
+        cloud.hostWithoutProvider = "b";
+
+        assertThat(readTable(createDriver(), "hosts.csv"))
+                .anyMatch(row -> row.startsWith("a,nova,on,"))
+                .anyMatch(row -> row.startsWith("b,nova,disconnected,"));
+    }
+
+    @Test
+    void migrationEndsOnceItsSourceHasRoomAgain() throws Exception {
+        cloud.heldAllocationCount.set(1);
+
+        createDriver().performAction(MOVE, TIMEOUT);
+
+        assertThat(cloud.countRequests("GET /allocations/migration")).isEqualTo(2);
+    }
+
+    @Test
+    @Timeout(120)
+    void responseThatStallsWithinItsBodyIsRequestedAgain() throws Exception {
+        cloud.stalledResponseCount.set(1);
+
+        OpenStackDriver driver = new OpenStackDriver(
+                CloudConfig.readConfig(Optional.empty(), createEnvironment(MockCloud.PASSWORD)),
+                Optional.empty(),
+                Duration.ofMillis(8),
+                Duration.ofSeconds(3));
+
+        assertThat(driver.getPlatformId()).isEqualTo(cloud.getUrl());
+    }
+
+    @Test
+    void regionVariableCompletesAnEntryAndMayNotContradictIt() throws Exception {
+        Path clouds = Files.writeString(directory.resolve("clouds.yaml"), "clouds: {one: {region_name: one}, any: {}}");
+        Map<String, String> environment = Map.of(
+                "OS_CLIENT_CONFIG_FILE", clouds.toString(),
+                "OS_CLIENT_SECURE_FILE", clouds.toString(),
+                "OS_REGION_NAME", "two");
+
+        assertThat(CloudConfig.readConfig(Optional.of("any"), environment).findValue("region_name"))
+                .hasValue("two");
+        assertThatThrownBy(() -> CloudConfig.readConfig(Optional.of("one"), environment))
+                .hasMessageContaining("OS_REGION_NAME (\"two\") differs from region_name (\"one\")");
     }
 
     @Test
