@@ -56,7 +56,7 @@ class AdviceTest {
     }
 
     private static List<String> splitAdvice(String refusal) throws IOException {
-        String advice = refusal.lines().filter(line -> line.startsWith("  --")).collect(Collectors.joining());
+        String advice = refusal.lines().filter(line -> line.startsWith("  --")).collect(Collectors.joining(" "));
         Process shell = new ProcessBuilder("sh").start();
         try (OutputStream script = shell.getOutputStream()) {
             script.write(("printf '%s\\n' " + advice).getBytes(UTF_8));
@@ -105,8 +105,8 @@ class AdviceTest {
             Template                    | 7          | ubuntu                  | ''
             Host State                  | Connected  | Not Responding          | b:IMMOVABLE
             anti_affinity               | db         | db                      | a:db b:db
-            tags                        | web=1;pin  | plb_anti_affinity_db x  | a:pinned b:db
-            tags                        | web        | no-drs                  | b:pinned
+            tags                        | app=1;pin  | plb_anti_affinity_db os | a:pinned b:db
+            tags                        | env=prod   | no-drs                  | b:pinned
             PossibleOwners              | h1;h2      | h2                      | a:h1 a:h2 b:h2
             Parent Cluster              | prod       | test                    | clusters=2
             """)
@@ -141,7 +141,7 @@ class AdviceTest {
     void oneRefusalCoversBothTables() throws IOException {
         List<String> arguments = writeFiles(
                 "Server,cpu,RAM,Node,licence,state ; a,1,4,h1,oracle,poweredOn ; b,2,4,h2,,poweredOn",
-                "Host Name,Cores,Memory Size,licence,ConnectionState,labels,Serial ; h1,8,64,oracle,Connected,os=7,A ; h2,8,32,,Maintenance,os=8,B ; h3,8,64,,Connected,os=8,C");
+                "Host Name,Cores,Memory Size,licence,ConnectionState,labels,Serial ; h1,8,64,oracle,Connected,rack=7,A ; h2,8,32,,Maintenance,rack=8,B ; h3,8,64,,Connected,rack=8,C");
         arguments.addAll(splitAdvice(getRefusal(arguments)));
 
         List<Workload> workloads = readInput(arguments);
@@ -179,6 +179,19 @@ class AdviceTest {
             Farm         | north ; c,1,h1,north | south       | ''
             Owner        | ann       | bob                    | name,labels ; h1, ; h2,maintenance=true
             disk         | 10        | 20                     | name,CapacityGB ; h1,25 ; h2,25
+            disk         | 10        | 20                     | ''
+            Notes        | ''        | Wired to the fax line  | ''
+            Zwilling     | b         | a                      | ''
+            Pair ID      | 1         | 1                      | ''
+            Owner node   | ann       | bob                    | ''
+            Burst        | 9         | 12                     | ''
+            Rack         | 1         | 2                      | ''
+            Server Group | none      | none                   | ''
+            tags         | env=prod  | fax                    | ''
+            cpu_h0,cpu_h1,cpu_h2 | 9,12,3 | 1,8,8             | ''
+            Owner        | ann       | bob                    | name,Tenant ; h1,acme ; h2,
+            Owner        | ann       | bob                    | name,Abschaltbar ; h1,nein ; h2,nein
+            Owner        | ann       | bob                    | name,labels ; h1,os=linux ; h2,os=windows
             """)
     void adviceDoesNotIgnoreAPossibleRestriction(String header, String first, String second, String hosts)
             throws IOException {
@@ -189,13 +202,22 @@ class AdviceTest {
         assertThat(getRefusal(arguments)).contains("Needs a decision").doesNotContain("\n  --");
     }
 
+    @Test
+    void draftLeavesSamplesBesideAPlainColumnOpen() throws IOException {
+        List<String> arguments = writeFiles("name,cpu,cpu_h0,cpu_h1,cpu_h2 ; a,4,9,7,3 ; b,2,1,8,8", "");
+
+        assertThat(WorkloadReader.draftSchema(directory.resolve("vms.csv"), parseOptions(arguments)))
+                .contains("--time-series \"cpu=cpu_h*\"")
+                .doesNotContain("'ignore'");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             Name,Host,NumCpu,CoresPerSocket ; a,h1,2,2 ; b,h2,4,1         | Name,Serial,Rack,Model,IP ; h1,A,R1,R640,10.0.0.1 ; h2,B,R2,R650,10.0.0.2 | ''
             VMName,ComputerName,cpu,State ; a,h1,1,Running ; b,h2,1,Off   | ComputerName,LogicalProcessorCount ; h1,8 ; h2,8 | b:STOPPED
             name,cpu,node,uptime,CPU Usage ; a,1,h1,5,2% ; b,1,h2,7,3%    | node,uptime,CPU Usage ; h1,9,5% ; h2,8,6%        | ''
             name,cpu,node,maxmem,mem ; a,1,h1,8,2 ; b,1,h2,8,3            | node,maxmem,mem ; h1,64,2 ; h2,64,3              | ''
-            name,cpu,Host,Notes ; a,1,h1, ; b,1,h1, ; c,1,h2,new          | name,AutoDeploy.MachineIdentity ; h1,x ; h2,y    | ''
+            name,cpu,Host,Guest OS ; a,1,h1, ; b,1,h1, ; c,1,h2,BSD       | name,MachineIdentity ; h1,x ; h2,y               | ''
             name,cpu,Host,Availability Zone ; a,1,h1,east ; b,1,h2,west   | name ; h1 ; h2                                   | clusters=2
             name,cpu,Host,Zone ; a,1,h1,east ; b,1,h2,west                | name,Zone ; h1,east ; h2,west ; h3,west          | clusters=2
             name,cpu,Host,Zone,Cluster Name ; a,1,h1,east,x ; b,1,h2,west,y | ''                                             | clusters=2
@@ -228,7 +250,7 @@ class AdviceTest {
                     .toList();
             List<String> arguments =
                     writeFiles("name,cpu,current_host,%s,Do not move ; a,1,h1,x,%s".formatted(texts.toArray()), "");
-            arguments.addAll(splitAdvice(getRefusal(arguments)));
+            arguments.addAll(splitAdvice(getRefusal(arguments).replace("To plan without it, pass ", "\n  ")));
 
             assertThat(describeRules(readInput(arguments))).as("%s", texts).isEqualTo("a:pinned");
         }

@@ -155,17 +155,6 @@ public final class Aliases {
                     ".*(ratio|overcommit|reserv(ed|ation)|allocatable|usable|taints?|limit|hosttags|availableto|poweron|wakeon|quorum|votes).*|max(?!cpu|mem|disk).+",
                     REVIEW));
 
-    /** Headers of the VM table that may hold a rule, but also a mere description. */
-    private static final Pattern POSSIBLE_RULE = Pattern.compile(
-            ".*(licen[cs]|lizenz|constraint|restrict|require|tolerations|traits|freeze|frozen|exclu[ds]|exempt|device|partner|drsgroup|consolidat(e|ion)$).*"
-                    + "|(ha|cluster)?(peer|pair)s?|(not|never)with|taskstate|(volume|storage)(type|class)|(local|shared)(storage|disks?)");
-
-    /** Headers under which hosts may differ although they can take each other's VMs. */
-    private static final Pattern DESCRIPTION = Pattern.compile(
-            ".*(serial|servicetag|asset|address|model|vendor|manufacturer|bios|firmware|rack|slot|chassis|enclosure|position|owner|contact"
-                    + "|purchase|warranty|created|uptime|boottime|year|cost|price|hostname|fqdn|identity|backup).*"
-                    + "|.*(id|ip|ipv[46]|mac|url|number)|no|item|seq|os|app(lication)?|folder|age|build|location|standort|displayname|ilo|idrac|ipmi|bmc");
-
     /** Words with which free text restricts a VM or a host. */
     private static final Pattern VM_RESTRICTION = Pattern.compile(
             "(?i)(?<!(cpu|numa|core|session).?)affinity|\\b(do.?not|don.?t|must.not|never|can.?not|can.t|not|non|no).?(allow.|be.|live.)?(mov|migrat|evict|disrupt|vmotion)"
@@ -231,14 +220,6 @@ public final class Aliases {
                 .flatMap(table -> findAlias(table, header).stream())
                 .anyMatch(alias ->
                         alias.values != Values.NONE || alias.field.endsWith("group") || alias.field.equals(REVIEW));
-    }
-
-    static boolean isPossibleRuleHeader(String header) {
-        return POSSIBLE_RULE.matcher(simplifyText(header)).matches();
-    }
-
-    static boolean isDescriptionHeader(String header) {
-        return DESCRIPTION.matcher(simplifyText(header)).matches();
     }
 
     static boolean mentionsRestriction(TableKind table, String text) {

@@ -20,12 +20,15 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
- * Finds the undeclared columns without an alias that a refusal must not advise to ignore, because their values may restrict the plan. The
- * user can still ignore each by name, and a column that passes is refused all the same until it is declared.
+ * Finds in the values of an undeclared column without an alias how it may restrict the plan. Such a doubt also holds under a descriptive
+ * header. The user can still ignore each column by name.
  */
 record ColumnDoubts(SuggestedFields fields) {
     static final String RULE =
             "it may restrict the plan. If it does, state that with pinned, a group, allowed_hosts, required_labels, a host's state or keep_on, or --min-hosts.";
+
+    static final String UNKNOWN =
+            "its header is not known to be descriptive, so it may hold a rule or a demand. If it does, map it.";
 
     static final String DIVISION = "VMs may be unable to move between the hosts that differ in it. Map it to cluster.";
 
@@ -67,9 +70,6 @@ record ColumnDoubts(SuggestedFields fields) {
         Optional<String> doubt = isQuantity ? findQuantityDoubt(column) : Optional.empty();
         if (column.table() == TableKind.HOSTS) {
             return doubt.or(() -> findHostDoubt(column, isQuantity));
-        }
-        if (Aliases.isPossibleRuleHeader(column.header()) && differsWithinCluster(column)) {
-            return Optional.of(RULE);
         }
         return (isQuantity ? doubt.or(() -> findHostAttributeDoubt(column)) : findVmDoubt(column))
                 .or(() -> findSampleDoubt(column));
@@ -206,7 +206,8 @@ record ColumnDoubts(SuggestedFields fields) {
             return Optional.of("it may be the size of the hosts. State that with --host or --hosts.");
         }
         boolean isEvident = indexes.length - hostCount
-                        >= (Aliases.isDescriptionHeader(column.header()) || textsByHost.containsValue("")
+                        >= (DescriptiveNames.isDescriptive(column.table(), column.header())
+                                        || textsByHost.containsValue("")
                                 ? MIN_REPEATED_COUNT
                                 : 1)
                 || key.matches(".*(host|node|hypervisor|cluster|domain|zone|vcenter|parent|vendor|cpumodel).*");
@@ -220,7 +221,7 @@ record ColumnDoubts(SuggestedFields fields) {
 
     /** Any difference between the hosts of a cluster may restrict a move, unless the header is known to describe something else. */
     private Optional<String> findHostDoubt(Undeclared.Column column, boolean isQuantity) {
-        boolean isDescription = Aliases.isDescriptionHeader(column.header())
+        boolean isDescription = DescriptiveNames.isDescriptive(column.table(), column.header())
                 || (isQuantity
                         && (USAGE.matcher(simplifyText(column.header())).matches()
                                 || Aliases.findResource(column.header()).isPresent()));

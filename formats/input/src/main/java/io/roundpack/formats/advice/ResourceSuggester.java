@@ -2,13 +2,13 @@ package io.roundpack.formats.advice;
 
 import static io.roundpack.model.BadInputException.quoteText;
 import static io.roundpack.model.Names.simplifyText;
+import static io.roundpack.model.ShellArguments.quoteArgument;
 
 import com.google.common.collect.Lists;
 import io.roundpack.formats.binding.BoundColumn;
 import io.roundpack.formats.binding.Declarations;
 import io.roundpack.formats.binding.TableKind;
 import io.roundpack.formats.binding.Undeclared;
-import io.roundpack.formats.schema.Suggestion;
 import io.roundpack.formats.table.OptionValues;
 import io.roundpack.formats.table.QuantityText;
 import io.roundpack.formats.table.Table;
@@ -64,8 +64,8 @@ record ResourceSuggester(
     }
 
     /**
-     * Suggests a time series for each run of numbered columns that names a resource without a column, and removes those columns
-     * from {@code columns}.
+     * Suggests a time series for each run of numbered columns that names a resource, and removes those columns from {@code columns}.
+     * If the resource also has a plain column, the user must choose.
      */
     void suggestTimeSeries(List<Undeclared.Column> columns, boolean needsCapacity) {
         List<NumberedColumns> runs = NumberedColumns.findRuns(columns, fields.listHeaders(TableKind.VMS));
@@ -73,8 +73,10 @@ record ResourceSuggester(
             Optional<NumberedColumns> run = runs.stream()
                     .filter(candidate -> candidate.describesResource(name))
                     .findFirst();
-            if (run.isEmpty()
-                    || fields.hasField(TableKind.VMS, name)
+            if (run.isEmpty() || fields.getSamplesByResource().containsKey(name)) {
+                continue;
+            }
+            boolean hasPlainColumn = fields.hasField(TableKind.VMS, name)
                     || findColumn(
                                     TableKind.VMS,
                                     name,
@@ -82,9 +84,7 @@ record ResourceSuggester(
                                             .filter(column ->
                                                     !run.get().columns().contains(column))
                                             .toList())
-                            .isPresent()) {
-                continue;
-            }
+                            .isPresent();
             boolean hasCapacity =
                     OptionValues.containsName(List.copyOf(options.host().keySet()), name)
                             || fields.hasField(TableKind.HOSTS, name)
@@ -93,14 +93,25 @@ record ResourceSuggester(
                 List<Undeclared.Column> samples = run.get().columns();
                 runs.remove(run.get());
                 columns.removeAll(samples);
-                fields.addSample(name, samples.get(0).header());
+                InputSchema.Builder schema = new InputSchema.Builder();
+                if (hasPlainColumn) {
+                    samples.forEach(
+                            sample -> schema.addVmColumn(new ColumnSchema(sample.header(), ColumnSchema.IGNORE)));
+                } else {
+                    fields.addSample(name, samples.get(0).header());
+                    schema.setTimeSeries(name, run.get().pattern());
+                }
                 suggestions.addSuggestion(
                         samples.size() + " columns " + quoteText(samples.get(0).header()) + " to "
                                 + quoteText(samples.get(samples.size() - 1).header()) + " of "
                                 + TableKind.VMS.description,
                         samples.get(0).texts(),
-                        new InputSchema.Builder().setTimeSeries(name, run.get().pattern()),
-                        "");
+                        schema,
+                        hasPlainColumn
+                                ? "they may be samples of " + name
+                                        + ", which has a plain column too. If they are, ignore that one and pass --time-series "
+                                        + quoteArgument(name + "=" + run.get().pattern()) + "."
+                                : "");
             }
         }
     }
@@ -134,9 +145,6 @@ record ResourceSuggester(
     void suggestUnplannedColumns(ValueSuggester values) {
         Table table = undeclared.findTable(TableKind.VMS).orElseThrow().table();
         List<String> filterHeaders = Lists.transform(RowFilter.parseFilters(options.reading()), RowFilter::header);
-        // An undecided column of the hosts may be the capacity.
-        boolean mayHaveCapacity = options.reading().hostsFile() != null
-                && suggestions.suggestions().stream().anyMatch(Suggestion::needsDecision);
         for (BoundColumn bound : listVmColumns()) {
             String name = bound.field().name();
             if (bound.origin() != BoundColumn.Origin.CANONICAL
@@ -157,7 +165,7 @@ record ResourceSuggester(
                                 + ", for which no host has a capacity",
                         column.texts(),
                         new InputSchema.Builder().addVmColumn(new ColumnSchema(bound.header(), ColumnSchema.IGNORE)),
-                        mayHaveCapacity ? "give its capacity in --host or in a column of --hosts." : "");
+                        "give its capacity in --host or in a column of --hosts.");
             }
         }
     }

@@ -36,8 +36,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Suggests a declaration for everything that is undeclared. Accepting all suggestions must lose no rule, so a column that may restrict
- * the plan gets a mapping or a doubt, and only any other is suggested to be ignored.
+ * Suggests a declaration for everything that is undeclared. Accepting all suggestions must lose no rule, so only what is known to be
+ * descriptive is suggested to be ignored. Everything else gets a mapping or needs a decision.
  */
 public final class Suggester {
 
@@ -84,14 +84,20 @@ public final class Suggester {
             if (entry instanceof Undeclared.Value value) {
                 textsByColumn.put(Map.entry(value.table(), value.column()), value.text());
             } else if (entry instanceof Undeclared.Sheet sheet) {
-                addText("sheet " + quoteText(sheet.name()), sheet.samples(), schema.ignoreSheet(sheet.name()));
+                suggestions.addSuggestion(
+                        "sheet " + quoteText(sheet.name()),
+                        sheet.samples(),
+                        schema.ignoreSheet(sheet.name()),
+                        ColumnDoubts.RULE);
             } else if (entry instanceof Undeclared.Comments comments) {
-                addText(
+                suggestions.addSuggestion(
                         "comments of " + quoteText(comments.target()),
                         comments.samples(),
-                        schema.ignoreComments(comments.target()));
+                        schema.ignoreComments(comments.target()),
+                        ColumnDoubts.RULE);
             } else if (entry instanceof Undeclared.Label label) {
-                boolean isSite = Aliases.findAlias(TableKind.HOSTS, label.key().replaceFirst(".*/", ""))
+                String key = label.key().replaceFirst(".*/", "");
+                boolean isSite = Aliases.findAlias(TableKind.HOSTS, key)
                         .filter(alias -> alias.field().equals("uniform"))
                         .isPresent();
                 suggestions.addSuggestion(
@@ -100,7 +106,7 @@ public final class Suggester {
                         schema.ignoreLabel(label.key()),
                         isSite
                                 ? "VMs may be unable to cross it. Give each part its own cluster."
-                                : Aliases.mentionsRestriction(TableKind.HOSTS, label.key()) ? ColumnDoubts.RULE : "");
+                                : DescriptiveNames.isDescriptiveLabel(key) ? "" : ColumnDoubts.RULE);
             }
         }
         Multimaps.asMap(textsByColumn)
@@ -134,7 +140,7 @@ public final class Suggester {
                 && isSharedLabel(column)) {
             suggestions.addMapping(column, "label");
         } else if (field.equals(Aliases.REVIEW)) {
-            suggestUnlessUnset(column);
+            suggestions.addDoubt(column, "", ColumnDoubts.RULE + " Then ignore this column by name.");
         } else if (alias.isPresent() && alias.get().values() != Aliases.Values.NONE && !holdsIdentifiers(column)) {
             values.suggestEnumeration(column, alias.get());
         } else if (field.equals("tags")) {
@@ -249,15 +255,6 @@ public final class Suggester {
         }
     }
 
-    private void suggestUnlessUnset(Undeclared.Column column) {
-        if (column.texts().stream()
-                .allMatch(text -> Flags.isFalse(text) || text.matches("(?i)\\p{Pd}+|<?none>?|n/a|\\[]"))) {
-            suggestions.addMapping(column, ColumnSchema.IGNORE);
-        } else {
-            suggestions.addDoubt(column, "", ColumnDoubts.RULE + " Then ignore this column by name.");
-        }
-    }
-
     private void suggestSingleField(Undeclared.Column column, String field) {
         boolean namesHost = field.equals("current_host");
         if (fields.hasField(column.table(), field)) {
@@ -296,6 +293,15 @@ public final class Suggester {
                 .isPresent();
     }
 
+    /** A capacity limits nothing unless the VMs have its demand, and beside maxmem, mem is the usage. */
+    private boolean isKnownQuantity(Undeclared.Column column) {
+        return Aliases.findResource(column.header())
+                .filter(resource -> fields.findHeader(column.table(), resource)
+                        .map(header -> simplifyText(header).equals("max" + simplifyText(column.header())))
+                        .orElse(column.table() == TableKind.HOSTS && !fields.isPlanned(resource)))
+                .isPresent();
+    }
+
     private void suggestByValues(Undeclared.Column column) {
         TableKind table = column.table();
         Optional<String> doubt = new ColumnDoubts(fields).findDoubt(column);
@@ -318,18 +324,10 @@ public final class Suggester {
                 && isUnique(column)
                 && !Declarations.isIgnored(VmFields.NAME, options.reading())) {
             suggestions.addMapping(column, "name");
-        } else {
+        } else if (DescriptiveNames.isDescriptive(table, column.header()) || isKnownQuantity(column)) {
             suggestions.addMapping(column, ColumnSchema.IGNORE);
+        } else {
+            suggestions.addDoubt(column, ColumnSchema.IGNORE, ColumnDoubts.UNKNOWN);
         }
-    }
-
-    private void addText(String subject, List<String> samples, InputSchema.Builder schema) {
-        Set<String> vmNames = Set.copyOf(fields.listTexts(TableKind.VMS, "name"));
-        boolean isRestriction = samples.stream().anyMatch(text -> vmNames.contains(text) || fields.namesHosts(text))
-                || Stream.concat(Stream.of(subject), samples.stream().limit(SuggestionList.MAX_SEARCHED_COUNT))
-                        .anyMatch(text -> SuggestionList.mentionsRestriction(text)
-                                || text.matches("(?is).*(struck through|sheet \"(esxi? ?)?(hosts|nodes|rules|drs)\")")
-                                || Aliases.isRuleHeader(text));
-        suggestions.addSuggestion(subject, samples, schema, isRestriction ? ColumnDoubts.RULE : "");
     }
 }

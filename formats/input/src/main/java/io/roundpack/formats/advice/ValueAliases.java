@@ -146,7 +146,7 @@ record ValueAliases(
         return texts.stream().anyMatch(text -> simplifyText(text).matches(pattern));
     }
 
-    /** Returns the effect of one tag; nothing if it mentions a rule without stating one. */
+    /** Returns the effect of one tag; nothing unless it states a rule or is known to be descriptive. */
     static Optional<String> suggestEffect(String tag) {
         String key = simplifyText(Tags.getKey(tag));
         String value = tag.indexOf('=') < 0 ? "true" : tag.substring(tag.indexOf('=') + 1);
@@ -163,10 +163,10 @@ record ValueAliases(
                 && !group.group("name").matches("(?i)true|false|yes|no|soft|hard|required|preferred|host|zone")) {
             return Optional.of((group.group("anti") == null ? "" : "anti_") + "affinity_group:" + group.group("name"));
         }
-        return Aliases.mentionsRestriction(TableKind.VMS, tag)
-                        || key.matches(Aliases.MOBILITY + "|(live)?(migrat|vmotion).*|.*pinned.*")
-                ? Optional.empty()
-                : Optional.of(Tags.IGNORE);
+        return DescriptiveNames.isDescriptive(TableKind.VMS, Tags.getKey(tag).replaceFirst(".*/", ""))
+                        && !Aliases.mentionsRestriction(TableKind.VMS, tag)
+                ? Optional.of(Tags.IGNORE)
+                : Optional.empty();
     }
 
     /** Returns whether the effect of {@code tag} depends on its value, so that its key cannot stand for it. */

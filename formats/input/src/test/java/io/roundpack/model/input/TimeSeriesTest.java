@@ -166,7 +166,7 @@ class TimeSeriesTest {
     void advisesToIgnoreNoPossibleSample(String headers, @Nullable String pattern) {
         ReadOptions.Builder reading = pattern == null ? new ReadOptions.Builder() : declareSeries(pattern);
 
-        assertThatThrownBy(() -> readVms("name,vlan2," + headers + "|a,7,1,1,1,6|b,8,1,2,1,6", reading))
+        assertThatThrownBy(() -> readVms("name,Asset," + headers + "|a,7,1,1,1,6|b,8,1,2,1,6", reading))
                 .hasMessageContaining("Needs a decision: it may be a sample of cpu")
                 .extracting(error -> error.getMessage()
                         .lines()
@@ -174,7 +174,7 @@ class TimeSeriesTest {
                         .toList())
                 .asInstanceOf(InstanceOfAssertFactories.list(String.class))
                 .singleElement(InstanceOfAssertFactories.STRING)
-                .contains("--ignore-column vlan2")
+                .contains("--ignore-column Asset")
                 .containsOnlyOnce("--ignore-column");
     }
 

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whatever a workbook shows beside its tables is ignored by name or refuses it, and so does damage. */
 class WorkbookContentsTest {
@@ -237,24 +238,24 @@ class WorkbookContentsTest {
     }
 
     @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
-            Date;Change/May;first draft | false
-            VM;Reason/b;dongle          | true
-            Who;What/z;h1               | true
-            Topic/do not use the spare  | true
-            """)
-    void adviceAndDraftIgnoreASheetOnlyIfItNamesNoVmHostOrRule(String rows, boolean needsDecision) throws IOException {
+    @ValueSource(
+            strings = {
+                "Date;Change/May;first draft",
+                "VM;Reason/b;dongle",
+                "Who;What/z;h1",
+                "Topic/do not use the spare"
+            })
+    void adviceAndDraftLeaveASheetToTheUser(String rows) throws IOException {
         Path file = WorkbookFixture.writeWorkbook(
                 directory,
                 ImmutableMap.of("VMs", "name;cpu;current_host\na;1;h1\nb;1;h2", "Other", rows.replace('/', '\n')));
         String draft = WorkloadReader.draftSchema(file, WorkloadFixture.createOptions("cpu=8"));
 
-        assertThat(catchThrowable(() -> readWorkbook(file, "")).getMessage())
-                .contains(needsDecision ? "Needs a decision" : "options and add them");
+        assertThat(catchThrowable(() -> readWorkbook(file, "")).getMessage()).contains("Needs a decision");
         assertThat(draft).contains("Other");
         assertThat(
                         catchThrowable(() -> readWorkbook(file, draft.replace("!unresolved", "")))
                                 instanceof BadInputException)
-                .isEqualTo(needsDecision);
+                .isTrue();
     }
 }

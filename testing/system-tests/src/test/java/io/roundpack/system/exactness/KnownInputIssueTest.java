@@ -113,7 +113,6 @@ class KnownInputIssueTest {
                 "name,cpu,current_host,Notes/web,4,h1,/erp,2,h2,Wired to the fax line",
                 "name,cpu,cpu_h0,cpu_h1,cpu_h2/web,4,9,12,3/db,2,1,8,8"
             })
-    @ExpectedFailure("the advice")
     void columnThatRestrictsThePlanIsNotAdvisedToBeIgnored(String rows) {
         assertThat(catchThrowable(() -> readRows(rows)).getMessage().lines())
                 .as("the advice")
