@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  *
  * @param options the input's options, with a --host capacity for each resource that is planned
  * @param vmBinding the binding of the VM table, with the resources that were added to it
- * @param allNames the names of all hosts, also of those that a filter removes
+ * @param allHosts also has those that a filter removes
  * @param records the hosts as the table lists them, without their locations
  */
 public record HostsFile(
@@ -34,9 +34,12 @@ public record HostsFile(
         Binding vmBinding,
         SourceRules rules,
         List<String> ignoredColumns,
-        List<String> allNames,
+        List<ListedHost> allHosts,
         List<HostRecord> records) {
     private static final Pattern NO_VALUE = Pattern.compile("(?i)\\p{Pd}*|none");
+
+    /** The texts of a row of the hosts table, of which the missing ones are empty. */
+    public record ListedHost(String name, String cluster, String failureDomain) {}
 
     /**
      * A host, with its capacities in the order of the resources.

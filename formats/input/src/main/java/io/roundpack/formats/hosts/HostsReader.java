@@ -66,7 +66,7 @@ final class HostsReader {
         resources = new PlannedResources(vmTable, vmBinding, options);
     }
 
-    HostsFile readHosts(VSphereVms vms, List<String> allNames, InputErrors vmErrors) {
+    HostsFile readHosts(VSphereVms vms, List<HostsFile.ListedHost> allHosts, InputErrors vmErrors) {
         List<HostsFile.Entry> entries = new ArrayList<>();
         List<HostRecord> records = new ArrayList<>();
         if (hosts.isPresent()) {
@@ -88,7 +88,7 @@ final class HostsReader {
                         reading,
                         vmErrors),
                 hosts.map(rows -> rows.getTable().binding().ignoredHeaders()).orElse(List.of()),
-                allNames,
+                allHosts,
                 records);
     }
 

@@ -19,6 +19,7 @@ import io.roundpack.formats.table.Cell;
 import io.roundpack.formats.table.HeaderMatch;
 import io.roundpack.formats.table.InputErrors;
 import io.roundpack.formats.table.InputFile;
+import io.roundpack.formats.table.LabelChecker;
 import io.roundpack.formats.table.Row;
 import io.roundpack.formats.table.SheetRows;
 import io.roundpack.formats.table.Table;
@@ -164,8 +165,8 @@ record HostsTable(InputFile file, HeaderMatch match, Table table, Binding bindin
                 .orElse(Lists.transform(table.getRows(), row -> ""));
     }
 
-    /** Removes the totals and the rows that a state or a filter excludes. Returns the names of all hosts, also of those. */
-    List<String> selectRows(Table vmTable, Binding vmBinding, ReadOptions options) {
+    /** Removes the totals and the rows that a state or a filter excludes. Returns all hosts, also those. */
+    List<HostsFile.ListedHost> selectRows(Table vmTable, Binding vmBinding, ReadOptions options) {
         Optional<BoundColumn> nameColumn = binding.findColumn(HostFields.NAME);
         if (nameColumn.isEmpty()) {
             return List.of();
@@ -174,7 +175,13 @@ record HostsTable(InputFile file, HeaderMatch match, Table table, Binding bindin
         // The label suffices: if such a row is a host, a VM on it is refused, and otherwise it only gets no VM.
         removeRows(row -> SummarySign.labelsTotalOrAverage(row, nameIndex)
                 && !options.literalValues().contains(row.getField(nameIndex)));
-        List<String> allNames = List.copyOf(readTexts(HostFields.NAME));
+        List<String> clusters = readTexts(HostFields.CLUSTER);
+        List<String> domains = Lists.transform(
+                readTexts(HostFields.FAILURE_DOMAIN), text -> LabelChecker.isEmpty(text, options) ? "" : text);
+        List<HostsFile.ListedHost> allHosts = new ArrayList<>();
+        for (String name : readTexts(HostFields.NAME)) {
+            allHosts.add(new HostsFile.ListedHost(name, clusters.get(allHosts.size()), domains.get(allHosts.size())));
+        }
         for (BoundColumn column : binding.listColumns(HostFields.STATE)) {
             removeRows(row -> column.findValue(row.getField(column.index())).equals(Optional.of(HostFields.EXCLUDED)));
         }
@@ -200,7 +207,7 @@ record HostsTable(InputFile file, HeaderMatch match, Table table, Binding bindin
                         && !(row.getField(column.index()).isEmpty() && hasSelectedVm.test(row)));
             }
         }
-        return allNames;
+        return allHosts;
     }
 
     /** Returns the columns that mean for a host what the column {@code vmIndex} of the VM table means for its VMs. */

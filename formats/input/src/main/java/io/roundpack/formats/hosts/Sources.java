@@ -43,7 +43,7 @@ public final class Sources {
     private final Optional<HostsTable> hosts;
     private final Optional<HostsTable> exportedHosts;
     private List<DetailSheet> detailSheets = List.of();
-    private List<String> allHostNames = List.of();
+    private List<HostsFile.ListedHost> allHosts = List.of();
 
     /** Binds the hosts table, and adds its undeclared columns to {@code undeclared}. */
     public Sources(InputFile vmFile, InputOptions options, Undeclared undeclared) {
@@ -100,7 +100,7 @@ public final class Sources {
     /** Adds the undeclared values, labels, sheets and annotations to {@code undeclared}. */
     public void checkDeclarations(HeaderMatch vmMatch, Table vmTable, Binding vmBinding, Undeclared undeclared) {
         hosts.ifPresent(table -> {
-            allHostNames = table.selectRows(vmTable, vmBinding, options.reading());
+            allHosts = table.selectRows(vmTable, vmBinding, options.reading());
             HostLabelKeys.checkKeys(table, vmTable, vmBinding, schema.ignoredLabels(), undeclared);
         });
         List<String> emptyValues = HostsFile.listEmptyValues(vmTable, options.reading());
@@ -130,8 +130,7 @@ public final class Sources {
     public HostsFile readHosts(Table vmTable, Binding vmBinding, InputErrors errors) {
         VSphereVms vms = new VSphereVms(vmTable, vmBinding, detailSheets, options.reading());
         Optional<HostRows> rows = hosts.map(table -> new HostRows(table, exportedHosts));
-        return prefixErrors(
-                () -> new HostsReader(rows, vmTable, vmBinding, options).readHosts(vms, allHostNames, errors));
+        return prefixErrors(() -> new HostsReader(rows, vmTable, vmBinding, options).readHosts(vms, allHosts, errors));
     }
 
     /** The readers of tables name the options of the VM table. */

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 /** Builds the workload of one cluster. */
 final class HostClusterBuilder {
     private final List<ResourceColumn> columns;
-    private final List<Vm> vms;
+    private List<Vm> vms;
     private final List<Host> inventory;
     private final List<UnplannedVm> unplannedVms;
 
@@ -52,10 +52,11 @@ final class HostClusterBuilder {
      *
      * @throws BadInputException if the cluster has no placement
      */
-    Workload buildWorkload(InputSource source, RowRoles roles) {
-        closeOverloadedHosts(roles);
+    Workload buildWorkload(InputSource source, RowRoles roles, FixedMembers fixedMembers) {
+        closeOverloadedHosts(roles, fixedMembers);
         vms.replaceAll(vm -> vm.currentHost() != null && roles.isPinned(vm.row()) ? vm.withPin() : vm);
         checkUnplannedGroups();
+        vms = fixedMembers.restrictPartners(vms, inventory, vm -> roles.isExcluded(vm.row()));
         List<Resource> resources =
                 columns.stream().map(ResourceColumn::resource).toList();
         List<Host> hosts = HostInventory.listHosts(vms, inventory, unplannedVms);
@@ -75,7 +76,7 @@ final class HostClusterBuilder {
     }
 
     /** Closes the hosts whose excluded rows alone exceed their size, and takes those rows out of the placement. */
-    private void closeOverloadedHosts(RowRoles roles) {
+    private void closeOverloadedHosts(RowRoles roles, FixedMembers fixedMembers) {
         Map<String, List<Vm>> excludedVms = new LinkedHashMap<>();
         for (Vm vm : vms) {
             if (vm.currentHost() != null && roles.isExcluded(vm.row())) {
@@ -88,10 +89,13 @@ final class HostClusterBuilder {
         inventory.replaceAll(
                 host -> excludedVms.containsKey(host.name()) ? host.withState(Host.State.UNAVAILABLE) : host);
         List<BigDecimal> noDemands = Collections.nCopies(columns.size(), BigDecimal.ZERO);
+        List<UnplannedVm> immovableVms = new ArrayList<>();
         excludedVms.forEach((host, hostVms) -> hostVms.forEach(
-                vm -> unplannedVms.add(new UnplannedVm(vm.name(), vm.row(), UnplannedVm.Kind.IMMOVABLE, host, noDemands)
+                vm -> immovableVms.add(new UnplannedVm(vm.name(), vm.row(), UnplannedVm.Kind.IMMOVABLE, host, noDemands)
                         .withSpreadGroups(vm.spreadGroups())
                         .withId(vm.id()))));
+        fixedMembers.addMembers(immovableVms);
+        unplannedVms.addAll(immovableVms);
         unplannedVms.sort(Comparator.comparingInt(UnplannedVm::row));
         vms.removeIf(vm -> roles.isExcluded(vm.row()) && excludedVms.containsKey(vm.currentHost()));
         checkAffinityGroups(Iterables.concat(excludedVms.values()));
@@ -169,10 +173,7 @@ final class HostClusterBuilder {
             Vm vm, @Nullable String group, Map<String, UnplannedVm> vmByGroup, List<String> problems) {
         UnplannedVm other = vmByGroup.remove(group);
         if (other != null) {
-            problems.add("VM " + vm.formatReference() + " shares the group " + quoteText(String.valueOf(group))
-                    + " with "
-                    + quoteText(other.name()) + " (row " + other.row() + "), which the plan cannot move from host "
-                    + quoteText(other.host()) + ". Pass --exclude for all VMs of the group, so that none moves.");
+            problems.add(FixedMembers.describeSharedGroup(vm, String.valueOf(group), other));
         }
     }
 

@@ -7,6 +7,7 @@ import com.google.common.collect.Sets;
 import io.roundpack.formats.hosts.HostRecords;
 import io.roundpack.formats.table.SizeLimits;
 import io.roundpack.formats.vms.CapacityPolicy;
+import io.roundpack.formats.vms.OutsideVms;
 import io.roundpack.formats.vms.ResourceColumn;
 import io.roundpack.formats.vms.RowRoles;
 import io.roundpack.formats.vms.StartDemands;
@@ -39,6 +40,7 @@ public record SiteBuilder(
         HostClusters clusters,
         RowRoles roles,
         List<UnplannedVm> unplannedVms,
+        OutsideVms outsideVms,
         StartDemands startDemands,
         SourceRules sourceRules) {
 
@@ -66,6 +68,8 @@ public record SiteBuilder(
         HostRecords records = new HostRecords(listedRecords, clusters, unplannedVms);
         Map<Optional<String>, List<HostRecord>> recordsByCluster = new LinkedHashMap<>();
         SharedSpreadGroups spreadGroups = new SharedSpreadGroups(vmsByCluster, clusters);
+        FixedMembers fixedMembers =
+                new FixedMembers(outsideVms, unplannedVms, options.reading().isObservation());
         for (Optional<String> cluster : names) {
             List<Vm> vms = vmsByCluster.getOrDefault(cluster, List.of());
             List<Host> hosts = clusters.listHosts(cluster);
@@ -107,7 +111,9 @@ public record SiteBuilder(
                                         listedHosts,
                                         startDemands.restrictHosts(hostVms, listedHosts))
                                 .buildWorkload(
-                                        source.withCluster(cluster.orElse(null), 1, List.of(), List.of()), roles));
+                                        source.withCluster(cluster.orElse(null), 1, List.of(), List.of()),
+                                        roles,
+                                        fixedMembers));
             } catch (BadInputException e) {
                 skippedClusters.add(new SkippedCluster(
                         cluster.orElse(""), List.copyOf(hostNames), listedHosts, String.valueOf(e.getMessage())));

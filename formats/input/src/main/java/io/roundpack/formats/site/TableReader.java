@@ -195,12 +195,15 @@ public final class TableReader {
                         clusters,
                         roles,
                         unplannedVms,
+                        unplannedRows.getOutsideVms(),
                         unplannedRows.readStartDemands(columns),
                         hosts.rules())
                 .buildWorkloads(
                         source,
                         vmsByCluster,
-                        Stream.concat(unplannedRows.listNamedHosts().stream(), hosts.allNames().stream()),
+                        Stream.concat(
+                                unplannedRows.listNamedHosts().stream(),
+                                hosts.allHosts().stream().map(HostsFile.ListedHost::name)),
                         hosts.records());
         hosts.checkWorkloads(workloads);
         return workloads;

@@ -66,6 +66,7 @@ public final class UnplannedRows {
     /** By row number, for the rows that are selected or name a planned host. */
     private final Map<Integer, RuleReader.RowRules> rules;
 
+    private final OutsideVms outsideVms;
     private final List<HostClusters.UnplannedRow> clusterRows = new ArrayList<>();
     private final Map<Integer, Optional<String>> hostByRow = new LinkedHashMap<>();
 
@@ -115,10 +116,13 @@ public final class UnplannedRows {
         roles.listErrors().stream()
                 .filter(error -> relevantNumbers.contains(error.row))
                 .forEach(errors::addError);
-        // A row on a host that is not planned says nothing about those that are.
-        IntStream.range(0, names.size())
+        // A row on a host that is not planned matters only to its groups.
+        Set<Integer> outsideRows = IntStream.range(0, names.size())
                 .filter(index -> !hostKeys.get(index).isEmpty() && !plannedHosts.containsKey(hostKeys.get(index)))
-                .forEach(index -> relevantNumbers.remove(names.get(index).row()));
+                .mapToObj(index -> names.get(index).row())
+                .collect(toSet());
+        relevantNumbers.removeAll(outsideRows);
+        outsideVms = new OutsideVms(allRows, row -> outsideRows.contains(row) && roles.isRunning(row), binding, hosts);
         Table relevantRows = allRows.selectRows(relevantNumbers::contains);
         List<Optional<String>> relevantHosts = listHosts(relevantRows);
         InputErrors ruleErrors = errors.selectRows(row -> !removedRows.contains(row) || needsRules(row));
@@ -261,6 +265,10 @@ public final class UnplannedRows {
                 entries.add(new HostsFile.Entry("row " + vm.row(), host, HostClusters.Location.UNKNOWN, true));
             }
         }
+    }
+
+    public OutsideVms getOutsideVms() {
+        return outsideVms;
     }
 
     public List<HostClusters.UnplannedRow> listClusterRows() {

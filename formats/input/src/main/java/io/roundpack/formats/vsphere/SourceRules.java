@@ -41,6 +41,12 @@ public record SourceRules(
                         .isPresent());
     }
 
+    /** Returns only the groups of a row, and reports nothing. */
+    public Rules getGroups(int row) {
+        ClusterRules.Groups groups = clusterRules.getGroups(row, new InputErrors());
+        return new Rules(groups.affinity(), groups.antiAffinity(), /* pinned= */ false);
+    }
+
     private void checkRow(Row row) {
         VSphereFields.VM_FIELDS.stream()
                 .flatMap(field -> binding.listColumns(field).stream())

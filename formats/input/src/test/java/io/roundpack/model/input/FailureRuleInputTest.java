@@ -8,10 +8,12 @@ import io.roundpack.model.BadInputException;
 import io.roundpack.model.Host;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.SkippedCluster;
+import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -99,7 +101,7 @@ class FailureRuleInputTest {
             name,cpu,spread_group / a,1,db / b,1,DB                                            |                                    | 0 | "db";"DB"
             name,cpu,spread_group / a,1,db / b,1,db                                            | name,failure_domain / h1,r1 / h2,R1 | 0 | "r1";"R1"
             name,cpu,spread_group / a,1,db / b,1,db                                            | name,failure_domain / h1,r1 / h2,N/A | 0 | "N/A"
-            name,cpu,spread_group,current_host,state / a,1,db,h3, / b,1,db,h1,disconnected     |                                    | 0 | "b" (row 3), which the plan cannot move;"r1"
+            name,cpu,spread_group,current_host,state / a,1,db,h2,pinned / b,1,db,h1,disconnected |                                  | 0 | "b" (row 3), which the plan cannot move;"r1"
             name,cpu,allowed_hosts / a,1,h2                                                    |                                    | 1 | a second host;"a" (row 2);"h2"
             name,cpu,allowed_hosts,anti_affinity_group / a,1,h1;h2,db / b,1,h1;h2,db           |                                    | 1 | require 3 hosts;"a";"b";"h1";"h2"
             """)
@@ -107,6 +109,58 @@ class FailureRuleInputTest {
         assertThatThrownBy(() -> readFleet(vms, hosts == null ? HOSTS : hosts, "", failureCount))
                 .isInstanceOf(BadInputException.class)
                 .hasMessageContainingAll(expectedParts.split(";"));
+    }
+
+    /** The VM b runs on h1, which the plan leaves alone for another reason in each row. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            current_host=h1 | x | running      | on
+            cluster=y       | y | running      | on
+                            | x | disconnected | on
+                            | x | running      | disconnected
+                            | y | running      | disconnected
+            name=b          | x | running      | maintenance
+            """)
+    void partnerOfAMemberThatIsLeftAloneAvoidsItsDomain(String filter, String cluster, String vmState, String hostState)
+            throws IOException {
+        Workload workload = fixture.readWorkload(
+                "name,cpu,spread_group,current_host,cluster,state / a,1,db,h2,x, / b,1,db,h1,%s,%s / c,1,web,h2,x,"
+                        .formatted(cluster, vmState),
+                "name,cluster,state,failure_domain / h1,%s,%s,r1 / h2,x,on,r1 / h3,x,on,r2 / h4,x,off,r3"
+                        .formatted(cluster, hostState),
+                "cpu=8",
+                reading -> reading.setExclude(filter == null ? List.of() : List.of(filter)));
+
+        assertThat(workload.getVms()).extracting(Vm::allowedHosts).containsExactly(Set.of("h3", "h4"), Set.of());
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            name,cpu,spread_group,current_host,state / a,1,db,h2, / b,1,db,h1,stopped | name,failure_domain / h1,r1 / h2,r1 / h3,r2
+            name,cpu,spread_group,current_host / a,1,db,h2 / b,1,db,h1                | name,failure_domain / h1,r0 / h2,r1 / h3,r2
+            name,cpu,affinity_group,current_host / a,1,app,h2 / b,1,app,h1            | name,cluster / h1,y / h2,x / h3,x
+            """)
+    void filteredMemberThatCannotConflictRestrictsNothing(String vms, String hosts) throws IOException {
+        assertThat(readWithoutFirstHost(vms, hosts).getVms())
+                .singleElement()
+                .matches(vm -> vm.allowedHosts().isEmpty());
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            name,cpu,spread_group,current_host / a,1,db,h2 / b,1,db,h1             | name,failure_domain / h1,r1 / h2,r1 | in failure_domain "r1"
+            name,cpu,spread_group,current_host / a,1,db,h2 / b,1,DB,h1             | name,failure_domain / h1,R1 / h2,r1 | in failure_domain "R1"
+            name,cpu,spread_group,current_host / a,1,db,h2 / b,1,db,h1             | name,failure_domain / h2,r1 / h3,r2 | a failure_domain in --hosts
+            name,cpu,spread_group,current_host,pinned / a,1,db,h2,x / b,1,db,h1,   | name,failure_domain / h1,r1 / h2,r1 / h3,r2 | in failure_domain "r1"
+            name,cpu,affinity_group,current_host / a,1,app,h2 / b,1,app,h1         | name / h1 / h2                      | shares the group "app"
+            """)
+    void groupThatAFilteredMemberBreaksIsRefused(String vms, String hosts, String expectedText) {
+        assertThatThrownBy(() -> readWithoutFirstHost(vms, hosts))
+                .hasMessageContainingAll("VM \"a\" (row 2)", "\"b\" (row 3)", expectedText);
+    }
+
+    private Workload readWithoutFirstHost(String vms, String hosts) throws IOException {
+        return fixture.readWorkload(vms, hosts, "cpu=8", reading -> reading.setExclude(List.of("current_host=h1")));
     }
 
     @Test

@@ -1,0 +1,152 @@
+package io.roundpack.formats.site;
+
+import static com.google.common.collect.ImmutableSortedSet.toImmutableSortedSet;
+import static io.roundpack.formats.table.LabelChecker.computeWordKey;
+import static io.roundpack.model.BadInputException.quoteText;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Sets;
+import io.roundpack.formats.vms.OutsideVms;
+import io.roundpack.model.BadInputException;
+import io.roundpack.model.Host;
+import io.roundpack.model.UnplannedVm;
+import io.roundpack.model.Vm;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * The running members of groups that no plan places, in all clusters and on the hosts that a filter has removed. The search does not
+ * see them, so their groups become rules on the hosts of their partners.
+ */
+final class FixedMembers {
+    private final OutsideVms outsideVms;
+    private final boolean isObservation;
+    private final ListMultimap<String, UnplannedVm> membersByGroupKey = ArrayListMultimap.create();
+
+    /** An observation describes a platform, so it is not refused for a group that no plan can repair. */
+    FixedMembers(OutsideVms outsideVms, List<UnplannedVm> unplannedVms, boolean isObservation) {
+        this.outsideVms = outsideVms;
+        this.isObservation = isObservation;
+        addMembers(outsideVms.listSpreadMembers());
+        addMembers(unplannedVms);
+    }
+
+    void addMembers(List<UnplannedVm> vms) {
+        for (UnplannedVm vm : vms) {
+            if (vm.kind() == UnplannedVm.Kind.IMMOVABLE || vm.kind() == UnplannedVm.Kind.AGENT) {
+                vm.spreadGroups().forEach(group -> membersByGroupKey.put(computeWordKey(group), vm));
+            }
+        }
+    }
+
+    /**
+     * Returns the {@code vms} of one cluster, without the {@code hosts} in the failure domains of their fixed partners. It leaves the
+     * VMs that are {@code isExcluded} as they are.
+     *
+     * @throws BadInputException if a group with a fixed member cannot hold
+     */
+    List<Vm> restrictPartners(List<Vm> vms, List<Host> hosts, Predicate<Vm> isExcluded) {
+        List<String> problems = new ArrayList<>();
+        Map<Set<String>, Set<String>> hostsByClosedDomains = new HashMap<>();
+        List<Vm> restrictedVms = new ArrayList<>();
+        for (Vm vm : vms) {
+            if (!vm.pinned()) {
+                outsideVms
+                        .findAffinityPartner(vm)
+                        .ifPresent(other ->
+                                problems.add(describeSharedGroup(vm, String.valueOf(vm.affinityGroup()), other)));
+            }
+            Map<String, UnplannedVm> partnersByDomain = isExcluded.test(vm) ? Map.of() : findSpreadPartners(vm);
+            if (partnersByDomain.isEmpty()) {
+                restrictedVms.add(vm);
+                continue;
+            }
+            Set<String> openHosts = hostsByClosedDomains.computeIfAbsent(
+                    new HashSet<>(partnersByDomain.keySet()), domains -> listOpenHosts(hosts, domains));
+            restrictedVms.add(restrictVm(vm, partnersByDomain, openHosts, hosts, problems));
+        }
+        BadInputException.checkNoProblems(isObservation ? List.of() : problems);
+        return restrictedVms;
+    }
+
+    /** Returns one fixed partner for the key of each failure domain that has any. An unknown domain has the empty key. */
+    private Map<String, UnplannedVm> findSpreadPartners(Vm vm) {
+        Map<String, UnplannedVm> partners = new LinkedHashMap<>();
+        for (String group : vm.spreadGroups()) {
+            for (UnplannedVm other : membersByGroupKey.get(computeWordKey(group))) {
+                partners.putIfAbsent(computeWordKey(outsideVms.getFailureDomain(other.host())), other);
+            }
+        }
+        return partners;
+    }
+
+    /** An unknown domain may be any other. */
+    private static Set<String> listOpenHosts(List<Host> hosts, Set<String> closedDomains) {
+        return hosts.stream()
+                .filter(host -> host.acceptsVms()
+                        && !closedDomains.contains("")
+                        && !host.failureDomain().isEmpty()
+                        && !closedDomains.contains(computeWordKey(host.failureDomain())))
+                .map(Host::name)
+                .collect(toImmutableSortedSet(Comparator.<String>naturalOrder()));
+    }
+
+    private Vm restrictVm(
+            Vm vm,
+            Map<String, UnplannedVm> partnersByDomain,
+            Set<String> openHosts,
+            List<Host> hosts,
+            List<String> problems) {
+        Set<String> ownHosts = vm.pinned() ? Set.of(String.valueOf(vm.currentHost())) : vm.allowedHosts();
+        Set<String> remainingHosts = ownHosts.isEmpty() ? openHosts : Sets.intersection(ownHosts, openHosts);
+        if (remainingHosts.isEmpty()) {
+            problems.add(describeConflict(vm, partnersByDomain, hosts));
+            return vm.currentHost() == null ? vm : vm.withHostRules(vm.requiredLabels(), Set.of(vm.currentHost()));
+        }
+        boolean isRestricted =
+                !vm.pinned() && hosts.stream().filter(Host::acceptsVms).count() > openHosts.size();
+        return isRestricted ? vm.withHostRules(vm.requiredLabels(), remainingHosts) : vm;
+    }
+
+    private String describeConflict(Vm vm, Map<String, UnplannedVm> partnersByDomain, List<Host> hosts) {
+        String ownDomain = computeWordKey(outsideVms.getFailureDomain(String.valueOf(vm.currentHost())));
+        UnplannedVm other = Stream.of("", ownDomain)
+                .flatMap(key -> Stream.ofNullable(partnersByDomain.get(key)))
+                .findFirst()
+                .orElse(partnersByDomain.values().iterator().next());
+        String domain = outsideVms.getFailureDomain(other.host());
+        String group = vm.spreadGroups().stream()
+                .filter(name -> membersByGroupKey.containsEntry(computeWordKey(name), other))
+                .findFirst()
+                .orElseThrow();
+        boolean lacksDomains = domain.isEmpty()
+                || hosts.stream()
+                        .anyMatch(host ->
+                                host.acceptsVms() && host.failureDomain().isEmpty());
+        return "spread_group " + quoteText(group) + " separates VM " + vm.formatReference() + " from "
+                + describeMember(other)
+                + (lacksDomains
+                        ? ". Give that host and all that accept VMs a failure_domain in --hosts."
+                        : " in failure_domain " + quoteText(domain)
+                                + ", but the VM has no host in a domain without such a member.");
+    }
+
+    static String describeSharedGroup(Vm vm, String group, UnplannedVm other) {
+        return "VM " + vm.formatReference() + " shares the group " + quoteText(group) + " with " + describeMember(other)
+                + ". Pass --exclude for all VMs of the group, so that none moves.";
+    }
+
+    private static String describeMember(UnplannedVm vm) {
+        return quoteText(vm.name()) + " (row " + vm.row() + "), which the plan cannot move from host "
+                + quoteText(vm.host());
+    }
+}
