@@ -63,7 +63,7 @@
                 <compileSourceRoot>${project.basedir}/../../rounds/store/src/test/java</compileSourceRoot>
               </compileSourceRoots>
               <testIncludes>
-                <testInclude>**/replicated/*.java</testInclude>
+                <testInclude>**/replicated/**/*.java</testInclude>
                 <testInclude>**/RunStoreContract.java</testInclude>
               </testIncludes>
             </configuration>
