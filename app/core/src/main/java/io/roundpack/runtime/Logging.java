@@ -1,11 +1,14 @@
 package io.roundpack.runtime;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.encoder.JsonEncoder;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.OutputStreamAppender;
 import java.io.OutputStream;
+import java.io.PrintStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.bridge.SLF4JBridgeHandler;
@@ -30,7 +33,8 @@ public final class Logging {
         appender.setContext(context);
         appender.setName(APPENDER_NAME);
         appender.setEncoder(createEncoder(context));
-        appender.setOutputStream(output);
+        // The appender would stop for good at a failed write, which a PrintStream ignores.
+        appender.setOutputStream(new PrintStream(output, /* autoFlush= */ false, UTF_8));
         appender.start();
 
         var rootLogger = context.getLogger(Logger.ROOT_LOGGER_NAME);
