@@ -65,6 +65,12 @@ public final class Pack {
         }
     }
 
+    public List<BlobId> listBlobIds() throws IOException {
+        return PackIndex.readEntries(id, createReader(content, id), id).stream()
+                .map(PackIndex.Entry::blobId)
+                .toList();
+    }
+
     public ByteString readBlob(BlobId blobId) throws IOException {
         PackIndex.RangeReader reader = createReader(content, id);
         for (PackIndex.Entry entry : PackIndex.readEntries(id, reader, id)) {

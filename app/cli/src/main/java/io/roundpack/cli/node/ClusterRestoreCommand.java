@@ -6,6 +6,7 @@ import com.google.common.net.HostAndPort;
 import io.roundpack.cli.Console;
 import io.roundpack.cli.StateHome;
 import io.roundpack.model.BadInputException;
+import io.roundpack.service.master.RunHeaders;
 import io.roundpack.store.replicated.backup.BackupReport;
 import io.roundpack.store.replicated.backup.ClusterRestore;
 import io.roundpack.store.replicated.backup.InvalidBackupException;
@@ -97,7 +98,8 @@ final class ClusterRestoreCommand implements Callable<Integer> {
                     backup,
                     directory,
                     masterCount == null ? OptionalInt.empty() : OptionalInt.of(masterCount),
-                    allowsGaps);
+                    allowsGaps,
+                    RunHeaders::isWellFormed);
             report.gaps().forEach(Console::printWarning);
             Console.printLine("Restored " + ClusterBackupCommand.describeContent(report) + " to " + directory
                     + ", as a new cluster.");

@@ -192,7 +192,8 @@ public abstract class ReplicaFixture {
     /** Replaces the stopped cluster by a new one from {@code backup}, and keeps its directories as {@code replaced-INDEX}. */
     public void restoreCluster(Path backup, int masterCount, boolean allowsGaps) throws IOException {
         Path restoredDirectory = root.resolve("restored");
-        var unused = ClusterRestore.restoreBackup(backup, restoredDirectory, OptionalInt.of(masterCount), allowsGaps);
+        var unused = ClusterRestore.restoreBackup(
+                backup, restoredDirectory, OptionalInt.of(masterCount), allowsGaps, run -> true);
         cluster.close();
         for (int index = 0; index < Quorum.MAX_MASTER_COUNT; index++) {
             if (Files.exists(cluster.getDirectory(index))) {

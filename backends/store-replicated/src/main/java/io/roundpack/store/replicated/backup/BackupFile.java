@@ -3,10 +3,9 @@ package io.roundpack.store.replicated.backup;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.hash.Hashing;
-import com.google.common.hash.HashingInputStream;
 import com.google.common.hash.HashingOutputStream;
 import com.google.common.net.HostAndPort;
-import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
 import io.roundpack.rpc.Credentials;
@@ -17,20 +16,21 @@ import io.roundpack.store.replicated.pack.RunPack;
 import io.roundpack.store.replicated.proto.BackupGrpc;
 import io.roundpack.store.replicated.proto.BackupRecord;
 import io.roundpack.store.replicated.proto.ReadBackupRequest;
-import java.io.BufferedInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.Iterator;
+import java.util.zip.CRC32C;
 
-/** A backup in one file: the line {@link #MAGIC}, each {@link BackupRecord} after its length, and the SHA-256 hash of these. */
+/**
+ * A backup in one file: the line {@link #MAGIC}, each {@link BackupRecord} after its length, and the SHA-256 hash of these.
+ * The records' own checksums let {@link BackupFileReader} verify the intact part of a damaged file.
+ */
 public final class BackupFile {
-    private static final byte[] MAGIC = "roundpack-backup 1\n".getBytes(US_ASCII);
+    static final byte[] MAGIC = "roundpack-backup 1\n".getBytes(US_ASCII);
 
     private BackupFile() {}
 
@@ -62,29 +62,10 @@ public final class BackupFile {
         return content.createReport();
     }
 
-    /** Fails if any byte of {@code file} is damaged or missing, possibly after {@code consumer} has received records. */
-    static void readRecords(Path file, BackupContent.RecordConsumer consumer) throws IOException {
-        try (InputStream input = new BufferedInputStream(Files.newInputStream(file))) {
-            HashingInputStream hashedInput = new HashingInputStream(Hashing.sha256(), input);
-            if (!Arrays.equals(hashedInput.readNBytes(MAGIC.length), MAGIC)) {
-                throw new InvalidBackupException(file + " is no file of `roundpack cluster backup`, or is damaged.");
-            }
-            BackupRecord record;
-            do {
-                record = BackupRecord.parseDelimitedFrom(hashedInput);
-                if (record == null) {
-                    throw new InvalidBackupException("The backup " + file + " is truncated.");
-                }
-                consumer.acceptRecord(record);
-            } while (!record.hasSummary());
-            byte[] expectedHash = hashedInput.hash().asBytes();
-            if (!Arrays.equals(input.readNBytes(expectedHash.length + 1), expectedHash)) {
-                throw new InvalidBackupException(
-                        "The backup " + file + " is truncated or damaged: its SHA-256 hash does not match.");
-            }
-        } catch (InvalidProtocolBufferException e) {
-            throw new InvalidBackupException("The backup " + file + " is truncated or damaged: " + e.getMessage(), e);
-        }
+    static int computeChecksum(ByteString bytes) {
+        CRC32C checksum = new CRC32C();
+        bytes.asReadOnlyByteBufferList().forEach(checksum::update);
+        return (int) checksum.getValue();
     }
 
     private static void writeRecords(
@@ -99,7 +80,10 @@ public final class BackupFile {
                 var unused = RunPack.fromMessage(record.getPack(), "master " + leader);
             }
             content.addRecord(record);
-            record.writeDelimitedTo(hashedOutput);
+            record.toBuilder()
+                    .setChecksum(computeChecksum(record.toByteString()))
+                    .build()
+                    .writeDelimitedTo(hashedOutput);
         }
         output.write(hashedOutput.hash().asBytes());
     }

@@ -21,7 +21,9 @@ import io.roundpack.store.replicated.pack.RunPack;
 import io.roundpack.store.replicated.pack.SegmentFile;
 import io.roundpack.store.replicated.pack.SegmentFile.NewEntry;
 import io.roundpack.store.replicated.proto.CatalogSnapshot;
+import io.roundpack.store.replicated.proto.ClockRecord;
 import io.roundpack.store.replicated.proto.MasterFormat;
+import io.roundpack.store.replicated.proto.RunHeader;
 import io.roundpack.store.replicated.proto.StoredClusterId;
 import io.roundpack.store.replicated.proto.StoredMember;
 import io.roundpack.store.replicated.raft.RaftSettings;
@@ -39,6 +41,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Predicate;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
@@ -61,6 +64,7 @@ public final class ClusterRestore {
     private static final int MAX_REPORTED_GAP_COUNT = 10;
 
     private final Path backup;
+    private final Predicate<RunHeader> isValidRun;
     private final Path stagingDirectory;
     private final BackupContent content = new BackupContent();
     /** A leader derives run numbers from its term, which starts again. So the runs are renumbered from 1, in their order. */
@@ -70,9 +74,11 @@ public final class ClusterRestore {
     private long pendingBytes;
     private int segmentCount;
 
-    private ClusterRestore(Path backup, Path stagingDirectory, List<CatalogSnapshot.Run> runs) {
+    private ClusterRestore(
+            Path backup, Predicate<RunHeader> isValidRun, Path stagingDirectory, List<CatalogSnapshot.Run> runs) {
         runs.forEach(run -> assignRunNumber(run.getHeader().getRunNumber()));
         this.backup = backup;
+        this.isValidRun = isValidRun;
         this.stagingDirectory = stagingDirectory;
     }
 
@@ -83,16 +89,22 @@ public final class ClusterRestore {
      * @param backup a {@link BackupFile}, or the data directory of a stopped master
      * @param masterCount the size of the new cluster; by default that of the original, or one less if that is even
      * @param allowsGaps whether to restore the intact part of an incomplete backup
+     * @param isValidRun whether the metadata and the close reason of a run are well-formed, if no checksum covers them
      * @return the runs that were restored, and the size of the new cluster
      * @throws DirectoryNotEmptyException if {@code dataDirectory} holds files
      * @throws InvalidBackupException if the backup is damaged or incomplete
      */
     public static BackupReport restoreBackup(
-            Path backup, Path dataDirectory, OptionalInt masterCount, boolean allowsGaps) throws IOException {
+            Path backup,
+            Path dataDirectory,
+            OptionalInt masterCount,
+            boolean allowsGaps,
+            Predicate<RunHeader> isValidRun)
+            throws IOException {
         checkIsEmpty(dataDirectory);
         // The first pass writes nothing, so that a refusal leaves no trace.
         BackupContent checkedContent = new BackupContent();
-        readBackup(backup, checkedContent, pack -> {});
+        readBackup(backup, isValidRun, checkedContent, pack -> {});
         checkGaps(backup, checkedContent, allowsGaps);
 
         AtomicFiles.createDirectories(dataDirectory);
@@ -105,7 +117,8 @@ public final class ClusterRestore {
             checkIsEmpty(dataDirectory);
             deleteIfExists(stagingDirectory);
             try {
-                ClusterRestore restore = new ClusterRestore(backup, stagingDirectory, checkedContent.getRuns());
+                ClusterRestore restore =
+                        new ClusterRestore(backup, isValidRun, stagingDirectory, checkedContent.getRuns());
                 BackupReport report = restore.writeDirectory(masterCount, allowsGaps);
                 restore.publishDirectory(dataDirectory);
                 return report;
@@ -120,7 +133,9 @@ public final class ClusterRestore {
         void acceptPack(RunPack pack) throws IOException;
     }
 
-    private static void readBackup(Path backup, BackupContent content, PackConsumer packConsumer) throws IOException {
+    private static void readBackup(
+            Path backup, Predicate<RunHeader> isValidRun, BackupContent content, PackConsumer packConsumer)
+            throws IOException {
         BackupContent.RecordConsumer recordConsumer = record -> {
             RunPack pack;
             try {
@@ -136,7 +151,7 @@ public final class ClusterRestore {
         if (Files.isDirectory(backup)) {
             new DirectoryBackup(backup, content::addGap).readRecords(recordConsumer);
         } else {
-            BackupFile.readRecords(backup, recordConsumer);
+            new BackupFileReader(backup, isValidRun, content::addGap).readRecords(recordConsumer);
         }
     }
 
@@ -147,7 +162,7 @@ public final class ClusterRestore {
             throw new InvalidBackupException("The backup " + backup + " is incomplete. "
                     + String.join(" ", Iterables.limit(gaps, MAX_REPORTED_GAP_COUNT))
                     + (gaps.size() > MAX_REPORTED_GAP_COUNT
-                            ? " Other incomplete runs: " + (gaps.size() - MAX_REPORTED_GAP_COUNT) + "."
+                            ? " Further gaps: " + (gaps.size() - MAX_REPORTED_GAP_COUNT) + "."
                             : "")
                     + " Restore another backup, or pass --allow-incomplete to restore the intact part of this one.");
         }
@@ -169,12 +184,10 @@ public final class ClusterRestore {
 
     private BackupReport writeDirectory(OptionalInt requestedMasterCount, boolean allowsGaps) throws IOException {
         AtomicFiles.createDirectories(stagingDirectory.resolve(DataDirectory.SEGMENT_DIRECTORY));
-        readBackup(backup, content, this::addPack);
+        readBackup(backup, isValidRun, content, this::addPack);
         writeSegment();
         checkGaps(backup, content, allowsGaps);
-        int originalCount = content.getSummary().getMasterCount();
-        int masterCount =
-                requestedMasterCount.orElse(Quorum.isSupported(originalCount) ? originalCount : originalCount - 1);
+        int masterCount = requestedMasterCount.orElseGet(this::selectMasterCount);
         String clusterId = UUID.randomUUID().toString();
         writeLog(createSnapshot(clusterId, masterCount));
         writeMessage(
@@ -191,6 +204,15 @@ public final class ClusterRestore {
                 StoredMember.newBuilder().setSourceId(clusterId).build());
         BackupReport report = content.createReport();
         return new BackupReport(report.runCount(), report.roundCount(), masterCount, report.gaps());
+    }
+
+    private int selectMasterCount() {
+        int originalCount = content.getSummary().getMasterCount();
+        if (originalCount < 1 || originalCount > Quorum.MAX_MASTER_COUNT) {
+            content.addGap("The number of masters is lost, so the new cluster has one. --masters sets another.");
+            return 1;
+        }
+        return Quorum.isSupported(originalCount) ? originalCount : originalCount - 1;
     }
 
     /** The log comes last. Without it no master creates a cluster in a directory that has packs, or starts one from it. */
@@ -247,7 +269,13 @@ public final class ClusterRestore {
                 .setIndex(SNAPSHOT_ENTRY.getIndex())
                 .setConfigurationEntry(RaftConfigurationProto.newBuilder().addAllPeers(members))
                 .build();
-        return snapshot.setClusterId(clusterId)
+        // The differences from the old machines' clocks may not hold for the new ones, and must not lengthen the
+        // outage.
+        // Without a reading of the clock, that unconfirmed outage covers the whole age of each run.
+        return snapshot.setClockRecord(ClockRecord.newBuilder().setRestored(true))
+                .setClockSkewMillis(Math.min(0, snapshot.getClockSkewMillis()))
+                .setLastClockMillis(snapshot.getLastClockMillis())
+                .setClusterId(clusterId)
                 .clearMemberList()
                 .setRunNumberFloor(newNumberByRunNumber.size() + 1L)
                 .setConfigurationEntry(ByteString.copyFrom(configuration.toByteArray()))

@@ -54,7 +54,7 @@ final class DirectoryBackup {
     private final ListMultimap<PackKey, PackLocation> packLocations = ArrayListMultimap.create();
     private final Map<BlobId, PackLocation> headerlessPacks = new HashMap<>();
 
-    /** @param gapConsumer receives a sentence if the log lacks entries */
+    /** @param gapConsumer receives a sentence if the log lacks entries, or the format is unknown */
     DirectoryBackup(Path root, Consumer<String> gapConsumer) {
         this.root = root;
         this.gapConsumer = gapConsumer;
@@ -105,9 +105,16 @@ final class DirectoryBackup {
         }
     }
 
+    /** Returns zero if the file is damaged or missing. */
     private int readMasterCount() throws InvalidBackupException {
         Path file = root.resolve(DataDirectory.FORMAT_FILE);
-        MasterFormat format = readMessage(file, MasterFormat.parser());
+        MasterFormat format;
+        try {
+            format = readMessage(file, MasterFormat.parser());
+        } catch (InvalidBackupException e) {
+            gapConsumer.accept(e.getMessage() + ".");
+            return 0;
+        }
         if (format.getVersion() > DataDirectory.CHANGED_MEMBERS_FORMAT_VERSION) {
             throw new InvalidBackupException("%s has format version %d, expected at most %d."
                     .formatted(file, format.getVersion(), DataDirectory.CHANGED_MEMBERS_FORMAT_VERSION));

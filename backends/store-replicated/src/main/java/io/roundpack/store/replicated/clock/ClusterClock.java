@@ -241,7 +241,7 @@ public final class ClusterClock {
             // Either clock may be wrong, so an outage counts as far as both show it.
             return Math.max(minMillis, Math.min(millis, uptimeMillis.get()));
         }
-        if (isSingleMachine()) {
+        if (isSingleMachine() || record.getRestored()) {
             unconfirmedOutageMillis = millis - history.lastMillis().orElse(millis);
         }
         return millis;

@@ -135,12 +135,74 @@ class BackupTest extends ReplicaFixture {
             byte[] damagedContent = content.clone();
             damagedContent[offset] ^= (byte) (1 + random.nextInt(255));
             Files.write(getBackupFile(), damagedContent);
-            assertIsRefused(getBackupFile(), /* allowsGaps= */ true);
+            assertIsRefused(getBackupFile(), /* allowsGaps= */ false);
             Files.write(getBackupFile(), Arrays.copyOf(content, offset));
-            assertIsRefused(getBackupFile(), /* allowsGaps= */ true);
+            assertIsRefused(getBackupFile(), /* allowsGaps= */ false);
         }
         Files.write(getBackupFile(), Arrays.copyOf(content, content.length + 1));
-        assertIsRefused(getBackupFile(), /* allowsGaps= */ true);
+        assertIsRefused(getBackupFile(), /* allowsGaps= */ false);
+    }
+
+    @Test
+    void backupWithoutItsSummaryRestoresItsRuns() throws IOException {
+        startClusterWithBackup(1);
+        byte[] content = Files.readAllBytes(getBackupFile());
+        Files.write(getBackupFile(), Arrays.copyOf(content, content.length - 40));
+
+        restoreCluster(getBackupFile(), 3, /* allowsGaps= */ true);
+
+        RunCatalog catalog = cluster.getCatalog(cluster.waitForRecovery());
+        assertNoCommitIsLost();
+        assertThat(catalog.findRun(RUN_ID).orElseThrow().remainingTime()).isCloseTo(TIME_LIMIT, Duration.ofMinutes(5));
+    }
+
+    @Test
+    void directoryWithoutItsFormatRestoresOnlyOnRequest() throws IOException {
+        startCluster(1);
+        cluster.stopAll();
+        Files.delete(cluster.getDirectory(0).resolve("format"));
+
+        assertIsRefused(cluster.getDirectory(0), /* allowsGaps= */ false);
+        restoreCluster(cluster.getDirectory(0), 1, /* allowsGaps= */ true);
+
+        assertNoCommitIsLost();
+    }
+
+    /** The old machines' clocks are behind from the start, or are set back after it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void clocksOfTheOldMachinesAgeNoRestoredRun(boolean areSetBackLater) throws IOException {
+        cluster = new ReplicaCluster(root, 3, SNAPSHOT_INTERVAL);
+        Duration offset = Duration.ofDays(-365);
+        for (int index = 0; index < 3; index++) {
+            cluster.setClockOffset(index, areSetBackLater ? Duration.ZERO : offset);
+        }
+        cluster.startAll(StartMode.CREATE);
+        RunCatalog catalog = cluster.getCatalog(cluster.waitForRecovery());
+        catalog.createRun("closed", ByteString.EMPTY, List.of(), TIME_LIMIT);
+        catalog.closeRun("closed", "optimal");
+        for (int index = 0; index < 3; index++) {
+            cluster.setClockOffset(index, offset);
+        }
+        ReplicaCluster.waitUntil(() -> {
+            Files.deleteIfExists(getBackupFile());
+            var unused = cluster.downloadBackup(cluster.waitForLeader(), getBackupFile());
+            BackupContent content = new BackupContent();
+            new BackupFileReader(getBackupFile(), run -> true, content::addGap).readRecords(content::addRecord);
+            return !areSetBackLater
+                    || content.getSummary().getCatalog().getClockRecord().getSkewMillisByMasterMap().values().stream()
+                                    .filter(skew -> skew > Duration.ofDays(1).toMillis())
+                                    .count()
+                            == 3;
+        });
+
+        restoreCluster(getBackupFile(), 3, /* allowsGaps= */ false);
+
+        assertThat(cluster.getCatalog(cluster.waitForRecovery())
+                        .findRun("closed")
+                        .orElseThrow()
+                        .timeSinceClose())
+                .isLessThan(Duration.ofDays(1));
     }
 
     @ParameterizedTest
@@ -193,7 +255,11 @@ class BackupTest extends ReplicaFixture {
 
         assertIsRefused(cluster.getDirectory(0), /* allowsGaps= */ true);
         assertThatThrownBy(() -> ClusterRestore.restoreBackup(
-                        getBackupFile(), cluster.getDirectory(0), OptionalInt.empty(), /* allowsGaps= */ false))
+                        getBackupFile(),
+                        cluster.getDirectory(0),
+                        OptionalInt.empty(),
+                        /* allowsGaps= */ false,
+                        run -> true))
                 .isInstanceOf(DirectoryNotEmptyException.class);
         assertNoCommitIsLost();
     }
@@ -247,7 +313,8 @@ class BackupTest extends ReplicaFixture {
 
     private void assertIsRefused(Path backup, boolean allowsGaps) {
         Path directory = root.resolve("refused");
-        assertThatThrownBy(() -> ClusterRestore.restoreBackup(backup, directory, OptionalInt.empty(), allowsGaps))
+        assertThatThrownBy(() ->
+                        ClusterRestore.restoreBackup(backup, directory, OptionalInt.empty(), allowsGaps, run -> true))
                 .isInstanceOf(InvalidBackupException.class);
         assertThat(directory).doesNotExist();
     }

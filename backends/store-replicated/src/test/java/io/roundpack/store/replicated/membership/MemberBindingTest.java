@@ -58,7 +58,8 @@ class MemberBindingTest extends ReplicaFixture {
                 RELEASED_DATA.resolve("master-0"),
                 cluster.getDirectory(0),
                 OptionalInt.empty(),
-                /* allowsGaps= */ false);
+                /* allowsGaps= */ false,
+                run -> true);
         copyDirectory(cluster.getDirectory(0), cluster.getDirectory(1));
 
         assertDuplicatesWait();
