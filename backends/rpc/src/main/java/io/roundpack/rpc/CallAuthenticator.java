@@ -69,19 +69,28 @@ final class CallAuthenticator implements ServerInterceptor {
         return call.getMethodDescriptor().getType().clientSendsOneMessage()
                 ? listener
                 : new SimpleForwardingServerCallListener<>(listener) {
+                    private boolean isRefused;
+
                     /** A stream whose caller is no longer trusted falls silent, so its service treats the peer as lost. */
                     @Override
                     public void onMessage(RequestT message) {
-                        if (isTrusted(call, headers)) {
+                        isRefused = isRefused || !isTrusted(call, headers);
+                        if (!isRefused) {
                             super.onMessage(message);
                         }
                     }
                 };
     }
 
+    /** Records a refusal in the audit log. */
     private boolean isTrusted(ServerCall<?, ?> call, Metadata headers) {
         try {
-            return !isRevoked(identifyCaller(call, headers));
+            Caller caller = identifyCaller(call, headers);
+            if (isRevoked(caller)) {
+                AuditLog.recordCall(caller, call, "", Status.UNAUTHENTICATED);
+                return false;
+            }
+            return true;
         } catch (StatusException e) {
             return false;
         }
@@ -138,18 +147,24 @@ final class CallAuthenticator implements ServerInterceptor {
         TlsSnapshot snapshot = source.getSnapshot();
         Verdict verdict = verdicts.getIfPresent(session);
         if (verdict == null || !verdict.snapshot().equals(snapshot)) {
-            verdict = new Verdict(snapshot, verifyPeer(session, snapshot));
+            verdict = new Verdict(snapshot, verifyPeer(call, session, snapshot));
             verdicts.put(session, verdict);
         }
         return verdict.caller();
     }
 
     /** The handshake has checked the certificate, but against the authorities of that time. */
-    private static Caller verifyPeer(SSLSession session, TlsSnapshot snapshot) throws StatusException {
+    private static Caller verifyPeer(ServerCall<?, ?> call, SSLSession session, TlsSnapshot snapshot)
+            throws StatusException {
         try {
             X509Certificate certificate = (X509Certificate) session.getPeerCertificates()[0];
-            snapshot.trustManager().checkClientTrusted(new X509Certificate[] {certificate}, "EC");
-            return Caller.parseCertificate(certificate);
+            try {
+                snapshot.trustManager().checkClientTrusted(new X509Certificate[] {certificate}, "EC");
+                return Caller.parseCertificate(certificate);
+            } catch (CertificateException e) {
+                AuditLog.recordUntrustedCall(certificate, call);
+                throw e;
+            }
         } catch (SSLPeerUnverifiedException | CertificateException e) {
             throw Status.UNAUTHENTICATED
                     .withDescription("The certificate is not trusted: " + e.getMessage())

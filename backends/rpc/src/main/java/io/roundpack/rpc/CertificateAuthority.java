@@ -34,21 +34,31 @@ public final class CertificateAuthority {
         files = new CredentialFiles(directory);
     }
 
-    /** Creates the authority unless its directory has credentials, and returns whether it did. Of concurrent calls, one does. */
+    /**
+     * Creates the authority unless its directory has credentials, and returns whether it did. Of concurrent calls, one does.
+     * An existing key is never replaced: if only its identity is missing, it signs a new one.
+     */
     public boolean createIfMissing() throws IOException {
         if (Files.exists(files.getIdentityFile())) {
             return false;
         }
         AtomicFiles.createDirectories(files.directory());
         return applyChange(() -> {
-            if (Files.exists(files.getIdentityFile())) {
+            // The key is written first, so a trust file without it belongs to another authority.
+            boolean hasKey = Files.exists(files.getSigningFile());
+            if (Files.exists(files.getIdentityFile()) || (!hasKey && Files.exists(files.getTrustFile()))) {
                 return false;
             }
-            KeyedCertificate authority = CertificateGenerator.generateAuthority();
-            AtomicFiles.writeFile(files.getSigningFile(), authority.formatFile());
-            AtomicFiles.writeFile(
-                    files.getTrustFile(), authority.formatCertificate().getBytes(US_ASCII));
-            Files.deleteIfExists(getIssuedFile());
+            if (!hasKey) {
+                AtomicFiles.writeFile(
+                        files.getSigningFile(),
+                        CertificateGenerator.generateAuthority().formatFile());
+            }
+            KeyedCertificate authority = readSigningKey();
+            if (!Files.exists(files.getTrustFile())) {
+                CredentialFiles.writePublicFile(
+                        files.getTrustFile(), authority.formatCertificate().getBytes(US_ASCII));
+            }
             var unused = writeIdentity(authority, files, "authority", Role.AUTHORITY, Caller.DEFAULT_TEAM);
             return true;
         });
@@ -75,7 +85,7 @@ public final class CertificateAuthority {
             // While one authority replaces another, the holder must trust both.
             if (!Files.exists(output.getTrustFile())
                     || !Files.readString(output.getTrustFile(), ISO_8859_1).contains(authority.formatCertificate())) {
-                AtomicFiles.writeFile(output.getTrustFile(), Files.readAllBytes(files.getTrustFile()));
+                CredentialFiles.writePublicFile(output.getTrustFile(), Files.readAllBytes(files.getTrustFile()));
             }
             if (Files.exists(files.getRevocationFile())) {
                 addRevokedSerials(output, readRevokedSerials());
@@ -136,7 +146,8 @@ public final class CertificateAuthority {
     private static void addRevokedSerials(CredentialFiles output, Set<String> addedSerials) throws IOException {
         Set<String> serials = new TreeSet<>(TlsSnapshot.readRevokedSerials(output.getRevocationFile()));
         serials.addAll(addedSerials);
-        AtomicFiles.writeFile(output.getRevocationFile(), (String.join("\n", serials) + "\n").getBytes(US_ASCII));
+        CredentialFiles.writePublicFile(
+                output.getRevocationFile(), (String.join("\n", serials) + "\n").getBytes(US_ASCII));
     }
 
     private Path getIssuedFile() {

@@ -1,5 +1,6 @@
 package io.roundpack.rpc;
 
+import io.roundpack.store.AtomicFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -57,17 +58,30 @@ record CredentialFiles(Path directory) {
         checkOwnerOnly(getIdentityFile());
         checkDirectory();
         checkPublicFile(getTrustFile());
+        checkRevocationFile();
+    }
+
+    void checkRevocationFile() throws IOException {
         if (Files.exists(getRevocationFile())) {
             checkPublicFile(getRevocationFile());
         }
     }
 
-    /** The group may write, as under a umask of 002: a file that a member has replaced has another owner. */
+    /**
+     * The group may write, as under a umask of 002: a file that a member has replaced has another owner, and the {@link
+     * RevocationHistory} outlasts a deleted one.
+     */
     void checkDirectory() throws IOException {
         if ((readUnixAttribute(directory, "mode") & (OTHERS_WRITE_BIT | STICKY_BIT)) == OTHERS_WRITE_BIT) {
             throw new IOException("Every user can replace the files in the credentials directory " + directory
                     + ". Run chmod go-w on it.");
         }
+    }
+
+    /** Root's copy of the file keeps its mode, and the holder must be able to read that. */
+    static void writePublicFile(Path file, byte[] content) throws IOException {
+        AtomicFiles.writeFile(file, content);
+        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r--r--"));
     }
 
     static void checkOwnerOnly(Path file) throws IOException {
@@ -84,6 +98,9 @@ record CredentialFiles(Path directory) {
         checkExists(file);
         if ((readUnixAttribute(file, "mode") & (GROUP_WRITE_BIT | OTHERS_WRITE_BIT)) != 0) {
             throw new IOException("Other users can write the credentials file " + file + ". Run chmod go-w on it.");
+        }
+        if (!Files.isReadable(file)) {
+            throw new IOException("This user cannot read the credentials file " + file + ". Run chmod 644 on it.");
         }
         int ownerId = readUnixAttribute(file, "uid");
         if (ownerId != 0 && ownerId != readUnixAttribute(getIdentityFile(), "uid")) {

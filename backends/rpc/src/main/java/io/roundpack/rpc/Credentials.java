@@ -36,7 +36,12 @@ public final class Credentials {
 
     /** Reads a credentials directory, and follows its changes. Refuses files that other users can read or replace. */
     public static Credentials readFiles(Path directory) throws IOException {
-        TlsSource source = new TlsSource(new CredentialFiles(directory));
+        return readFiles(directory, directory);
+    }
+
+    /** As {@link #readFiles(Path)}, and stores the revocations in {@code stateDirectory}, since a service cannot write its credentials. */
+    public static Credentials readFiles(Path directory, Path stateDirectory) throws IOException {
+        TlsSource source = new TlsSource(new CredentialFiles(directory), stateDirectory);
         return new Credentials("", source, source.getSnapshot().holder().serial() + ":" + directory);
     }
 
@@ -79,6 +84,11 @@ public final class Credentials {
         if (tlsSource != null) {
             tlsSource.requireRole(role);
         }
+    }
+
+    /** Reloads the files if that is due, and returns why they are not in effect. */
+    public Optional<String> findProblem() {
+        return getTlsSource().map(TlsSource::getProblem).filter(problem -> !problem.isEmpty());
     }
 
     Optional<TlsSource> getTlsSource() {

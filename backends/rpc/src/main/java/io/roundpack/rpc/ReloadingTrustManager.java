@@ -41,7 +41,12 @@ final class ReloadingTrustManager extends X509ExtendedTrustManager {
     @Override
     public void checkClientTrusted(X509Certificate[] chain, String authType, SSLEngine engine)
             throws CertificateException {
-        getManager().checkClientTrusted(chain, authType, engine);
+        try {
+            getManager().checkClientTrusted(chain, authType, engine);
+        } catch (CertificateException e) {
+            AuditLog.recordUntrustedHandshake(chain[0], HandshakeAddresses.findAddress(engine));
+            throw e;
+        }
     }
 
     @Override

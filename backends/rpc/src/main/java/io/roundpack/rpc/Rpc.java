@@ -77,7 +77,7 @@ public final class Rpc {
                         resolveAddress(bindAddress), createServerCredentials(bindAddress, credentials))
                 .bossEventLoopGroup(Transport.getEventLoops())
                 .workerEventLoopGroup(Transport.getEventLoops())
-                .channelType(Transport.getServerChannelType())
+                .channelFactory(HandshakeAddresses::createServerChannel)
                 .maxInboundMessageSize(MAX_MESSAGE_BYTES)
                 .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
                 .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)

@@ -1,5 +1,6 @@
 package io.roundpack.rpc;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
@@ -76,7 +77,7 @@ record TlsSnapshot(
     static Set<String> readRevokedSerials(Path file) throws IOException {
         Set<String> serials = new HashSet<>();
         if (Files.exists(file)) {
-            for (String line : Files.readAllLines(file)) {
+            for (String line : Files.readAllLines(file, ISO_8859_1)) {
                 try {
                     if (!line.isBlank()) {
                         serials.add(normalizeSerial(line.strip()));
@@ -87,6 +88,10 @@ record TlsSnapshot(
             }
         }
         return Set.copyOf(serials);
+    }
+
+    TlsSnapshot withRevokedSerials(Set<String> serials) {
+        return serials.equals(revokedSerials) ? this : new TlsSnapshot(identity, holder, trustManager, serials);
     }
 
     void checkNotRevoked(X509Certificate certificate) throws CertificateException {

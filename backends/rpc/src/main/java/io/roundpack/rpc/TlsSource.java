@@ -1,6 +1,8 @@
 package io.roundpack.rpc;
 
+import com.google.common.collect.Sets;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.EnumSet;
@@ -18,16 +20,26 @@ final class TlsSource {
     private final CredentialFiles files;
     private volatile TlsSnapshot snapshot;
     private volatile long nextPollNanos;
-    /** That of the last attempt to read the files. Guarded by this. */
+    private volatile String problem = "";
+    /** That of the files from which the snapshot has its identity and its authorities. Guarded by this. */
     private List<Map<String, Object>> version;
+    /** The last content of revoked.txt that was valid. Guarded by this. */
+    private Set<String> listedSerials;
+    /** Guarded by this. */
+    private final RevocationHistory revocations;
 
     /** The roles that every later certificate must have. Guarded by this. */
     private final Set<Role> requiredRoles = EnumSet.noneOf(Role.class);
 
-    TlsSource(CredentialFiles files) throws IOException {
+    /** @param stateDirectory gets the {@link RevocationHistory} */
+    TlsSource(CredentialFiles files, Path stateDirectory) throws IOException {
         this.files = files;
         version = files.readVersion();
-        snapshot = TlsSnapshot.readFiles(files);
+        TlsSnapshot first = TlsSnapshot.readFiles(files);
+        listedSerials = first.revokedSerials();
+        revocations = new RevocationHistory(stateDirectory);
+        revocations.addSerials(listedSerials);
+        snapshot = first.withRevokedSerials(revocations.getSerials());
         nextPollNanos = System.nanoTime() + POLL_INTERVAL.toNanos();
     }
 
@@ -44,33 +56,68 @@ final class TlsSource {
         return snapshot;
     }
 
+    /** Returns why the files are not in effect, or the empty string. */
+    String getProblem() {
+        var unused = getSnapshot();
+        return problem;
+    }
+
     /** Throws unless the present certificate has {@code role}, and accepts no later one without it. */
     synchronized void requireRole(Role role) throws IOException {
         checkRole(snapshot, role);
         requiredRoles.add(role);
     }
 
+    /** Repeats a failed reload, whose cause need not be in the files. */
     synchronized void reloadChangedFiles() {
+        String nextProblem = "";
+        TlsSnapshot next = snapshot;
         try {
             List<Map<String, Object>> currentVersion = files.readVersion();
             if (!currentVersion.equals(version)) {
+                // An invalid identity must not delay a revocation.
+                files.checkRevocationFile();
+                listedSerials = TlsSnapshot.readRevokedSerials(files.getRevocationFile());
+                next = readValidFiles();
                 version = currentVersion;
-                TlsSnapshot next = TlsSnapshot.readFiles(files);
-                for (Role role : requiredRoles) {
-                    checkRole(next, role);
-                }
-                if (!next.identity().hasMatchingKey()) {
-                    throw new IOException(
-                            "The private key in " + files.getIdentityFile() + " does not match its certificate.");
-                }
-                snapshot = next;
-                LOGGER.info(
-                        "Reloaded the credentials: serial number {}, {} revoked certificates",
-                        snapshot.holder().serial(),
-                        snapshot.revokedSerials().size());
             }
         } catch (IOException e) {
-            LOGGER.error("The previous credentials stay in use. {}", e.getMessage());
+            nextProblem = "Cannot reload the credentials, so the previous ones stay in use: "
+                    + (e instanceof FileSystemException ? e.toString() : e.getMessage());
+        }
+        revocations.addSerials(listedSerials);
+        publishSnapshot(next.withRevokedSerials(revocations.getSerials()));
+        nextProblem = revocations.findProblem(listedSerials).orElse(nextProblem);
+        if (!nextProblem.isEmpty() && !nextProblem.equals(problem)) {
+            LOGGER.error("{}", nextProblem);
+        }
+        problem = nextProblem;
+    }
+
+    private TlsSnapshot readValidFiles() throws IOException {
+        TlsSnapshot next = TlsSnapshot.readFiles(files);
+        for (Role role : requiredRoles) {
+            checkRole(next, role);
+        }
+        if (!next.identity().hasMatchingKey()) {
+            throw new IOException("The private key in " + files.getIdentityFile() + " does not match its certificate.");
+        }
+        return next;
+    }
+
+    private void publishSnapshot(TlsSnapshot next) {
+        if (next.equals(snapshot)) {
+            return;
+        }
+        snapshot = next;
+        LOGGER.info(
+                "Reloaded the credentials: serial number {}, {} revoked certificates",
+                next.holder().serial(),
+                next.revokedSerials().size());
+        int unlistedCount =
+                Sets.difference(next.revokedSerials(), listedSerials).size();
+        if (unlistedCount > 0) {
+            LOGGER.warn("{} lacks {} certificates, which stay revoked", files.getRevocationFile(), unlistedCount);
         }
     }
 

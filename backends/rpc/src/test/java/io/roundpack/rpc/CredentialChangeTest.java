@@ -25,6 +25,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.BeforeEach;
@@ -162,6 +163,105 @@ class CredentialChangeTest {
 
         Files.setPosixFilePermissions(masterFiles.directory(), PosixFilePermissions.fromString("rwxrwxrwx"));
         assertThatThrownBy(() -> TlsSnapshot.readFiles(masterFiles)).hasMessageContaining("Every user can replace");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"replaced", "truncated", "deleted"})
+    void revocationOutlastsItsFileAndTheProcess(String change) throws IOException {
+        Credentials credentials = Credentials.readFiles(masterFiles.directory());
+        Files.writeString(masterFiles.getRevocationFile(), "abc\n");
+        reloadFiles(credentials);
+
+        switch (change) {
+            case "replaced" -> Files.writeString(masterFiles.getRevocationFile(), "def\n");
+            case "truncated" -> Files.writeString(masterFiles.getRevocationFile(), "");
+            default -> Files.delete(masterFiles.getRevocationFile());
+        }
+        reloadFiles(credentials);
+
+        assertThat(getRevokedSerials(credentials)).contains("abc");
+        assertThat(getRevokedSerials(Credentials.readFiles(masterFiles.directory())))
+                .contains("abc");
+    }
+
+    @Test
+    void revocationThatARestartWouldUndoIsAProblemUntilItIsStored() throws IOException {
+        Path stateDirectory = Files.createFile(directory.resolve("state"));
+        Files.writeString(masterFiles.getRevocationFile(), "abc\n");
+        Credentials credentials = Credentials.readFiles(masterFiles.directory(), stateDirectory);
+        reloadFiles(credentials);
+        assertThat(credentials.findProblem()).isEmpty();
+
+        Files.delete(masterFiles.getRevocationFile());
+        reloadFiles(credentials);
+        assertThat(credentials.findProblem()).get().asString().contains("serial number abc");
+
+        Files.delete(stateDirectory);
+        reloadFiles(credentials);
+        assertThat(credentials.findProblem()).isEmpty();
+        assertThat(getRevokedSerials(Credentials.readFiles(masterFiles.directory(), stateDirectory)))
+                .contains("abc");
+    }
+
+    @Test
+    void invalidIdentityDelaysNoRevocation() throws IOException {
+        Credentials credentials = Credentials.readFiles(masterFiles.directory());
+
+        Files.writeString(masterFiles.getIdentityFile(), "");
+        Files.writeString(masterFiles.getRevocationFile(), "abc\n");
+        reloadFiles(credentials);
+
+        assertThat(getRevokedSerials(credentials)).contains("abc");
+    }
+
+    @Test
+    void failedReloadIsRepeatedWithoutAChangeOfTheFiles() throws IOException {
+        Credentials credentials = Credentials.readFiles(masterFiles.directory());
+        Caller successor = authority.issueIdentity(masterFiles.directory(), "master", Role.MASTER, "default");
+        Files.setPosixFilePermissions(masterFiles.directory(), PosixFilePermissions.fromString("rwxrwxrwx"));
+        reloadFiles(credentials);
+        assertThat(credentials.getHolder()).isEqualTo(master);
+
+        Files.setPosixFilePermissions(masterFiles.directory(), PosixFilePermissions.fromString("rwx------"));
+        reloadFiles(credentials);
+
+        assertThat(credentials.getHolder()).isEqualTo(successor);
+    }
+
+    @Test
+    void everyUserCanReadACopyOfAPublicFile() throws IOException {
+        var unused = authority.revokeCertificate(master.serial());
+
+        for (Path file : List.of(
+                authority.getRevocationFile(),
+                directory.resolve("authority/authority.pem"),
+                masterFiles.getTrustFile())) {
+            assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+                    .isEqualTo("rw-r--r--");
+        }
+    }
+
+    @Test
+    void missingIdentityReplacesNoOtherFile() throws IOException {
+        CredentialFiles files = new CredentialFiles(directory.resolve("authority"));
+        String key = Files.readString(files.getSigningFile());
+        String trust = Files.readString(files.getTrustFile());
+        Files.delete(files.getIdentityFile());
+        Files.delete(masterFiles.getIdentityFile());
+
+        assertThat(authority.createIfMissing()).isTrue();
+        assertThat(new CertificateAuthority(masterFiles.directory()).createIfMissing())
+                .isFalse();
+
+        assertThat(files.getSigningFile()).hasContent(key);
+        assertThat(files.getTrustFile()).hasContent(trust);
+        assertThat(masterFiles.getTrustFile()).hasContent(trust);
+        assertThat(authority.listIssuedIdentities())
+                .contains(master, Credentials.readFiles(files.directory()).getHolder());
+    }
+
+    private static Set<String> getRevokedSerials(Credentials credentials) {
+        return credentials.getTlsSource().orElseThrow().getSnapshot().revokedSerials();
     }
 
     private CertificateAuthority createAuthority(String name) throws IOException {

@@ -146,6 +146,7 @@ class RpcTest {
         try (Stream<Path> paths = Files.walk(credentialsDirectory)) {
             assertThat(paths)
                     .hasSize(6)
+                    .filteredOn(path -> !path.endsWith("authority.pem"))
                     .allSatisfy(path -> assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
                             .endsWith("------"));
         }

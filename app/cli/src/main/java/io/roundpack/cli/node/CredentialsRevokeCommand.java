@@ -13,7 +13,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "revoke",
-        description = "Add a certificate to revoked.txt. A node refuses it once its own directory has that file.",
+        description = "Add a certificate to revoked.txt. A node refuses it once its own revoked.txt has it.",
         footer = "  roundpack credentials revoke 9f3c2a71d04be855")
 final class CredentialsRevokeCommand implements Callable<Integer> {
     @Parameters(paramLabel = "SERIAL", description = "The serial number, as in credentials list and the audit log.")
@@ -27,8 +27,8 @@ final class CredentialsRevokeCommand implements Callable<Integer> {
         CertificateAuthority authority = authorityOption.getAuthority();
         try {
             Caller holder = authority.revokeCertificate(serial);
-            Console.printLine("Revoked the certificate " + holder.serial() + " of " + holder.name() + ". Copy "
-                    + authority.getRevocationFile() + " into the credentials directory of every master"
+            Console.printLine("Revoked the certificate " + holder.serial() + " of " + holder.name() + ". Append "
+                    + authority.getRevocationFile() + " to the revoked.txt in the credentials directory of every master"
                     + switch (holder.role()) {
                         case MASTER -> ", worker and client.";
                         case WORKER -> " and worker.";

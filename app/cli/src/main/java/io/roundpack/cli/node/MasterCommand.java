@@ -180,7 +180,8 @@ public final class MasterCommand implements Callable<Integer> {
             StateHome.createMissingCredentials();
         }
         return Credentials.readFiles(
-                Objects.requireNonNullElseGet(credentialsDirectory, StateHome::getCredentialsDirectory));
+                Objects.requireNonNullElseGet(credentialsDirectory, StateHome::getCredentialsDirectory),
+                getDataDirectory());
     }
 
     private ReplicaOptions createReplicaOptions() {

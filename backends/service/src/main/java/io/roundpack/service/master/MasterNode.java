@@ -117,6 +117,7 @@ public final class MasterNode implements Closeable {
                     new RunQueries(catalog, function, supervisor, watches),
                     new StatusReporter(
                             replica,
+                            credentials,
                             StatusReporter.cacheWorkerGroups(batchMaster),
                             batchMaster::getStatus,
                             supervisor,
@@ -147,6 +148,9 @@ public final class MasterNode implements Closeable {
                     0,
                     ANNOUNCEMENT_INTERVAL_MILLIS,
                     TimeUnit.MILLISECONDS);
+            // Only calls reload the credentials otherwise, so an idle master could miss a version of revoked.txt.
+            unused = announcer.scheduleWithFixedDelay(
+                    credentials::findProblem, 0, ANNOUNCEMENT_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
             return new MasterNode(resources);
         } catch (IOException | RuntimeException e) {
             resources.close();

@@ -7,6 +7,7 @@ import com.google.common.net.HostAndPort;
 import io.roundpack.batch.cluster.master.BatchMaster;
 import io.roundpack.batch.cluster.scheduler.ClusterStatus;
 import io.roundpack.batch.cluster.scheduler.ClusterStatus.WorkerStatus;
+import io.roundpack.rpc.Credentials;
 import io.roundpack.service.proto.LeaderStatus;
 import io.roundpack.service.proto.MasterStatus;
 import io.roundpack.service.proto.WorkerGroup;
@@ -19,10 +20,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** One master's own view of the cluster. */
 record StatusReporter(
         Replica replica,
+        Credentials credentials,
         Supplier<List<WorkerGroup>> workerGroups,
         Supplier<ClusterStatus> schedulerStatus,
         RunSupervisor supervisor,
@@ -57,7 +61,9 @@ record StatusReporter(
         return MasterStatus.newBuilder()
                 .setCodeVersion(codeVersion)
                 .setRole(Ascii.toLowerCase(replicaStatus.role().name()))
-                .setProblem(replicaStatus.problem())
+                .setProblem(Stream.concat(Stream.of(replicaStatus.problem()), credentials.findProblem().stream())
+                        .filter(problem -> !problem.isEmpty())
+                        .collect(Collectors.joining(". ")))
                 .setTerm(replicaStatus.term())
                 .setAppliedIndex(replicaStatus.appliedIndex())
                 .setFetchedPackCount(replicaStatus.fetchedPackCount())

@@ -30,6 +30,7 @@ import io.roundpack.rpc.Credentials;
 import io.roundpack.rpc.Role;
 import io.roundpack.rpc.Rpc;
 import io.roundpack.service.client.ClusterClient;
+import io.roundpack.service.client.ClusterSnapshot;
 import io.roundpack.service.proto.RunRequest;
 import io.roundpack.service.proto.RunServiceGrpc;
 import io.roundpack.service.proto.RunStatus;
@@ -276,6 +277,21 @@ class AccessTest {
         var unused = authority.revokeCertificate(oldMasterSerial);
         try (ClusterClient newClient = openClient(issueCredentials("new", Role.CLIENT, "red"))) {
             assertThat(newClient.listRuns()).hasSize(1);
+        }
+    }
+
+    @Test
+    void failedReloadIsAProblemOfTheMaster() throws IOException {
+        try (ClusterClient client = openClient(issueCredentials("red", Role.CLIENT, "red"))) {
+            Path file = Files.writeString(directory.resolve("master/revoked.txt"), "no serial number\n");
+            await().atMost(TIMEOUT)
+                    .untilAsserted(
+                            () -> assertThat(client.getSnapshot().masters().values())
+                                    .allSatisfy(status ->
+                                            assertThat(status.getProblem()).contains(file + " is damaged")));
+
+            Files.delete(file);
+            await().atMost(TIMEOUT).until(() -> client.getSnapshot().getHealth() == ClusterSnapshot.Health.HEALTHY);
         }
     }
 

@@ -2,6 +2,9 @@ package io.roundpack.system.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.net.HostAndPort;
+import io.roundpack.rpc.Credentials;
+import io.roundpack.system.harness.Conditions;
 import io.roundpack.system.harness.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -61,6 +64,26 @@ class TeamCommandTest extends CommandTestBase {
                 .anyMatch(line -> Stream.of("SubmitRun", runId, "red-client").allMatch(line::contains))
                 .anyMatch(line ->
                         Stream.of("PERMISSION_DENIED", runId, "blue-client").allMatch(line::contains));
+    }
+
+    @Test
+    void untrustedCertificateIsAudited() throws IOException {
+        HostAndPort address = TestCluster.reserveAddress();
+        harness.runCommand("cluster", "start", "--workers=0", "--port", address.getPort());
+        Path foreign = harness.resolvePath("foreign");
+        String serial = Credentials.generateFiles(foreign).getHolder().serial();
+        Files.write(
+                foreign.resolve("authority.pem"),
+                Files.readAllBytes(harness.resolvePath("home/credentials/authority.pem")));
+
+        harness.startCommand("cluster", "status", "--cluster", address, "--credentials", foreign)
+                .expectExit(1);
+
+        Conditions.waitUntil(
+                "an audit line",
+                () -> readAuditLines().stream()
+                        .anyMatch(line -> Stream.of("UNAUTHENTICATED", serial, "127.0.0.1")
+                                .allMatch(line::contains)));
     }
 
     private List<String> readAuditLines() throws IOException {
