@@ -11,6 +11,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Mixin;
+import java.util.Stack;
+import picocli.CommandLine.IParameterConsumer;
+import picocli.CommandLine.MissingParameterException;
+import picocli.CommandLine.Model.ArgSpec;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 
 /** The options that select where rounds execute. */
@@ -31,6 +36,7 @@ final class BackendOptions {
 
     @Option(
             names = "--sbatch-option",
+            parameterConsumer = VerbatimConsumer.class,
             paramLabel = "OPTION",
             description = "Passed to sbatch, as in --sbatch-option=--partition=batch. Repeatable.")
     private List<String> sbatchOptions = new ArrayList<>();
@@ -68,5 +74,17 @@ final class BackendOptions {
             return clusterOptions.applyTo(cluster);
         }
         return clusterOptions.hasMasters() ? clusterOptions.getCluster() : defaultBackend;
+    }
+
+    /** Takes any value, also one such as --exclude=node1, which picocli would read as an option of the command. */
+    static final class VerbatimConsumer implements IParameterConsumer {
+        @Override
+        @SuppressWarnings("JdkObsolete") // picocli's interface has a Stack.
+        public void consumeParameters(Stack<String> arguments, ArgSpec option, CommandSpec command) {
+            if (arguments.isEmpty()) {
+                throw new MissingParameterException(command.commandLine(), option, "--sbatch-option requires a value.");
+            }
+            option.<List<String>>getValue().add(arguments.pop());
+        }
     }
 }

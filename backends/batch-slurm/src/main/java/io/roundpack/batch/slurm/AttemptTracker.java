@@ -2,8 +2,6 @@ package io.roundpack.batch.slurm;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Multiset;
-import com.google.common.collect.TreeMultiset;
 import com.google.protobuf.ByteString;
 import io.roundpack.batch.Attempt;
 import io.roundpack.batch.Attempt.Outcome;
@@ -23,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -38,8 +37,12 @@ final class AttemptTracker {
     private final List<Task> tasks;
     private final List<List<AttemptState>> attemptsByTask = new ArrayList<>();
     private final Map<Integer, TaskOutput> outputs = new HashMap<>();
-    private final Multiset<String> failedNodes = TreeMultiset.create();
+    private final NodeFaults nodeFaults;
+    private final Set<String> failedNodes = new TreeSet<>();
     private final Set<String> successfulNodes = new HashSet<>();
+    /** The nodes that count as faulty although no other has succeeded. */
+    private final Set<String> blamedNodes = new HashSet<>();
+
     private boolean hasMismatch;
 
     private static final class AttemptState {
@@ -83,7 +86,8 @@ final class AttemptTracker {
         }
     }
 
-    AttemptTracker(List<Task> tasks) {
+    AttemptTracker(List<Task> tasks, NodeFaults nodeFaults) {
+        this.nodeFaults = nodeFaults;
         this.tasks = tasks;
         tasks.forEach(task -> attemptsByTask.add(new ArrayList<>()));
     }
@@ -121,15 +125,27 @@ final class AttemptTracker {
                                 + Set.copyOf(faultyNodes).size());
     }
 
-    /** Returns the nodes with {@code minFailureCount} failures and no success, if an attempt has succeeded elsewhere. */
-    List<String> listFaultyNodes(int minFailureCount) {
-        return failedNodes.elementSet().stream()
-                .filter(node -> isFaulty(node) && failedNodes.count(node) >= minFailureCount)
+    /** Returns the nodes with a failure and no success, if they are blamed or an attempt has succeeded elsewhere. */
+    List<String> listFaultyNodes() {
+        return failedNodes.stream().filter(this::isFaulty).toList();
+    }
+
+    /** Returns the other nodes with a failure and no success. Only an attempt elsewhere can show whether the tasks are at fault. */
+    List<String> listUnprovenNodes() {
+        return failedNodes.stream()
+                .filter(node -> !node.isEmpty() && !successfulNodes.contains(node) && !isFaulty(node))
                 .toList();
     }
 
+    /** Counts the failures on {@code nodes} against them, so that their tasks get further attempts. */
+    void blameNodes(List<String> nodes) {
+        blamedNodes.addAll(nodes);
+    }
+
     private boolean isFaulty(String node) {
-        return !node.isEmpty() && !successfulNodes.isEmpty() && !successfulNodes.contains(node);
+        return !node.isEmpty()
+                && !successfulNodes.contains(node)
+                && (!successfulNodes.isEmpty() || blamedNodes.contains(node));
     }
 
     private int countAttempts(int taskIndex, Outcome outcome) {
@@ -194,11 +210,17 @@ final class AttemptTracker {
         AttemptState attempt = getAttempt(claim.attempt());
         attempt.runTime = Duration.ofNanos(output.getRunNanos());
         attempt.node = node;
-        (output.getError().isEmpty() ? successfulNodes : failedNodes).add(attempt.node);
         if (!output.getError().isEmpty()) {
+            failedNodes.add(node);
+            // On a node that completes other tasks of the job, an error is that of its task.
+            if (!successfulNodes.contains(node)) {
+                nodeFaults.recordFault(node);
+            }
             attempt.recordOutcome(Outcome.FAILED, output.getError(), now);
             return;
         }
+        successfulNodes.add(node);
+        nodeFaults.recordSuccess(node);
         TaskOutput taskOutput = new TaskOutput(output.getResult(), output.getSummary());
         TaskOutput earlierOutput = outputs.putIfAbsent(attempt.id.taskIndex(), taskOutput);
         if (earlierOutput == null) {
@@ -238,6 +260,14 @@ final class AttemptTracker {
                             status.isPreempted() ? Outcome.PREEMPTED : Outcome.LOST,
                             "Slurm job " + attempt.element.jobId() + " is " + status + ".",
                             now);
+                }
+            }
+            // An element is COMPLETING, which already loses its attempt, before it shows as FAILED.
+            if (attempt.outcome == Outcome.LOST && attempt.node.isEmpty()) {
+                ElementStatus status = elements.getOrDefault(attempt.element, ElementStatus.UNLISTED);
+                if (status.hasFailed()) {
+                    attempt.node = status.nodes();
+                    nodeFaults.recordFault(attempt.node);
                 }
             }
         });

@@ -1,24 +1,15 @@
 package io.roundpack.batch.slurm;
 
-import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Comparators;
 import io.roundpack.batch.Task;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 
-/** What an owner's jobs have shown about the cluster: how many elements it runs at once, where, and how long they need. */
+/** What an owner's jobs have shown about the cluster: how many elements it runs at once, and how long they need. */
 final class CapacityEstimate {
     private static final Duration ELEMENT_START_TIME = Duration.ofSeconds(20);
 
-    /** A node that has been repaired is used again after this time. */
-    private static final Duration NODE_EXCLUSION_TIME = Duration.ofMinutes(10);
-
-    private final Set<String> faultyNodes = Collections.newSetFromMap(CacheBuilder.newBuilder()
-            .expireAfterWrite(NODE_EXCLUSION_TIME)
-            .<String, Boolean>build()
-            .asMap());
     private int workerCount;
 
     /** Covers machines at half the reference speed, in an array of which half is granted. */
@@ -30,14 +21,6 @@ final class CapacityEstimate {
 
     synchronized int getWorkerCount() {
         return workerCount;
-    }
-
-    void recordFaultyNodes(List<String> nodes) {
-        faultyNodes.addAll(nodes);
-    }
-
-    List<String> listFaultyNodes() {
-        return List.copyOf(faultyNodes);
     }
 
     /** Records that at least {@code runningCount} elements can run at once. */

@@ -40,6 +40,9 @@ record ElementStatus(String state, String reason, String partitions, int restart
             Set.of("REQUEUED", "REQUEUE_FED", "REQUEUE_HOLD", "RESV_DEL_HOLD", "STOPPED", "SUSPENDED");
     private static final Set<String> INTERRUPTED_STATES = Set.of("BOOT_FAIL", "NODE_FAIL", "PREEMPTED");
 
+    /** As in JobHeldAdmin and "launch failed requeued held". */
+    private static final Pattern HELD_REASON = Pattern.compile("[Hh]eld");
+
     private static final Pattern TIME_LIMIT_REASON =
             Pattern.compile("PartitionTimeLimit|\\w+MaxWallDurationPerJobLimit");
 
@@ -85,14 +88,20 @@ record ElementStatus(String state, String reason, String partitions, int restart
         return state.equals("PENDING") ? restartCount == 0 : !INACTIVE_STATES.contains(state);
     }
 
-    /** Returns whether Slurm has suspended or requeued the element, which then still has its turn. */
+    /** Returns whether Slurm has suspended or requeued the element, which then continues without an operator's release. */
     boolean awaitsContinuation() {
+        return isWaiting()
+                && !state.endsWith("_HOLD")
+                && !HELD_REASON.matcher(reason).find();
+    }
+
+    private boolean isWaiting() {
         return state.equals("PENDING") ? restartCount > 0 : WAITING_STATES.contains(state);
     }
 
     /** Returns whether the cluster, and not the element's own fault or a user, has kept it from running. */
     boolean isInterrupted() {
-        return awaitsContinuation() || INTERRUPTED_STATES.contains(state);
+        return isWaiting() || INTERRUPTED_STATES.contains(state);
     }
 
     boolean hasFailed() {

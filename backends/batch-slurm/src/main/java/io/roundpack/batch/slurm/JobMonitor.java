@@ -4,13 +4,13 @@ import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
-import io.roundpack.batch.AttemptPolicy;
 import io.roundpack.batch.Job;
 import io.roundpack.batch.JobResult;
 import io.roundpack.batch.slurm.JobDirectory.Claim;
 import io.roundpack.batch.slurm.proto.AttemptInput;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,12 +29,16 @@ final class JobMonitor {
     /** At the default interval, this many queries outlast Slurm's default of 60 s between full scheduling passes. */
     private static final int MAX_UNSPECIFIC_QUERY_COUNT = 15;
 
+    /** A task that fails everywhere is tried on this many further sets of nodes. */
+    private static final int MAX_BLAME_COUNT = 3;
+
     private final Job job;
     private final List<String> excludedNodes;
     private final OwnerFiles files;
     private final JobDirectory directory;
     private final SlurmClient client;
     private final CapacityEstimate capacity;
+    private final NodeFaults nodeFaults;
     private final Duration queryInterval;
     /** How long the running attempts must stay at their peak to show that Slurm grants no more elements. */
     private final Duration rampUpTime;
@@ -45,11 +49,15 @@ final class JobMonitor {
     private final Set<String> timedOutArrays = new HashSet<>();
     private Map<ElementId, ElementStatus> elements = Map.of();
     private final UnusedArrays unusedArrays = new UnusedArrays();
-    /** The arrays that exclude the nodes of stragglers. No other node may ever be free for them. */
-    private final Set<String> restrictedArrayIds = new HashSet<>();
-    /** Whether the last submission was of such an array. A query, which shows its id, precedes the next one. */
-    private boolean isLastArrayRestricted;
+    /**
+     * For each array that excludes nodes which may be healthy, the time after which a second array may use those. No other node
+     * may ever be free.
+     */
+    private final Map<String, Duration> fallbackTimeByArrayId = new HashMap<>();
+    /** That of the last submission. A query, which shows its id, precedes the next one. */
+    private Optional<Duration> lastFallbackTime = Optional.empty();
 
+    private int blameCount;
     private int unspecificQueryCount;
     private int peakRunningCount;
     private Duration peakTime = Duration.ZERO;
@@ -62,7 +70,9 @@ final class JobMonitor {
             JobDirectory directory,
             SlurmClient client,
             CapacityEstimate capacity,
+            NodeFaults nodeFaults,
             Duration queryInterval) {
+        this.nodeFaults = nodeFaults;
         this.job = job;
         this.excludedNodes = excludedNodes;
         this.files = files;
@@ -71,7 +81,7 @@ final class JobMonitor {
         this.capacity = capacity;
         this.queryInterval = queryInterval;
         rampUpTime = Comparators.max(queryInterval, CapacityEstimate.findLongestDuration(job.tasks()));
-        tracker = new AttemptTracker(job.tasks());
+        tracker = new AttemptTracker(job.tasks(), nodeFaults);
     }
 
     void cancelJob() {
@@ -96,18 +106,32 @@ final class JobMonitor {
             readProgress();
             observeCapacity();
             enqueueAttempts();
+            if (tracker.findFinalStatus().equals(Optional.of(JobResult.Status.INCOMPLETE))) {
+                retryOnOtherNodes();
+            }
             Optional<JobResult.Status> status = tracker.findFinalStatus().or(this::findStopReason);
             if (status.isPresent()) {
-                if (status.get() == JobResult.Status.COMPLETE) {
-                    // The tasks that failed on these nodes have succeeded on others.
-                    capacity.recordFaultyNodes(tracker.listFaultyNodes(AttemptPolicy.MAX_FAILURE_COUNT));
-                }
                 return new SlurmJobResult(
                         tracker.createResult(status.get(), stopwatch.elapsed()), tracker.listResultNodes());
             }
             if (queried) {
                 replaceElements();
             }
+        }
+    }
+
+    /** Tasks that have failed only where nothing has succeeded are not abandoned while Slurm has another node for them. */
+    private void retryOnOtherNodes() throws IOException, InterruptedException {
+        List<String> nodes = tracker.listUnprovenNodes();
+        if (!nodes.isEmpty()
+                && blameCount++ < MAX_BLAME_COUNT
+                && client.hasOtherNode(directory, listExcludedNodes(nodes), getRemainingTime())) {
+            LOGGER.warn(
+                    "Every task of Slurm job {} has failed on {}, so other nodes are tried",
+                    directory.getJobName(),
+                    nodes);
+            tracker.blameNodes(nodes);
+            enqueueAttempts();
         }
     }
 
@@ -189,9 +213,8 @@ final class JobMonitor {
             LOGGER.warn("Cannot query Slurm job {}: {}", directory.getJobName(), e.getMessage());
             return false;
         }
-        if (isLastArrayRestricted) {
-            restrictedArrayIds.addAll(Sets.difference(listArrayIds(), knownArrayIds));
-        }
+        lastFallbackTime.ifPresent(time -> Sets.difference(listArrayIds(), knownArrayIds)
+                .forEach(arrayId -> fallbackTimeByArrayId.put(arrayId, time)));
         tracker.recordElements(elements, stopwatch.elapsed());
         unusedArrays.recordElements(elements);
         elements.forEach((element, status) -> {
@@ -268,26 +291,15 @@ final class JobMonitor {
                 return;
             }
             Duration elementTime = capacity.computeElementTime(job.tasks(), client.getMaxArraySize());
-            // A straggler's node may be healthy. If no other has been free, a second array may also start there.
-            List<String> stragglerNodes = countRestrictedElements() == 0 ? listStragglerNodes() : List.of();
-            isLastArrayRestricted = !stragglerNodes.isEmpty();
             client.submitArray(
                     directory,
                     countMissingElements(),
-                    Stream.of(
-                                    excludedNodes,
-                                    capacity.listFaultyNodes(),
-                                    tracker.listFaultyNodes(1),
-                                    unusedArrays.listFailedNodes(),
-                                    stragglerNodes)
-                            .flatMap(List::stream)
-                            .distinct()
-                            .toList(),
+                    listExcludedNodes(selectDoubtfulNodes()),
                     Comparators.min(elementTime, getRemainingTime()),
                     getRemainingTime());
         } catch (IOException e) {
             if (e instanceof MissingProgramException
-                    || (!(e instanceof ControllerUnreachableException)
+                    || (!(e instanceof TemporaryRejectionException)
                             && !files.hasAcceptedOptions(client.getSbatchOptions()))) {
                 throw e;
             }
@@ -297,6 +309,30 @@ final class JobMonitor {
         }
         unusedArrays.recordSubmission();
         files.recordAcceptedOptions(client.getSbatchOptions());
+    }
+
+    /**
+     * Returns the nodes that the next array avoids although they may be healthy, and sets its fallback time. A straggler's node is
+     * used again as soon as no other is free. A suspect would spoil the attempts of an array that only waits for its turn.
+     */
+    private List<String> selectDoubtfulNodes() {
+        boolean isFallback = countRestrictedElements() > 0;
+        List<String> stragglerNodes = isFallback ? List.of() : listStragglerNodes();
+        Duration suspectEndTime = job.timeLimit().dividedBy(2);
+        List<String> suspects = isFallback && stopwatch.elapsed().compareTo(suspectEndTime) >= 0
+                ? List.of()
+                : nodeFaults.listSuspects();
+        lastFallbackTime = stragglerNodes.isEmpty()
+                ? Optional.of(suspectEndTime).filter(time -> !suspects.isEmpty())
+                : Optional.of(Duration.ZERO);
+        return Stream.concat(stragglerNodes.stream(), suspects.stream()).toList();
+    }
+
+    private List<String> listExcludedNodes(List<String> furtherNodes) {
+        return Stream.of(excludedNodes, tracker.listFaultyNodes(), unusedArrays.listFailedNodes(), furtherNodes)
+                .flatMap(List::stream)
+                .distinct()
+                .toList();
     }
 
     private int countMissingElements() {
@@ -316,14 +352,18 @@ final class JobMonitor {
                 .count();
     }
 
-    /** Counts the active elements that wait for a node without a straggler. */
+    /** Counts the active elements that wait for other than doubtful nodes, after their fallback time. */
     private int countRestrictedElements() {
-        return (int)
-                Maps.filterKeys(elements, element -> restrictedArrayIds.contains(element.getArrayId()))
-                        .values()
-                        .stream()
-                        .filter(status -> status.isActive() && status.state().equals("PENDING"))
-                        .count();
+        return (int) Maps.filterKeys(
+                        elements,
+                        element -> fallbackTimeByArrayId
+                                        .getOrDefault(element.getArrayId(), job.timeLimit())
+                                        .compareTo(stopwatch.elapsed())
+                                <= 0)
+                .values()
+                .stream()
+                .filter(status -> status.isActive() && status.state().equals("PENDING"))
+                .count();
     }
 
     private Set<String> listArrayIds() {

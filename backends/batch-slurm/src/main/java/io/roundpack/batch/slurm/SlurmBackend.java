@@ -32,6 +32,7 @@ public final class SlurmBackend implements BatchBackend, Closeable {
     private final DirectoryCheck directoryCheck;
     private final SlurmClient client;
     private final CapacityEstimate capacity;
+    private final NodeFaults nodeFaults = new NodeFaults();
     private final Map<JobMonitor, String> ownerByRunningJob = new ConcurrentHashMap<>();
 
     /** Removes ended jobs, so that a slow controller or file system cannot delay a job's result. */
@@ -94,8 +95,8 @@ public final class SlurmBackend implements BatchBackend, Closeable {
         }
         JobDirectory directory = files.createJobDirectory();
         undeletedJobs.add(directory);
-        JobMonitor monitor =
-                new JobMonitor(job, excludedNodes, files, directory, client, capacity, config.queryInterval());
+        JobMonitor monitor = new JobMonitor(
+                job, excludedNodes, files, directory, client, capacity, nodeFaults, config.queryInterval());
         ownerByRunningJob.put(monitor, job.owner());
         if (closed) {
             monitor.cancelJob();
@@ -120,7 +121,7 @@ public final class SlurmBackend implements BatchBackend, Closeable {
     }
 
     private static SlurmJobResult createEmptyResult(Job job, JobResult.Status status) {
-        AttemptTracker tracker = new AttemptTracker(job.tasks());
+        AttemptTracker tracker = new AttemptTracker(job.tasks(), new NodeFaults());
         return new SlurmJobResult(tracker.createResult(status, Duration.ZERO), tracker.listResultNodes());
     }
 

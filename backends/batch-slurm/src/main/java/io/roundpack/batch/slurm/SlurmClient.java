@@ -2,6 +2,7 @@ package io.roundpack.batch.slurm;
 
 import com.google.common.base.Splitter;
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.time.Duration;
@@ -40,6 +41,9 @@ final class SlurmClient {
 
     /** Part of sbatch's message for every limit of an association or a QOS. */
     private static final String SUBMIT_LIMIT_REJECTION = "job submit limit";
+
+    /** The names of the limits on the number of queued jobs, which other jobs release when they end. */
+    private static final Pattern FULL_QUEUE = Pattern.compile("(Max|Grp)SubmitJob");
 
     /** The messages of Slurm's programs if the controller is down, restarting or overloaded. */
     private static final Pattern CONNECTION_FAILURE = Pattern.compile("Unable to contact slurm controller"
@@ -127,7 +131,9 @@ final class SlurmClient {
                     createSbatchCommand(job, elementCount, excludedNodes, elementTime, requestsTimeLimit),
                     remainingTime);
         } catch (IOException e) {
-            if (!excludedNodes.isEmpty() && !(e instanceof ControllerUnreachableException)) {
+            if (e instanceof TemporaryRejectionException) {
+                throw e;
+            } else if (!excludedNodes.isEmpty()) {
                 submitElements(job, elementCount, List.of(), elementTime, remainingTime);
                 return;
             } else if (!requestsTimeLimit || !String.valueOf(e.getMessage()).contains(TIME_LIMIT_REJECTION)) {
@@ -135,6 +141,20 @@ final class SlurmClient {
             }
             runCommand(createSbatchCommand(job, elementCount, excludedNodes, elementTime, false), remainingTime);
             requestsTimeLimit = false;
+        }
+    }
+
+    /** Returns whether a node other than {@code excludedNodes} suits the job's arrays. An undecided query counts as no. */
+    boolean hasOtherNode(JobDirectory job, List<String> excludedNodes, Duration remainingTime)
+            throws InterruptedException {
+        try {
+            List<String> command =
+                    createSbatchCommand(job, 1, excludedNodes, Duration.ZERO, /* includesTimeLimit= */ false);
+            command.add(1, "--test-only");
+            runCommand(command, remainingTime);
+            return true;
+        } catch (IOException e) {
+            return false;
         }
     }
 
@@ -159,15 +179,16 @@ final class SlurmClient {
             int elementCount,
             List<String> excludedNodes,
             Duration timeLimit,
-            boolean includesTimeLimit) {
+            boolean includesTimeLimit)
+            throws IOException {
         List<String> command = new ArrayList<>(List.of("sbatch", "--ntasks=1", "--cpus-per-task=1", "--requeue"));
         if (includesTimeLimit) {
             command.add("--time=" + (timeLimit.toMinutes() + 1));
         }
-        if (!excludedNodes.isEmpty()) {
-            command.add("--exclude=" + String.join(",", excludedNodes));
-        }
         command.addAll(config.sbatchOptions());
+        if (!excludedNodes.isEmpty()) {
+            command.add("--exclude=" + String.join(",", Iterables.concat(config.readExcludedNodes(), excludedNodes)));
+        }
         if (!partitions.isEmpty()) {
             command.add("--partition=" + partitions);
         }
@@ -244,13 +265,13 @@ final class SlurmClient {
                 String message = command.get(0) + " exited with status " + result.getExitValue() + ": "
                         + result.outputUTF8().strip();
                 throw CONNECTION_FAILURE.matcher(message).find()
-                        ? new ControllerUnreachableException(message, null)
+                                || FULL_QUEUE.matcher(message).find()
+                        ? new TemporaryRejectionException(message, null)
                         : new IOException(message);
             }
             return result.outputUTF8();
         } catch (TimeoutException e) {
-            throw new ControllerUnreachableException(
-                    command.get(0) + " did not finish in " + timeoutMillis + " ms.", e);
+            throw new TemporaryRejectionException(command.get(0) + " did not finish in " + timeoutMillis + " ms.", e);
         } catch (ProcessInitException e) {
             throw MISSING_PROGRAM_ERRORS.contains(e.getErrorCode())
                     ? new MissingProgramException(command.get(0), e)

@@ -2,6 +2,8 @@ package io.roundpack.batch.slurm;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -31,6 +33,9 @@ public record SlurmConfig(
     private static final Pattern CLUSTERS_OPTION =
             Pattern.compile("^(?:--clusters?[=\\n]|-M\\n?)(.*)$", Pattern.MULTILINE);
 
+    private static final Pattern EXCLUDE_OPTION =
+            Pattern.compile("^(?:--exclude?[=\\n]|-x\\n?)(.*)$", Pattern.MULTILINE);
+
     public SlurmConfig {
         checkArgument(workerCount > 0, "workerCount (%s) must be positive.", workerCount);
         directory = directory.toAbsolutePath();
@@ -41,11 +46,24 @@ public record SlurmConfig(
 
     /** Returns the comma-separated clusters to which sbatch submits, or an empty string for the default one. */
     String findClusters() {
-        String variable = "SBATCH_CLUSTERS";
-        return CLUSTERS_OPTION
-                .matcher(String.join("\n", sbatchOptions))
+        return findOption(CLUSTERS_OPTION, "SBATCH_CLUSTERS");
+    }
+
+    /** Returns the lists of nodes that the site's options exclude. For sbatch, a value with a slash is a file of such lists. */
+    List<String> readExcludedNodes() throws IOException {
+        String value = findOption(EXCLUDE_OPTION, "SBATCH_EXCLUDE");
+        return (value.contains("/") ? Files.readAllLines(Path.of(value)) : List.of(value))
+                .stream()
+                        .map(line -> line.replaceFirst("#.*", "").strip())
+                        .filter(line -> !line.isEmpty())
+                        .toList();
+    }
+
+    /** Returns the value of the last {@code option}, or else that of {@code variable}, or else an empty string. */
+    private String findOption(Pattern option, String variable) {
+        return option.matcher(String.join("\n", sbatchOptions))
                 .results()
-                .map(option -> option.group(1))
+                .map(match -> match.group(1))
                 .reduce(
                         environment.getOrDefault(variable, System.getenv().getOrDefault(variable, "")),
                         (first, last) -> last);

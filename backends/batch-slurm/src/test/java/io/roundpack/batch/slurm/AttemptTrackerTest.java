@@ -31,7 +31,8 @@ class AttemptTrackerTest {
             String lateResult, Status expectedStatus, Outcome expectedOutcome) {
         Duration taskDuration = Duration.ofSeconds(5);
         Duration lateTime = Duration.ofMinutes(1);
-        AttemptTracker tracker = new AttemptTracker(List.of(new Task(ByteString.EMPTY, taskDuration)));
+        AttemptTracker tracker =
+                new AttemptTracker(List.of(new Task(ByteString.EMPTY, taskDuration)), new NodeFaults());
         Claim straggler = new Claim(tracker.createAttempts(Duration.ZERO).get(0), new ElementId("1_0", 0));
         tracker.recordClaim(straggler, Duration.ZERO);
         assertThat(tracker.createAttempts(taskDuration)).isEmpty();
@@ -49,7 +50,8 @@ class AttemptTrackerTest {
 
     @Test
     void speculativeAttemptsGetElementsIfAllOthersAreStragglers() {
-        AttemptTracker tracker = new AttemptTracker(Collections.nCopies(2, new Task(ByteString.EMPTY, Duration.ZERO)));
+        AttemptTracker tracker =
+                new AttemptTracker(Collections.nCopies(2, new Task(ByteString.EMPTY, Duration.ZERO)), new NodeFaults());
         for (AttemptId attempt : tracker.createAttempts(Duration.ZERO)) {
             tracker.recordClaim(new Claim(attempt, new ElementId("1_" + attempt.taskIndex(), 0)), Duration.ZERO);
         }
@@ -64,19 +66,20 @@ class AttemptTrackerTest {
 
     @Test
     void failuresOnOneNodeAbandonNoTaskOnceAnotherNodeSucceeds() {
-        AttemptTracker tracker = new AttemptTracker(Collections.nCopies(2, new Task(ByteString.EMPTY, Duration.ZERO)));
+        AttemptTracker tracker =
+                new AttemptTracker(Collections.nCopies(2, new Task(ByteString.EMPTY, Duration.ZERO)), new NodeFaults());
         List<AttemptId> attempts = tracker.createAttempts(Duration.ZERO);
         Claim healthyClaim = new Claim(attempts.get(1), new ElementId("1_1", 0));
         assertThat(failAttempts(tracker, attempts, AttemptPolicy.MAX_FAILURE_COUNT))
                 .isEmpty();
-        assertThat(tracker.listFaultyNodes(1)).isEmpty();
+        assertThat(tracker.listFaultyNodes()).isEmpty();
 
         tracker.recordOutput(healthyClaim, createOutput("a"), "healthy", Duration.ZERO);
 
         assertThat(failAttempts(tracker, tracker.createAttempts(Duration.ZERO), AttemptPolicy.MAX_LOSS_COUNT))
                 .extracting(AttemptId::taskIndex)
                 .containsExactly(0);
-        assertThat(tracker.listFaultyNodes(1)).containsExactly("faulty");
+        assertThat(tracker.listFaultyNodes()).containsExactly("faulty");
     }
 
     /** Fails the first of {@code attempts} and its retries, and returns the attempts that follow. */

@@ -14,7 +14,8 @@ import java.util.List;
 
 /**
  * An element whose task input is "echo:TEXT", "read:BLOB_ID", "sleep:MILLIS", "fail:MESSAGE" or "block:DIRECTORY". With
- * "fail-once:FILE" or "crash-once:FILE", the attempt that creates the file throws or halts its JVM.
+ * "fail-once:FILE" or "crash-once:FILE", the attempt that creates the file throws or halts its JVM. With "fail-on:NODE" or
+ * "crash-on:NODE", every attempt on that node does.
  */
 public final class EchoElement implements TaskFunction {
     public static final String VERSION = "echo-1";
@@ -55,6 +56,15 @@ public final class EchoElement implements TaskFunction {
                     throw new IOException("The first attempt fails.");
                 }
                 yield ByteString.copyFromUtf8("retried");
+            }
+            case "fail-on", "crash-on" -> {
+                if (argument.equals(System.getenv("SLURMD_NODENAME"))) {
+                    if (parts.get(0).equals("crash-on")) {
+                        Runtime.getRuntime().halt(1);
+                    }
+                    throw new IOException("The node is faulty.");
+                }
+                yield ByteString.EMPTY;
             }
             default -> throw new IOException(argument);
         };

@@ -18,7 +18,7 @@ import java.util.concurrent.TimeUnit;
 import org.awaitility.Awaitility;
 import org.zeroturnaround.exec.ProcessExecutor;
 
-/** A real one-node Slurm cluster on loopback, with its own key, ports and state. */
+/** A real Slurm cluster on loopback, with its own key, ports and state. Only the partition pair has a second usable node. */
 public final class PrivateSlurmCluster implements AutoCloseable {
     public static final int MAX_ARRAY_SIZE = 4;
 
@@ -33,9 +33,9 @@ public final class PrivateSlurmCluster implements AutoCloseable {
             SlurmUser=%2$s
             SlurmdUser=%2$s
             StateSaveLocation=%1$s/state
-            SlurmdSpoolDir=%1$s/spool
+            SlurmdSpoolDir=%1$s/spool-%%n
             SlurmctldPidFile=%1$s/slurmctld.pid
-            SlurmdPidFile=%1$s/slurmd.pid
+            SlurmdPidFile=%1$s/slurmd-%%n.pid
             SlurmdLogFile=%1$s/slurmstepd.log
             ProctrackType=proctrack/linuxproc
             TaskPlugin=task/none
@@ -47,8 +47,10 @@ public final class PrivateSlurmCluster implements AutoCloseable {
             KillWait=1
             MaxArraySize=%5$d
             NodeName=compute NodeAddr=127.0.0.1 CPUs=8
+            NodeName=reserve NodeHostname=reserve NodeAddr=127.0.0.1 Port=%6$d CPUs=8 Weight=2
             NodeName=drained NodeAddr=127.0.0.1 CPUs=8 State=DRAIN Reason=maintenance
             PartitionName=batch Nodes=compute Default=YES
+            PartitionName=pair Nodes=compute,reserve
             PartitionName=degraded Nodes=compute,drained
             PartitionName=short Nodes=compute MaxTime=1
             PartitionName=physics Nodes=compute AllowAccounts=physics
@@ -60,6 +62,7 @@ public final class PrivateSlurmCluster implements AutoCloseable {
     // Bound without listening, so that no other process gets the ports before the daemons do.
     private final Socket controllerPort = new Socket();
     private final Socket nodePort = new Socket();
+    private final Socket reservePort = new Socket();
 
     private PrivateSlurmCluster(Path directory) {
         this.directory = directory;
@@ -84,7 +87,7 @@ public final class PrivateSlurmCluster implements AutoCloseable {
     private void startDaemons() throws Exception {
         // munged requires that every user can reach its socket.
         Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx--x--x"));
-        for (Socket reservation : List.of(controllerPort, nodePort)) {
+        for (Socket reservation : List.of(controllerPort, nodePort, reservePort)) {
             reservation.setReuseAddress(true);
             reservation.bind(new InetSocketAddress("127.0.0.1", 0));
         }
@@ -95,7 +98,8 @@ public final class PrivateSlurmCluster implements AutoCloseable {
                         System.getProperty("user.name"),
                         controllerPort.getLocalPort(),
                         nodePort.getLocalPort(),
-                        MAX_ARRAY_SIZE));
+                        MAX_ARRAY_SIZE,
+                        reservePort.getLocalPort()));
         String munge = directory + "/munge";
         runCommand(DAEMON_DIRECTORY + "/mungekey", "--keyfile=" + munge + ".key");
         startDaemon(
@@ -108,7 +112,8 @@ public final class PrivateSlurmCluster implements AutoCloseable {
         waitUntil(() -> Files.exists(Path.of(munge + ".socket")));
         startDaemon("slurmctld", "-D");
         startDaemon("slurmd", "-D", "-N", "compute");
-        waitUntil(() -> runCommand("sinfo", "--noheader", "--partition=batch", "--format=%T")
+        startDaemon("slurmd", "-D", "-N", "reserve");
+        waitUntil(() -> runCommand("sinfo", "--noheader", "--partition=pair", "--format=%T")
                 .equals("idle"));
     }
 
@@ -169,5 +174,6 @@ public final class PrivateSlurmCluster implements AutoCloseable {
         }
         controllerPort.close();
         nodePort.close();
+        reservePort.close();
     }
 }

@@ -9,6 +9,7 @@ import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import io.roundpack.batch.Attempt;
 import io.roundpack.batch.Attempt.Outcome;
+import io.roundpack.batch.AttemptPolicy;
 import io.roundpack.batch.Job;
 import io.roundpack.batch.JobResult;
 import io.roundpack.batch.JobResult.Status;
@@ -422,6 +423,33 @@ class SlurmBackendTest {
 
         assertThat(Files.readString(log).substring(logLength))
                 .contains("Requested node configuration is not available");
+    }
+
+    /** Slurm prefers the node compute, which has room for every array. */
+    @ParameterizedTest
+    @CsvSource({"fail-on, --comment=none", "crash-on, --comment=none", "fail-on, -xdrained"})
+    void nodeOnWhichEveryTaskFailsIsAvoidedInThisJobAndTheNext(String fault, String option) throws Exception {
+        try (SlurmBackend backend = createBackend(ECHO_COMMAND, "--partition=pair", option)) {
+            Job job = createJob(1, LONG_LIMIT, fault + ":compute", fault + ":compute");
+
+            JobResult result = backend.runJob(job);
+
+            assertThat(result.status()).isEqualTo(Status.COMPLETE);
+            assertThat(result.attempts()).hasSizeGreaterThan(2);
+            assertThat(backend.runJob(job).attempts())
+                    .extracting(Attempt::outcome)
+                    .containsOnly(Outcome.SUCCEEDED);
+        }
+    }
+
+    @Test
+    void nodeThatTheSiteExcludesIsNoAlternative() throws Exception {
+        try (SlurmBackend backend = createBackend(ECHO_COMMAND, "--partition=pair", "--exclude=reserve")) {
+            JobResult result = backend.runJob(createJob(1, LONG_LIMIT, "fail-on:compute"));
+
+            assertThat(result.status()).isEqualTo(Status.INCOMPLETE);
+            assertThat(result.attempts()).hasSize(AttemptPolicy.MAX_FAILURE_COUNT);
+        }
     }
 
     @Test

@@ -212,6 +212,28 @@ class SlurmRunTest {
         assertThat(output.readResult().get("complete_tasks").intValue()).isGreaterThan(1);
     }
 
+    /** Other jobs fill the limit at the first two submissions. The long form of the exclusion is also an option of solve. */
+    @Test
+    void aFirstArrayWaitsWhileMaxSubmitJobsIsReached() throws IOException {
+        Path wrapper = Files.writeString(
+                Files.createDirectory(harness.resolvePath("bin")).resolve("sbatch"), """
+                #!/bin/bash
+                mkdir "$0.first" || mkdir "$0.second" || PATH=${PATH#*:} exec sbatch "$@"
+                echo "sbatch: error: AssocMaxSubmitJobLimit"
+                printf "sbatch: error: Batch job submission failed: Job violates accounting/QOS policy "
+                echo "(job submit limit, user's size and/or time limits)"
+                exit 1
+                """);
+        assertThat(wrapper.toFile().setExecutable(true)).isTrue();
+
+        startOnSubmitHost(
+                        "solve", input, "--output", output, "--backend=slurm", "--workers=1", "--max-rounds=1",
+                        "--sbatch-option=--exclude=drained")
+                .expectExit(0);
+
+        assertThat(output.readResult().get("complete_tasks").intValue()).isPositive();
+    }
+
     @Test
     void aResumeWithoutTheProgramsOfSlurmFails() throws IOException {
         startOnSubmitHost("solve", input, "--output", output, "--backend=slurm", "--workers=1", "--max-rounds=1")
