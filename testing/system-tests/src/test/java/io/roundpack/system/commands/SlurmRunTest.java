@@ -227,7 +227,13 @@ class SlurmRunTest {
         assertThat(wrapper.toFile().setExecutable(true)).isTrue();
 
         startOnSubmitHost(
-                        "solve", input, "--output", output, "--backend=slurm", "--workers=1", "--max-rounds=1",
+                        "solve",
+                        input,
+                        "--output",
+                        output,
+                        "--backend=slurm",
+                        "--workers=1",
+                        "--max-rounds=1",
                         "--sbatch-option=--exclude=drained")
                 .expectExit(0);
 
