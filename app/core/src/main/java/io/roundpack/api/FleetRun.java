@@ -34,7 +34,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -61,6 +60,11 @@ public final class FleetRun implements Closeable {
 
     private interface RunFactory {
         Optional<Run> createRun(int cluster, Path runDirectory, SolveOptions options) throws IOException;
+    }
+
+    private interface ResultUpdate {
+        /** {@code owner} receives the directory once it is open, and closes it. */
+        Delivery updateResult(Path runDirectory, Consumer<OutputDirectory> owner) throws IOException;
     }
 
     private FleetRun(SiteDirectory directory) {
@@ -207,8 +211,36 @@ public final class FleetRun implements Closeable {
      * options}, only the backend and the limit on the gap are used.
      */
     public static FleetResult fetch(Path outputDirectory, SolveOptions options) throws IOException {
-        try (SiteDirectory directory = SiteDirectory.openSite(outputDirectory);
-                Closer closer = Closer.create()) {
+        try (SiteDirectory directory = SiteDirectory.openSite(outputDirectory)) {
+            return updateResults(directory, options, (path, owner) -> {
+                RunFile runFile = readRunFile(path);
+                Backend backend = options.backendSelector.selectBackend(Backend.readSettings(runFile));
+                if (backend instanceof Backend.Cluster cluster) {
+                    return RunFetcher.fetchRun(
+                            cluster, runFile.getDefinition().getRunId(), path, options.maxGap, owner);
+                }
+                ResultBuilder builder = openBuilder(path, options, owner);
+                return Delivery.of(builder.reviseResult(builder.readResult()
+                        .orElseThrow(() -> new IOException(path + " holds no result. Resume the run."))));
+            });
+        }
+    }
+
+    /** As {@link Run#limitMoves}, with a limit on the total of all clusters. */
+    public static FleetResult limitMoves(Path outputDirectory, SolveOptions options) throws IOException {
+        try (SiteDirectory directory = SiteDirectory.openSite(outputDirectory)) {
+            directory.deferMaxMoves(options.getMaxMoves());
+            return updateResults(
+                    directory,
+                    options,
+                    (path, owner) ->
+                            Delivery.of(openBuilder(path, options, owner).limitMoves(options.getMaxMoves())));
+        }
+    }
+
+    private static FleetResult updateResults(SiteDirectory directory, SolveOptions options, ResultUpdate update)
+            throws IOException {
+        try (Closer closer = Closer.create()) {
             checkMaxGap(options, directory.readObjectiveUnits());
             List<Path> runPaths = directory.listRunDirectories();
             SiteDelivery delivery = new SiteDelivery(directory);
@@ -218,29 +250,16 @@ public final class FleetRun implements Closeable {
                 }
                 delivery.addDirectory(runDirectory);
             };
-            return delivery.collectResults(index -> {
-                Path path = runPaths.get(index);
-                RunFile runFile = readRunFile(path);
-                Backend backend = options.backendSelector.selectBackend(Backend.readSettings(runFile));
-                if (backend instanceof Backend.Cluster cluster) {
-                    return RunFetcher.fetchRun(
-                            cluster, runFile.getDefinition().getRunId(), path, options.maxGap, owner);
-                }
-                OutputDirectory runDirectory = OutputDirectory.openRun(path, runFile, runFile);
-                owner.accept(runDirectory);
-                return applyMaxGap(runDirectory, options.maxGap);
-            });
+            return delivery.collectResults(index -> update.updateResult(runPaths.get(index), owner));
         }
     }
 
-    /** Returns the stored result of a run that no cluster owns, under {@code maxGap} if that is present. */
-    private static Delivery applyMaxGap(OutputDirectory runDirectory, OptionalInt maxGap) throws IOException {
-        RunFile.Builder runFile = runDirectory.getRunFile().toBuilder();
-        maxGap.ifPresent(runFile::setMaxGap);
-        runDirectory.deferRunFile(runFile.build());
-        ResultBuilder builder = new ResultBuilder(runDirectory, RunSetup.parseWorkload(runFile.getDefinition()));
-        return Delivery.of(builder.reviseResult(builder.readResult()
-                .orElseThrow(() -> new IOException(runDirectory.getPath() + " holds no result. Resume the run."))));
+    private static ResultBuilder openBuilder(Path path, SolveOptions options, Consumer<OutputDirectory> owner)
+            throws IOException {
+        RunFile runFile = readRunFile(path);
+        OutputDirectory runDirectory = OutputDirectory.openRun(path, runFile, runFile);
+        owner.accept(runDirectory);
+        return Run.createBuilder(runDirectory, options.maxGap);
     }
 
     private static SolveOptions deriveRunOptions(SolveOptions options, SiteIndex index) {

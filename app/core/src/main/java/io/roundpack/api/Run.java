@@ -23,6 +23,7 @@ import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.RoundLog;
 import io.roundpack.output.RunResult;
 import io.roundpack.output.Stop;
+import io.roundpack.output.proto.RunFile;
 import io.roundpack.result.DeliveredResult;
 import io.roundpack.result.Delivery;
 import io.roundpack.result.ResultBuilder;
@@ -39,6 +40,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -116,6 +118,31 @@ public final class Run implements Closeable {
     public static RunResult fetch(Backend.Cluster cluster, String runId, Path outputDirectory, SolveOptions options)
             throws IOException {
         return RunFetcher.fetchRun(cluster, runId, outputDirectory, options.maxGap);
+    }
+
+    /**
+     * Delivers the best stored plan of the result in {@code outputDirectory} within the limit on moves of {@code options}, without a
+     * search. Later results of the directory keep that limit. Of the other {@code options}, only the limit on the gap is used.
+     */
+    public static RunResult limitMoves(Path outputDirectory, SolveOptions options) throws IOException {
+        RunFile runFile = OutputDirectory.readRunFile(outputDirectory);
+        if (RunSetup.parseWorkload(runFile.getDefinition()).getSource().clusterCount() > 1) {
+            throw new BadInputException("max-moves applies to the total of all clusters, but " + outputDirectory
+                    + " holds the run of only one. Name the directory of the whole input.");
+        }
+        try (OutputDirectory directory = OutputDirectory.openRun(outputDirectory, runFile, runFile)) {
+            return new ResultFiles(directory)
+                    .publishResult(
+                            Delivery.of(createBuilder(directory, options.maxGap).limitMoves(options.getMaxMoves())));
+        }
+    }
+
+    /** Returns a builder whose next result sets {@code maxGap}, if that is present. */
+    static ResultBuilder createBuilder(OutputDirectory directory, OptionalInt maxGap) throws IOException {
+        RunFile.Builder runFile = directory.getRunFile().toBuilder();
+        maxGap.ifPresent(runFile::setMaxGap);
+        directory.deferRunFile(runFile.build());
+        return new ResultBuilder(directory, RunSetup.parseWorkload(runFile.getDefinition()));
     }
 
     /** Returns whether {@code text} has the form of a run id. */

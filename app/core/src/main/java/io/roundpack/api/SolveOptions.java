@@ -59,6 +59,10 @@ public final class SolveOptions implements Cloneable {
         }
     }
 
+    int getMaxMoves() {
+        return moveLimits.maxMoves().orElseThrow(() -> new IllegalArgumentException("The options must set maxMoves."));
+    }
+
     SolveSettings toSolveSettings() {
         return new SolveSettings(
                 deadline,

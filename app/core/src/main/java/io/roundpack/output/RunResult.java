@@ -28,7 +28,7 @@ import java.util.stream.IntStream;
  * @param maxGap the largest gap that the user accepts
  * @param searchMissing whether the limit on rounds allowed a search, and none of its tasks completed
  * @param usableHostSearchMissing whether no task completed of the search that decides whether the listed hosts suffice, if they are fewer than {@code maxHosts}
- * @param moveSearchMissing whether the plan has no limit on moves and {@link MigrationPhase#needsSearch}
+ * @param moveSearchMissing whether the plan {@link MigrationPhase#needsSearch}
  * @param moves present if the plan has ordered migrations
  * @param migrationPhase present if the input has current hosts
  * @param inputDefect why the stored input may lack a rule of the user's files; empty unless an earlier release has read them
@@ -183,9 +183,9 @@ public record RunResult(
         }
         if (moves.isEmpty() || plan.listMigrations().size() > moves.get().lowerBound()) {
             migrationPhase.flatMap(ClaimText::describeMigrationPhase).ifPresent(caveats::add);
-            migrationPhase
-                    .flatMap(phase ->
-                            moves.flatMap(summary -> MoveText.describeRepairedRow(plan.getWorkload(), summary, phase)))
+        }
+        if (moveSearchMissing) {
+            MoveText.describeSearchedRow(plan.getWorkload(), moves.orElseThrow())
                     .ifPresent(caveats::add);
         }
         return caveats;

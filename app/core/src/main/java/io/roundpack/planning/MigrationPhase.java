@@ -1,12 +1,14 @@
 package io.roundpack.planning;
 
+import static com.google.common.collect.MoreCollectors.onlyElement;
+
 import io.roundpack.engine.RoundReport;
-import io.roundpack.engine.StopReason;
+import io.roundpack.migration.MovePolicy;
 import io.roundpack.migration.MoveSummary;
 import io.roundpack.migration.MoveSummary.TradeOff;
 import io.roundpack.records.ledger.RefinementRecord;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.Optional;
 
 /** How much of the search for few moves has run. The value of migration_phase in result.json. */
 public enum MigrationPhase {
@@ -19,42 +21,56 @@ public enum MigrationPhase {
     /** A complete phase accepts such a gap after its opening, too. */
     private static final int MIN_UNSEARCHED_GAP = 10;
 
-    /**
-     * Returns whether this phase may have left most of the moves to be saved. A search that ends before it has repaired
-     * the current placement delivers the incumbent, which moves nearly every VM.
-     *
-     * @param moveGap the moves of the plan less their lower bound
-     */
-    public boolean needsSearch(int moveGap, int vmCount) {
-        return moveGap >= MIN_UNSEARCHED_GAP && (this == NOT_RUN || (this == INCOMPLETE && moveGap > vmCount / 2));
-    }
+    /** A plan whose gap is at most this share of the VMs needs no further search. */
+    private static final double SMALL_GAP_SHARE = 0.1;
+    /** A plan that moves most VMs needs one if its gap exceeds this share of them, whatever its trade-offs are. */
+    private static final double LARGE_GAP_SHARE = 0.25;
+
+    /** A row with one more host, or up to this multiple of the objective, is an alternative to a plan. */
+    private static final double MAX_ALTERNATIVE_OBJECTIVE_RATIO = 1.05;
+    /** An alternative that saves this share of the moves shows that they may be needless. */
+    private static final double MIN_SAVED_MOVE_SHARE = 0.5;
 
     /**
-     * Returns whether a run that has stopped for {@code reason} delivers its plan as executable even if that {@link
-     * #needsSearch}. On a working backend, a repaired placement always is. At a limit, so is the best plan of the phase's
-     * tasks, even of shortened ones: the run has used its time, and the load of a cluster must not decide the outcome.
+     * Returns whether the delivered plan may move many VMs needlessly. A search that ends before it has repaired the current
+     * placement delivers the incumbent, which can move nearly every VM. Only a complete phase or a limit on the number of
+     * moves accepts such a plan. Why the run stopped is irrelevant, and so is a window, which limits only the duration.
      */
-    public static boolean acceptsPlan(StopReason reason, RoundReport lastRound, int moveGap, int vmCount) {
-        boolean isRepaired = !INCOMPLETE.needsSearch(moveGap, vmCount);
-        return switch (reason) {
-            case DEADLINE, DEADLINE_WITHOUT_SEARCH, MAX_WORKER_SECONDS ->
-                isRepaired || lastRound.findRefinementObjective().isPresent();
-            case DETACHED -> isRepaired;
-            default -> false;
-        };
+    public boolean needsSearch(MoveSummary moves, int vmCount) {
+        return moves.limits().maxMoves().isEmpty()
+                && moves.tradeOffs().stream().anyMatch(row -> row.delivered() && needsSearch(moves, row, vmCount));
     }
 
-    /**
-     * Returns the alternatives to the plan of {@code moves}, best first. There are none unless that plan {@link #needsSearch}.
-     */
-    public List<TradeOff> listSearchedRows(MoveSummary moves, int vmCount) {
-        Predicate<TradeOff> isSearched = row -> !needsSearch(row.moveCount() - row.lowerBound(), vmCount);
-        return moves.limits().limitsPlans()
-                        || moves.tradeOffs().stream()
-                                .filter(TradeOff::delivered)
-                                .anyMatch(isSearched)
-                ? List.of()
-                : moves.tradeOffs().stream().filter(isSearched).toList();
+    private boolean needsSearch(MoveSummary moves, TradeOff row, int vmCount) {
+        int moveGap = row.moveCount() - row.lowerBound();
+        if (this == COMPLETE || moveGap < MIN_UNSEARCHED_GAP || moveGap <= SMALL_GAP_SHARE * vmCount) {
+            return false;
+        }
+        return this == NOT_RUN
+                || (row.moveCount() > vmCount / 2 && moveGap > LARGE_GAP_SHARE * vmCount)
+                || hasCheapAlternative(moves, row);
+    }
+
+    /** A price of moves has already weighed the rows against each other. */
+    private static boolean hasCheapAlternative(MoveSummary moves, TradeOff row) {
+        MovePolicy policy = moves.limits().policy();
+        return !policy.fewestMoves()
+                && policy.powerOffPrice().isEmpty()
+                && moves.tradeOffs().stream()
+                        .filter(other -> other.objective() > row.objective())
+                        .filter(other -> other.objective() <= MAX_ALTERNATIVE_OBJECTIVE_RATIO * row.objective()
+                                || other.hostCount() == row.hostCount() + 1)
+                        .anyMatch(other -> other.moveCount() <= (1 - MIN_SAVED_MOVE_SHARE) * row.moveCount());
+    }
+
+    /** Returns the best row with fewer moves than the delivered plan that would need no further search. */
+    public static Optional<TradeOff> findSearchedRow(MoveSummary moves, int vmCount) {
+        TradeOff delivered =
+                moves.tradeOffs().stream().filter(TradeOff::delivered).collect(onlyElement());
+        return moves.tradeOffs().stream()
+                .filter(row -> row.objective() > delivered.objective() && row.moveCount() < delivered.moveCount())
+                .filter(row -> !INCOMPLETE.needsSearch(moves, row, vmCount))
+                .findFirst();
     }
 
     /** Returns the state after the last of {@code rounds}, which start with round 0. */

@@ -109,16 +109,39 @@ public final class MoveText {
         return policy.powerOffPrice().isPresent() ? option + " instead of --power-off-price" : option;
     }
 
-    /** Returns the alternative to a plan that an unfinished phase has left moving most VMs, if the table has one. */
-    public static Optional<String> describeRepairedRow(Workload workload, MoveSummary moves, MigrationPhase phase) {
-        return MigrationPhase.INCOMPLETE
-                .listSearchedRows(moves, workload.getVms().size())
-                .stream()
-                .filter(row -> phase != MigrationPhase.COMPLETE)
-                .findFirst()
-                .map(row -> "The plan moves most VMs. Resume the run with a new --deadline, or solve it with "
-                        + describeOption(row, moves.limits().policy()) + " for "
-                        + ClaimText.describeObjective(workload, row.objective()) + ".");
+    /** Names the stored alternative to a plan that needs a search for moves, if the table has one. */
+    public static Optional<String> describeSearchedRow(Workload workload, MoveSummary moves) {
+        return MigrationPhase.findSearchedRow(moves, workload.getVms().size()).map(row -> {
+            String text = "The plan may move many VMs needlessly. A stored plan for "
+                    + ClaimText.describeObjective(workload, row.objective()) + " has " + row.moveCount() + " moves.";
+            // The limit of a site applies to its total.
+            return workload.getSource().clusterCount() > 1 ? text : text + " " + formatLimitAdvice(row.moveCount());
+        });
+    }
+
+    /** Names the limit on the total with which each of {@code results} that needs a search for moves has an alternative. */
+    public static Optional<String> describeSearchedTotal(List<RunResult> results) {
+        int moveCount = 0;
+        for (RunResult result : results) {
+            Optional<Integer> count = result.moveSearchMissing()
+                    ? MigrationPhase.findSearchedRow(
+                                    result.moves().orElseThrow(),
+                                    result.plan().getWorkload().getVms().size())
+                            .map(MoveSummary.TradeOff::moveCount)
+                    : Optional.of(result.plan().listMigrations().size());
+            if (count.isEmpty()) {
+                return Optional.empty();
+            }
+            moveCount += count.get();
+        }
+        return results.stream().anyMatch(RunResult::moveSearchMissing)
+                ? Optional.of("Stored plans of all clusters have " + moveCount + " moves in total. "
+                        + formatLimitAdvice(moveCount))
+                : Optional.empty();
+    }
+
+    private static String formatLimitAdvice(int moveCount) {
+        return "Resume the run with --max-moves " + moveCount + " to get that without a search.";
     }
 
     /** Returns the memory that the moves of {@code plans} copy, if that is one of their resources. */

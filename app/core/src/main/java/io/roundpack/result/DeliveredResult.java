@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 
 /**
  * A result as its directory stores it. Every result file is a function of {@code record}, the run's definition and
@@ -34,6 +35,11 @@ public record DeliveredResult(ResultRecord record, RunResult result) {
 
     public static Stop getStop(ResultRecord record) {
         return new Stop(record.getStop().getReason(), record.getCause());
+    }
+
+    /** Returns the limit on moves that a resume has set. */
+    static OptionalInt getMaxMoves(ResultRecord record) {
+        return record.hasMaxMoves() ? OptionalInt.of(record.getMaxMoves()) : OptionalInt.empty();
     }
 
     public static CheckedBound getBound(ResultRecord record) {

@@ -62,8 +62,9 @@ public final class ResultBuilder {
      * A plan that the verifier has accepted.
      *
      * @param content the stored plans from which {@code delivered} was selected
+     * @param maxMoves the limit of a resume, within which it was selected
      */
-    public record CheckedPlan(DeliveredPlan delivered, ByteString content) {}
+    public record CheckedPlan(DeliveredPlan delivered, ByteString content, OptionalInt maxMoves) {}
 
     /** Considers the rounds that {@code directory} has reported so far. */
     public ResultBuilder(OutputDirectory directory, Workload workload) throws IOException {
@@ -165,11 +166,13 @@ public final class ResultBuilder {
      */
     public CheckedPlan preparePlan(Duration fallbackTime) throws IOException {
         RoundReport round = rounds.get(rounds.size() - 1);
+        OptionalInt maxMoves = current.map(DeliveredResult::getMaxMoves).orElse(OptionalInt.empty());
         if (current.isPresent() && current.get().getRound() == round.round()) {
             return checkPlan(
                     round.round(),
                     current.get().getPlans(),
-                    OptionalInt.of(current.get().getHostCount()));
+                    OptionalInt.of(current.get().getHostCount()),
+                    maxMoves);
         }
 
         CommittedRun run = new CommittedRun(directory.getStore());
@@ -189,12 +192,12 @@ public final class ResultBuilder {
         if (current.isPresent()) {
             plans = DeliveredPlan.retainBetterPlans(
                     workload,
-                    problem,
+                    createDecoder(round.round()).parseProblem(maxMoves),
                     plans,
                     current.get().getPlans(),
                     current.get().getHostCount());
         }
-        return checkPlan(round.round(), plans, OptionalInt.empty());
+        return checkPlan(round.round(), plans, OptionalInt.empty(), maxMoves);
     }
 
     /**
@@ -241,13 +244,36 @@ public final class ResultBuilder {
         if (isUpToDate(base) && DeliveredResult.hasPlan(record, plans, hostCount)) {
             return base;
         }
+        return reviseResult(
+                base,
+                checkPlan(record.getRound(), plans, OptionalInt.of(hostCount), DeliveredResult.getMaxMoves(record)));
+    }
+
+    /** Returns the published result with the best of its stored plans that has at most {@code maxMoves} moves, or else the fewest. */
+    public DeliveredResult limitMoves(int maxMoves) throws IOException {
+        DeliveredResult base = readResult()
+                .orElseThrow(() -> new BadInputException("max-moves selects among the plans of a result, but "
+                        + directory.getPath() + " holds none. Resume the run without it first."));
+        ResultRecord record = base.record();
+        if (!createDecoder(record.getRound()).hasMigrationPhase()) {
+            throw new BadInputException("max-moves requires current hosts, but the run has no plans with moves.");
+        }
+        return DeliveredResult.getMaxMoves(record).equals(OptionalInt.of(maxMoves))
+                ? reviseResult(base)
+                : reviseResult(
+                        base,
+                        checkPlan(record.getRound(), record.getPlans(), OptionalInt.empty(), OptionalInt.of(maxMoves)));
+    }
+
+    private DeliveredResult reviseResult(DeliveredResult base, CheckedPlan plan) throws IOException {
+        ResultRecord record = base.record();
         return buildRecord(
                 ResultRecord.newBuilder()
                         .setRound(record.getRound())
                         .setWallNanos(record.getWallNanos())
                         // A command that wrote no result may have removed the limit of 0 rounds.
                         .setSearchWaived(record.getSearchWaived()),
-                checkPlan(record.getRound(), plans, OptionalInt.of(hostCount)),
+                plan,
                 base.result().stop(),
                 base.result().bound(),
                 Optional.of(record));
@@ -259,8 +285,10 @@ public final class ResultBuilder {
     }
 
     /** Returns the plans among which limits on the totals of several clusters select. */
-    public SitePlans.Cluster getPlans(DeliveredResult result) {
-        return new SitePlans.Cluster(problem, result.record().getPlans());
+    public SitePlans.Cluster getPlans(DeliveredResult result) throws IOException {
+        ResultRecord record = result.record();
+        return new SitePlans.Cluster(
+                createDecoder(record.getRound()).parseProblem(DeliveredResult.getMaxMoves(record)), record.getPlans());
     }
 
     /** Completes {@code record}, which has its round, its wall time and whether the options waive the search. */
@@ -300,19 +328,13 @@ public final class ResultBuilder {
                 .addAllUnplannedActions(DeliveredResult.encodeUnplannedActions(delivered.plan()))
                 .setInputDefect(LegacyInputs.describeDefects(definition, workload));
         directory.getMaxGap().ifPresent(record::setMaxGap);
+        plan.maxMoves().ifPresent(record::setMaxMoves);
         if (earlier.isPresent()) {
             findSearchedHostCount(delivered, ownRounds, earlier.get()).ifPresent(record::setSearchedHostCount);
         }
         RunResult result = decoder.createResult(delivered, record.build()).withStop(stop);
-        if (result.moveSearchMissing()
-                && MigrationPhase.acceptsPlan(
-                        stop.reason(),
-                        result.lastRound(),
-                        delivered.plan().listMigrations().size()
-                                - result.moves().orElseThrow().lowerBound(),
-                        workload.getVms().size())) {
-            record.setSearchedHostCount(delivered.plan().getObjective());
-        }
+        record.setMoveSearchMissing(
+                record.getSearchedHostCount() != delivered.plan().getObjective() && decoder.needsMoveSearch(result));
         Stop resultStop = selectStop(result);
         record.setStop(RunStop.newBuilder().setReason(resultStop.reason())).setCause(resultStop.cause());
         return new DeliveredResult(record.build(), decoder.createResult(delivered, record.build()));
@@ -349,14 +371,18 @@ public final class ResultBuilder {
         if (MigrationPhase.fromRounds(ownRounds) == MigrationPhase.COMPLETE) {
             return OptionalInt.empty();
         } else if (earlier.getRound() == ownRounds.size() - 1) {
-            return earlier.hasSearchedHostCount()
+            return earlier.hasSearchedHostCount() && earlier.hasMoveSearchMissing()
                     ? OptionalInt.of(earlier.getSearchedHostCount())
                     : OptionalInt.empty();
         }
         boolean isSearched = delivered.moves().stream()
                         .flatMap(moves -> moves.tradeOffs().stream())
                         .anyMatch(tradeOff -> tradeOff.objective() == earlier.getHostCount())
-                && !decodeRecord(earlier).result().moveSearchMissing();
+                // A release up to 0.8.0 accepted any plan at a deadline.
+                && !(earlier.hasMoveSearchMissing()
+                        ? earlier.getMoveSearchMissing()
+                        : createDecoder(earlier.getRound())
+                                .needsMoveSearch(decodeRecord(earlier).result()));
         return isSearched ? OptionalInt.of(earlier.getHostCount()) : OptionalInt.empty();
     }
 
@@ -399,11 +425,15 @@ public final class ResultBuilder {
                                 round,
                                 result.plan().getObjective(),
                                 result.bound().hostCount(),
-                                ClaimLimits.limitsMoves(problem));
+                                ClaimLimits.limitsMoves(problem)
+                                        || result.moves().stream()
+                                                .anyMatch(
+                                                        moves -> moves.limits().limitsPlans()));
         };
     }
 
-    private CheckedPlan checkPlan(int round, ByteString plans, OptionalInt hostCount) throws IOException {
+    private CheckedPlan checkPlan(int round, ByteString plans, OptionalInt hostCount, OptionalInt maxMoves)
+            throws IOException {
         try {
             AuditedRun run = directory.getRoundLog().getAuditedRun();
             Supplier<AuditedRun> instanceCheck = ParallelSteps.startStep(workload, () -> {
@@ -412,7 +442,7 @@ public final class ResultBuilder {
             });
             DeliveredPlan delivered;
             try {
-                delivered = createDecoder(round).decodePlan(plans, hostCount);
+                delivered = createDecoder(round).decodePlan(plans, hostCount, maxMoves);
                 // The plan keeps this analysis and its schedule for its files.
                 var unused = ParallelSteps.startStep(workload, delivered.plan()::getHostFailures);
                 Plan plan = delivered.plan();
@@ -424,7 +454,7 @@ public final class ResultBuilder {
                 // Another instance would be the cause of any other failure.
                 var unused = instanceCheck.get();
             }
-            return new CheckedPlan(delivered, plans);
+            return new CheckedPlan(delivered, plans, maxMoves);
         } catch (VerificationException | BadInputException e) {
             // An earlier release may have published this plan, and its files cannot be replaced by a verified result.
             String remedy = TaskCode.isEarlierRelease(definition.getSpec().getCodeVersion())

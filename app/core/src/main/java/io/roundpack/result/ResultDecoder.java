@@ -6,12 +6,15 @@ import io.roundpack.check.PlanCheck;
 import io.roundpack.engine.RoundReport;
 import io.roundpack.engine.plan.PlanningOptions;
 import io.roundpack.migration.DeliveredPlan;
+import io.roundpack.migration.MigrationProblem;
 import io.roundpack.migration.MoveSummary;
+import io.roundpack.migration.proto.MigrationRecord;
 import io.roundpack.model.Workload;
 import io.roundpack.output.RunResult;
 import io.roundpack.output.proto.ResultRecord;
 import io.roundpack.planning.MigrationPhase;
 import io.roundpack.records.packing.ProblemRecord;
+import io.roundpack.result.legacy.LegacyOutcomes;
 import io.roundpack.service.proto.RunDefinition;
 import java.io.IOException;
 import java.time.Duration;
@@ -31,14 +34,31 @@ public record ResultDecoder(
     RunResult decodeResult(ResultRecord record) throws IOException {
         return createResult(
                 DeliveredResult.restoreUnplannedActions(
-                        decodePlan(record.getPlans(), OptionalInt.of(record.getHostCount())), record),
+                        decodePlan(
+                                record.getPlans(),
+                                OptionalInt.of(record.getHostCount()),
+                                DeliveredResult.getMaxMoves(record)),
+                        record),
                 record);
     }
 
+    /** Returns the problem that selects among the stored plans. {@code maxMoves}, if present, replaces the run's limit. */
+    ProblemRecord parseProblem(OptionalInt maxMoves) throws IOException {
+        ProblemRecord problem = ProblemRecord.parseFrom(definition.getSpec().getProblem());
+        if (maxMoves.isEmpty()) {
+            return problem;
+        }
+        MigrationRecord.Builder migration = MigrationRecord.parseFrom(problem.getMigration()).toBuilder();
+        migration.setMaxMoves(maxMoves.getAsInt());
+        migration.getGoalBuilder().setSharesLimits(workload.getSource().clusterCount() > 1);
+        return problem.toBuilder()
+                .setMigration(migration.build().toByteString())
+                .build();
+    }
+
     /** Returns the plan with the counting bound on moves. */
-    public DeliveredPlan decodePlan(ByteString plans, OptionalInt hostCount) throws IOException {
-        DeliveredPlan delivered = DeliveredPlan.fromContent(
-                workload, ProblemRecord.parseFrom(definition.getSpec().getProblem()), plans, hostCount);
+    public DeliveredPlan decodePlan(ByteString plans, OptionalInt hostCount, OptionalInt maxMoves) throws IOException {
+        DeliveredPlan delivered = DeliveredPlan.fromContent(workload, parseProblem(maxMoves), plans, hostCount);
         return PlanCheck.restateBounds(delivered, ByteString.EMPTY);
     }
 
@@ -59,16 +79,11 @@ public record ResultDecoder(
         CheckedBound bound = DeliveredResult.getBound(record);
         Optional<MoveSummary> moves = applyCertificates(delivered, bound);
         MigrationPhase phase = MigrationPhase.fromRounds(rounds);
-        // A run of release 0.1.0 has no migration phase that could be continued.
-        boolean isMoveSearchMissing = moves.isPresent()
-                && !moves.get().limits().limitsPlans()
-                && record.getSearchedHostCount() != delivered.plan().getObjective()
-                && phase.needsSearch(
-                        delivered.plan().listMigrations().size() - moves.get().lowerBound(),
-                        workload.getVms().size())
-                && !ProblemRecord.parseFrom(definition.getSpec().getProblem())
-                        .getMigration()
-                        .isEmpty();
+        boolean isMoveSearchMissing = record.hasMoveSearchMissing()
+                ? record.getMoveSearchMissing()
+                : moves.isPresent()
+                        && LegacyOutcomes.isMoveSearchMissing(delivered.plan(), moves.get(), phase, record)
+                        && hasMigrationPhase();
         return new RunResult(
                 delivered.plan(),
                 round,
@@ -83,5 +98,21 @@ public record ResultDecoder(
                 moves,
                 workload.hasCurrentHosts() ? Optional.of(phase) : Optional.empty(),
                 record.getInputDefect());
+    }
+
+    /** Returns whether the plan of {@code result} {@link MigrationPhase#needsSearch}, whatever its record states. */
+    boolean needsMoveSearch(RunResult result) throws IOException {
+        if (result.moves().isEmpty() || !hasMigrationPhase()) {
+            return false;
+        }
+        MigrationPhase phase = result.migrationPhase().orElseThrow();
+        boolean isSearched = phase != MigrationPhase.INCOMPLETE || MigrationProblem.hasSearchResult(refinement);
+        return (isSearched ? phase : MigrationPhase.NOT_RUN)
+                .needsSearch(result.moves().get(), workload.getVms().size());
+    }
+
+    /** A run of release 0.1.0 has no migration phase that could be continued. */
+    boolean hasMigrationPhase() throws IOException {
+        return !parseProblem(OptionalInt.empty()).getMigration().isEmpty();
     }
 }

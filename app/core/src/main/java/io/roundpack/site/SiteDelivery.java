@@ -162,8 +162,7 @@ public final class SiteDelivery {
             return runForEachCluster(directory, cluster -> builders.get(cluster).reviseResult(results.get(cluster)));
         }
         List<SitePlans.Selection> selections = SitePlans.selectPlans(
-                Streams.zip(builders.stream(), results.stream(), ResultBuilder::getPlans)
-                        .toList(),
+                runForEachCluster(directory, cluster -> builders.get(cluster).getPlans(results.get(cluster))),
                 site.limits().maxHosts().orElse(Integer.MAX_VALUE) - site.countSpareHosts());
         return runForEachCluster(
                 directory,

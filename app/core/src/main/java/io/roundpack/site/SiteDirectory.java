@@ -10,6 +10,7 @@ import io.roundpack.formats.output.SiteFiles;
 import io.roundpack.formats.output.SiteIndex;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.ObjectiveUnit;
+import io.roundpack.model.SiteLimits;
 import io.roundpack.output.DirectoryLock;
 import io.roundpack.output.Json;
 import io.roundpack.output.OutputDirectory;
@@ -33,6 +34,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -50,7 +52,9 @@ public final class SiteDirectory implements Closeable {
             StopReason.TASKS_FAILED);
 
     private final Path path;
-    private final SiteIndex index;
+    private SiteIndex index;
+    /** Whether {@link #index} is written only together with the next totals. */
+    private boolean isIndexDeferred;
     /** Whether the directory did not exist before this command. */
     private final boolean isCreated;
 
@@ -95,6 +99,15 @@ public final class SiteDirectory implements Closeable {
 
     public List<Path> listRunDirectories() {
         return index.listRunDirectories(path);
+    }
+
+    /** Replaces the limit on the total of the moves. The index file changes only when the next totals are published. */
+    public void deferMaxMoves(int maxMoves) {
+        index = new SiteIndex(
+                index.clusterNames(),
+                index.skippedClusters(),
+                new SiteLimits(index.limits().maxHosts(), OptionalInt.of(maxMoves)));
+        isIndexDeferred = true;
     }
 
     /** Call it once every run exists. */
@@ -177,6 +190,9 @@ public final class SiteDirectory implements Closeable {
         }
         if (site.listPlans().get(0).getWorkload().hasCurrentHosts()) {
             NextHostsFile.stageFile(transaction, path, site.listPlans(), ResultFiles.holdsTables(path, tables));
+        }
+        if (isIndexDeferred) {
+            transaction.stageFile(path.resolve(SiteIndex.FILE_NAME), index.formatIndex());
         }
         Path jsonFile = path.resolve(SiteFiles.RESULT_FILE_NAME);
         transaction.stageFile(jsonFile, json);

@@ -5,21 +5,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import io.roundpack.engine.RoundReport;
-import io.roundpack.engine.StopReason;
 import io.roundpack.migration.MoveLimits;
+import io.roundpack.migration.MovePolicy;
 import io.roundpack.migration.MoveSummary;
 import io.roundpack.migration.MoveSummary.TradeOff;
 import io.roundpack.model.InputOptions;
+import io.roundpack.model.ScheduleLimits;
 import io.roundpack.model.Workload;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.records.ledger.Manifest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -57,74 +62,74 @@ class MigrationPhaseStateTest {
         assertThat(MigrationPhase.fromRounds(rounds)).isEqualTo(expected);
     }
 
-    @ParameterizedTest
-    @CsvSource({
-        "NOT_RUN, 9, false",
-        "NOT_RUN, 10, true",
-        "INCOMPLETE, 50, false",
-        "INCOMPLETE, 51, true",
-        "COMPLETE, 100, false"
-    })
-    void aPhaseNeedsASearchIfItsPlanMayBeFarFromTheBest(MigrationPhase phase, int moveGap, boolean expected) {
-        assertThat(phase.needsSearch(moveGap, 100)).isEqualTo(expected);
+    private static MoveSummary createSummary(MoveLimits limits, TradeOff... rows) {
+        return new MoveSummary(limits, rows[0].lowerBound(), 0, 0, List.of(rows));
     }
 
     @ParameterizedTest
     @CsvSource({
-        "DEADLINE, false, 0, 50, true",
-        "DEADLINE, false, 0, 51, false",
-        "DEADLINE, true, 0, 100, true",
-        "DEADLINE, true, 1, 100, true",
-        "MAX_WORKER_SECONDS, false, 0, 51, false",
-        "MAX_WORKER_SECONDS, true, 0, 100, true",
-        "DETACHED, false, 0, 50, true",
-        "DETACHED, true, 1, 51, false",
-        "CLUSTER_UNREACHABLE, false, 0, 10, false",
-        "TASKS_FAILED, false, 0, 10, false"
+        "NOT_RUN, 9, 20, false",
+        "NOT_RUN, 10, 20, true",
+        "NOT_RUN, 100, 1000, false",
+        "NOT_RUN, 101, 1000, true",
+        "INCOMPLETE, 50, 100, false",
+        "INCOMPLETE, 51, 100, true",
+        "INCOMPLETE, 100, 100, true",
+        "COMPLETE, 100, 100, false"
     })
-    void aWorkingBackendDeliversARepairedPlanOrAtALimitThatOfAnyRound(
-            StopReason reason, boolean hasTaskResult, int completedRoundCount, int moveGap, boolean expected) {
-        Manifest.Builder manifest = Manifest.newBuilder().setStateDigest(ByteString.copyFrom(new byte[32]));
-        manifest.getRefinementBuilder()
-                .setCompletedRoundCount(completedRoundCount)
-                .getContentBuilder()
-                .setSize(hasTaskResult ? 1 : 0);
+    void aPhaseNeedsASearchIfItsPlanMayBeFarFromTheBest(
+            MigrationPhase phase, int moveGap, int vmCount, boolean expected) {
+        MoveSummary moves = createSummary(MoveLimits.DEFAULT, new TradeOff(10, moveGap, 0, 0, true));
 
-        assertThat(MigrationPhase.acceptsPlan(reason, RoundReport.fromManifest(manifest.build()), moveGap, 100))
-                .isEqualTo(expected);
+        assertThat(phase.needsSearch(moves, vmCount)).isEqualTo(expected);
     }
 
     @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
-            INCOMPLETE | 93 | [686, 701]
-            INCOMPLETE | 68 | []
-            COMPLETE   | 93 | []
-            NOT_RUN    | 93 | []
-            """)
-    void onlyAPlanThatNeedsASearchHasReplacements(
-            MigrationPhase phase, int moveCount, String expectedObjectives, @TempDir Path directory)
-            throws IOException {
-        MoveSummary moves = new MoveSummary(
+    @CsvSource({
+        "INCOMPLETE, 100, 105, 200, true",
+        "INCOMPLETE, 100, 106, 200, false",
+        "INCOMPLETE, 100, 105, 201, false",
+        "INCOMPLETE, 10, 11, 200, true",
+        "COMPLETE, 100, 101, 100, false"
+    })
+    void aRowThatSavesHalfOfTheMovesWithFewMoreHostsShowsThatTheyMayBeNeedless(
+            MigrationPhase phase, int hostCount, int rowHostCount, int rowMoveCount, boolean expected) {
+        MoveSummary moves = createSummary(
                 MoveLimits.DEFAULT,
-                18,
-                0,
-                0,
-                List.of(
-                        new TradeOff(671, moveCount, 18, 0, true),
-                        new TradeOff(675, 70, 18, 0, false),
-                        new TradeOff(686, 38, 17, 0, false),
-                        new TradeOff(701, 31, 16, 0, false)));
+                new TradeOff(hostCount, 400, 100, 0, true),
+                new TradeOff(rowHostCount, rowMoveCount, 90, 0, false));
 
-        assertThat(phase.listSearchedRows(moves, 100).stream()
-                        .map(TradeOff::objective)
-                        .toList())
-                .hasToString(expectedObjectives);
+        assertThat(phase.needsSearch(moves, 1000)).isEqualTo(expected);
+    }
+
+    @Test
+    void aLimitOnMovesAcceptsAPlanButAWindowDoesNot() {
+        TradeOff row = new TradeOff(10, 100, 0, 0, true);
+        MoveLimits window = new MoveLimits(
+                OptionalInt.empty(),
+                2,
+                MovePolicy.DEFAULT,
+                new ScheduleLimits(Optional.of(Duration.ofHours(100)), OptionalInt.empty(), OptionalLong.empty()));
+
+        assertThat(MigrationPhase.NOT_RUN.needsSearch(createSummary(window, row), 100))
+                .isTrue();
+        assertThat(MigrationPhase.NOT_RUN.needsSearch(createSummary(new MoveLimits(OptionalInt.of(100), 2), row), 100))
+                .isFalse();
+    }
+
+    @Test
+    void theAdviceNamesTheBestRowThatNeedsNoSearch(@TempDir Path directory) throws IOException {
+        MoveSummary moves = createSummary(
+                MoveLimits.DEFAULT,
+                new TradeOff(671, 93, 18, 0, true),
+                new TradeOff(675, 70, 18, 0, false),
+                new TradeOff(686, 38, 17, 0, false),
+                new TradeOff(701, 31, 16, 0, false));
         Workload workload = WorkloadReader.readWorkload(
                 Files.writeString(directory.resolve("vms.csv"), "name,cpu,count\nvm,1,100\n"),
                 InputOptions.forHost(Map.of("cpu", "10")));
-        Optional<String> warning = MoveText.describeRepairedRow(workload, moves, phase);
-        assertThat(warning.filter(text -> text.endsWith("--max-moves 38 for 686 hosts."))
-                        .isPresent())
-                .isEqualTo(phase != MigrationPhase.COMPLETE && moveCount == 93);
+
+        assertThat(MoveText.describeSearchedRow(workload, moves).orElseThrow())
+                .contains("for 686 hosts", "Resume the run with --max-moves 38");
     }
 }

@@ -70,6 +70,19 @@ public final class MigrationProblem implements MigrationPhase {
         return record.getMigration().isEmpty() ? Optional.empty() : Optional.of(MigrationPhase.fromRecord(record));
     }
 
+    /** Returns whether the non-empty {@code content} holds more than bounds and the incumbent with an order of its moves. */
+    public static boolean hasSearchResult(ByteString content) {
+        MigrationState state = PackingRecords.parseMessage(MigrationState.parser(), content);
+        MigrationState searched = state.hasRelaxedState() ? state.getRelaxedState() : state;
+        return !searched.hasShardSearch() || hasShardResult(searched);
+    }
+
+    /** A limit on moves restarts the passes, with plans that the merge has trimmed to it. */
+    private static boolean hasShardResult(MigrationState state) {
+        return state.getShardSearch().getPassCount() > 0
+                || state.getShardSearch().hasMoveLimit();
+    }
+
     @Override
     public Reserve estimateReserve(RoundLimits limits) {
         if (migrationBudget.usesShards()) {
@@ -213,7 +226,7 @@ public final class MigrationProblem implements MigrationPhase {
     public ByteString computeFallback(
             Solution incumbent, ByteString content, long maxBudget, BooleanSupplier isTimedOut) {
         SearchState state = new SearchState(incumbent, 0, content);
-        if (parseState(state).hasShardSearch()
+        if (hasShardResult(parseState(state))
                 && new PlanSet(parseState(state), migrationInstance.getRecord())
                                 .selectPlan()
                                 .getObstacle()

@@ -14,6 +14,7 @@ import io.roundpack.search.WorkBudget;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -56,6 +57,32 @@ class ShardSearchTest {
             }
         }
         assertThat(completeCount).isGreaterThan(INSTANCE_COUNT / 2);
+    }
+
+    @Test
+    void aPassCountsOnlyTheShardsThatReturnedAndEndsNoSearchWithoutAll() throws Exception {
+        SeededRandom random = new SeededRandom(2);
+        int partialPassCount = 0;
+        for (int index = 0; index < INSTANCE_COUNT / 5; index++) {
+            MigrationInstance migrationInstance = new MigrationInstance(new SmallInstance(random, false).record);
+            int[] hosts = IntStream.range(0, SmallInstance.LISTED_HOST_COUNT)
+                    .filter(migrationInstance.getHosts()::acceptsVms)
+                    .toArray();
+            ShardSearch search = ShardSearch.startSearch(
+                    migrationInstance, migrationInstance.getHosts().countHosts(hosts), hosts);
+            MigrationResult.Builder result = runPass(search, 2, random).get(0).toBuilder();
+            result.getShardBuilder().setWorkShare(1);
+
+            assertThat(search.mergeResults(List.of()).getRecord()).isEqualTo(search.getRecord());
+            if (result.getTask().getPartCount() == 2) {
+                partialPassCount++;
+                ShardSearch merged = search.mergeResults(List.of(result.build()));
+                assertThat(merged.getRecord().getWholePassCount()).isEqualTo(0.5f);
+                assertThat(merged.getRecord().getStalledCount()).isZero();
+                assertThat(merged.getRecord().getIsFinished()).isFalse();
+            }
+        }
+        assertThat(partialPassCount).isPositive();
     }
 
     private static List<MigrationResult> runPass(ShardSearch search, int shardCount, SeededRandom random)

@@ -28,6 +28,11 @@ final class LimitOptions {
     @Mixin
     private MaxGapOption maxGap;
 
+    /** Returns whether an option sets when the search stops. */
+    boolean hasSearchLimit() {
+        return deadline != null || maxRounds != null || maxWorkerSeconds != null;
+    }
+
     /** Call it last: it records the time that the command has already used. */
     SolveOptions applyTo(SolveOptions options) {
         if (deadline != null) {

@@ -125,6 +125,7 @@ record SitePresenter(RunPresenter presenter, Path directory) {
         for (RunResult result : results) {
             presenter.reportProblems(result, directory, "Cluster " + quoteCluster(result.plan()) + ": ");
         }
+        MoveText.describeSearchedTotal(results).ifPresent(Console::printWarning);
         reportRefusals(fleet.listRefusedClusters());
         fleet.explainExceededLimit().ifPresent(Console::printError);
         if (fleet.hasTotalGap()) {

@@ -224,7 +224,7 @@ public final class LegacyResultImporter {
                         PlanCsv.parsePlacement(
                                 Files.readAllBytes(directory.resolve(PlanCsv.PLACEMENT_FILE_NAME)), decoder.workload()),
                         Optional.empty())
-                : decoder.decodePlan(stored.getPlans(), OptionalInt.of(stored.getHostCount()));
+                : decoder.decodePlan(stored.getPlans(), OptionalInt.of(stored.getHostCount()), OptionalInt.empty());
         ResultRecord.Builder record = stored.toBuilder().setSearchMissing(isSearchMissing(stored));
         if (stored.hasBound()) {
             return decoder.createResult(selectStoredTargets(directory, plan), record.build());

@@ -235,8 +235,11 @@ public final class ShardSearch {
         return Arrays.stream(shard.items).anyMatch(item -> draft.hostByItem[item] == MigrationInstance.NO_HOST);
     }
 
-    /** Returns the search after a pass, of whose tasks any may be missing from {@code results}. */
+    /** Returns the search after a pass, of whose tasks any may be missing from {@code results}. Only a pass with all its shards ends it. */
     public ShardSearch mergeResults(List<MigrationResult> results) {
+        if (results.isEmpty()) {
+            return this;
+        }
         Map<Integer, ShardResult> bestByShard = new TreeMap<>();
         for (MigrationResult result : results) {
             bestByShard.merge(
@@ -259,19 +262,26 @@ public final class ShardSearch {
         }
         Draft merged =
                 new Draft(migrationInstance, hostByItem, activeHosts.stream().toArray());
-        float workShare = results.isEmpty() ? 0 : results.get(0).getShard().getWorkShare();
+        int shardCount = results.get(0).getTask().getPartCount();
+        boolean hasAllShards = bestByShard.size() == shardCount;
+        float workShare = (float) (bestByShard.values().stream()
+                        .mapToDouble(ShardResult::getWorkShare)
+                        .sum()
+                / shardCount);
         ShardSearchRecord.Builder next = record.toBuilder()
                 .setPassCount(record.getPassCount() + 1)
                 .setWholePassCount(record.getWholePassCount() + workShare)
                 .setStalledCount(
                         merged.unplacedSize > STALLED_SHARE * draft.unplacedSize
-                                ? record.getStalledCount() + workShare
+                                ? record.getStalledCount() + (hasAllShards ? workShare : 0)
                                 : 0)
                 .setIsComplete(merged.isComplete());
-        if (record.hasMoveLimit()) {
+        if (record.hasMoveLimit() || !hasAllShards) {
             return new ShardSearch(
                     migrationInstance,
-                    writeDraft(next.setIsFinished(next.getWholePassCount() >= MIN_WHOLE_PASS_COUNT), merged));
+                    writeDraft(
+                            next.setIsFinished(hasAllShards && next.getWholePassCount() >= MIN_WHOLE_PASS_COUNT),
+                            merged));
         }
         // Rounding leaves less than a host in each shard. More than that takes larger shards, which have no time.
         int maxStalledCount = migrationInstance.getItemCount() > MAX_LIMITED_SHARD_SIZE

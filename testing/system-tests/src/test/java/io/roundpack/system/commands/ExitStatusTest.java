@@ -4,7 +4,7 @@ import static io.roundpack.system.harness.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.roundpack.system.harness.Conditions;
+import com.google.common.primitives.Ints;
 import io.roundpack.system.harness.RoundpackProcess;
 import io.roundpack.system.harness.RunOutput;
 import io.roundpack.system.harness.TestCluster;
@@ -14,6 +14,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -131,20 +132,40 @@ class ExitStatusTest extends CommandTestBase {
         return Files.writeString(harness.resolvePath("vms.csv"), text);
     }
 
-    /** The launch delay stands for the tasks of other runs. */
+    /** Round 0 has a gap and the plan needs moves, so the night needs the only slot, for which another run always has a task. */
     @Test
     void aNightOnABusyClusterIsExecutable() throws IOException {
-        Path input = writeSwappedPairs();
+        Random random = new Random(1);
+        StringBuilder text = new StringBuilder("name,a,b,c,d,e,current_host\n");
+        for (int index = 0; index < 48; index++) {
+            text.append("vm%d,%s,h%d\n"
+                    .formatted(index, Ints.join(",", random.ints(5, 50, 333).toArray()), index / 3));
+        }
+        Path input = Files.writeString(harness.resolvePath("vms.csv"), text);
         try (TestCluster cluster = new TestCluster(harness, 1)) {
-            cluster.startMasters("--launch-delay=1m");
+            cluster.startMasters();
             cluster.startWorker(1);
             cluster.waitUntilHealthy(1);
-            RoundpackProcess solve =
-                    startSmallSolve(input, "--host=cpu=10", cluster.getClusterOption(), "--deadline=15s");
-            Conditions.waitUntil("the end of solve", () -> !solve.getHandle().isAlive());
+            RunOutput other = new RunOutput(harness.resolvePath("other"));
+            RoundpackProcess otherSolve = startSolve(other, cluster.getClusterOption());
+            other.waitForRound(1);
+
+            assertOutcome(
+                    startSmallSolve(
+                            input,
+                            "--host=a=1000,b=1000,c=1000,d=1000,e=1000",
+                            cluster.getClusterOption(),
+                            "--max-rounds=1",
+                            "--deadline=90s"),
+                    0,
+                    "executable");
+            assertThat(otherSolve.getHandle().isAlive()).isTrue();
         }
 
-        assertThat(output.readResult().get("outcome").asText()).isEqualTo("executable");
+        JsonNode initial = output.readRounds().get(0);
+        assertThat(initial.get("hosts").intValue())
+                .isGreaterThan(initial.get("lower_bound").intValue());
+        assertThat(output.readResult().get("complete_tasks").intValue()).isPositive();
         harness.runCommand("verify", output);
     }
 

@@ -143,7 +143,9 @@ class ResultWithoutTimeTest {
             plans = builder.getPlans(builder.readResult().orElseThrow());
         }
         ResultBuilder.CheckedPlan plan = new ResultBuilder.CheckedPlan(
-                DeliveredPlan.fromContent(input.workload(), plans.problem(), plans.content()), plans.content());
+                DeliveredPlan.fromContent(input.workload(), plans.problem(), plans.content()),
+                plans.content(),
+                OptionalInt.empty());
 
         try (OutputDirectory output = input.openDirectory()) {
             RunResult result = new ResultFiles(output)

@@ -1,13 +1,16 @@
-package io.roundpack.migration;
+package io.roundpack.planning;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.roundpack.check.PlanCheck;
+import io.roundpack.migration.DeliveredPlan;
+import io.roundpack.migration.MigrationRecords;
+import io.roundpack.migration.MoveLimits;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.InputSource;
 import io.roundpack.model.PackingRecords;
 import io.roundpack.model.Placement;
-import io.roundpack.model.Plan;
 import io.roundpack.model.Resource;
 import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
@@ -27,7 +30,7 @@ class RegionFallbackTest {
 
     /** Three VMs fill each host of the incumbent exactly, so no repair finds another placement on so few hosts. */
     @Test
-    void regionWhoseRepairFailsGetsTheHostCountOfTheIncumbent() {
+    void regionWhoseRepairFailsGetsTheIncumbentButNoExecutablePlan() {
         Resource cpu =
                 new Resource("cpu", "", BigInteger.ONE, BigDecimal.valueOf(CAPACITY), BigDecimal.ONE, BigDecimal.ZERO);
         Random random = new Random(1);
@@ -53,7 +56,12 @@ class RegionFallbackTest {
                 0,
                 () -> true);
 
-        Plan plan = DeliveredPlan.fromContent(workload, problem, content).plan();
-        assertThat(plan.getHostCount()).isEqualTo(HOST_COUNT);
+        DeliveredPlan delivered =
+                PlanCheck.restateBounds(DeliveredPlan.fromContent(workload, problem, content), ByteString.EMPTY);
+        assertThat(delivered.plan().getHostCount()).isEqualTo(HOST_COUNT);
+        if (delivered.plan().countMovedVms() >= VM_COUNT / 2) {
+            assertThat(List.of(MigrationPhase.NOT_RUN, MigrationPhase.INCOMPLETE))
+                    .allMatch(phase -> phase.needsSearch(delivered.moves().orElseThrow(), VM_COUNT));
+        }
     }
 }

@@ -1,0 +1,152 @@
+package io.roundpack.system.commands;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.roundpack.api.FleetRun;
+import io.roundpack.api.ProgressListener;
+import io.roundpack.api.Run;
+import io.roundpack.api.SolveOptions;
+import io.roundpack.engine.StopReason;
+import io.roundpack.model.InputOptions;
+import io.roundpack.model.Outcome;
+import io.roundpack.model.input.WorkloadReader;
+import io.roundpack.output.RunResult;
+import io.roundpack.output.Stop;
+import io.roundpack.planning.MigrationPhase;
+import io.roundpack.planning.MoveText;
+import io.roundpack.system.harness.StoredResults;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+
+/** A search for moves that ends after one short round, and leaves the incumbent as the plan on the fewest hosts. */
+class NeedlessMovesTest extends ApiTestBase {
+    /** Enough for the search by shards. */
+    private static final int VM_COUNT = 2600;
+
+    private static final int CAPACITY = 1_000_000;
+    private static final InputOptions CPU_HOST = InputOptions.forHost(Map.of("cpu", Integer.toString(CAPACITY)));
+
+    /** Each large VM fills a host with exactly one small VM, and now has another. One host is overloaded. */
+    private Path writeNight(int smallClusterCount) throws IOException {
+        List<String> lines = new ArrayList<>(List.of("name,cpu,current_host,cluster"));
+        for (int pair = 0; pair < VM_COUNT / 2; pair++) {
+            int demand = 340_000 + 100 * pair;
+            lines.add("small%d,%d,esx%d,large".formatted(pair, demand, pair == 1 ? 0 : pair + 20));
+            lines.add("large%d,%d,esx%d,large".formatted(pair, CAPACITY - demand, pair));
+        }
+        for (int cluster = 0; cluster < smallClusterCount; cluster++) {
+            lines.add("a%d,1,x%d,small%d".formatted(cluster, cluster, cluster));
+        }
+        return Files.write(harness.resolvePath("night.csv"), lines);
+    }
+
+    private static SolveOptions createOptions() {
+        return new SolveOptions()
+                .setWorkerCount(1)
+                .setMaxRounds(0)
+                .setPlanningOverride(planning -> planning.withBudgetRange(1, 1_000_000));
+    }
+
+    private static ProgressListener cancelAfterFirstPass(Runnable cancellation) {
+        return round -> {
+            if (round.refinement().getOwnRound()) {
+                cancellation.run();
+            }
+        };
+    }
+
+    /** Resumes with the limit that {@code advice} names, and returns that limit. */
+    private int followAdvice(String advice) throws IOException {
+        Matcher matcher =
+                Pattern.compile("Resume the run with --max-moves (\\d+)").matcher(advice);
+        assertThat(matcher.find()).as(advice).isTrue();
+        int maxMoves = Integer.parseInt(matcher.group(1));
+        JsonNode before = output.readResult();
+        Object rounds = hashOutput("rounds\\.jsonl");
+
+        harness.runCommand("resume", output, "--max-moves", maxMoves);
+
+        JsonNode after = output.readResult();
+        assertThat(after.get("outcome").textValue()).isEqualTo("executable");
+        assertThat(after.get("migrations").intValue()).isEqualTo(maxMoves);
+        assertThat(after.get("max_moves").intValue()).isEqualTo(maxMoves);
+        assertThat(after.get("hosts").intValue())
+                .isGreaterThan(before.get("hosts").intValue());
+        assertThat(hashOutput("rounds\\.jsonl")).isEqualTo(rounds);
+        harness.runCommand("verify", output, "--full");
+        harness.startStandaloneChecker(output).expectExit(0);
+        return maxMoves;
+    }
+
+    @Test
+    void aDeadlineDoesNotMakeThePlanExecutableButTheAdvisedLimitDoes() throws Exception {
+        RunResult cancelled;
+        try (Run run =
+                Run.create(WorkloadReader.readWorkload(writeNight(0), CPU_HOST), output.directory(), createOptions())) {
+            cancelled = run.solve(cancelAfterFirstPass(run::cancel));
+        }
+
+        RunResult result =
+                StoredResults.writeResult(output.directory(), new Stop(StopReason.DEADLINE), cancelled.bound());
+
+        assertThat(result.migrationPhase()).contains(MigrationPhase.INCOMPLETE);
+        assertThat(result.getHostCount()).isEqualTo(result.lastRound().incumbentObjective());
+        assertThat(result.plan().countMovedVms()).isGreaterThanOrEqualTo(VM_COUNT / 2);
+        assertThat(result.getOutcome()).isEqualTo(Outcome.MOVES_NOT_SEARCHED);
+        auditDirectory(output.directory());
+
+        int maxMoves = followAdvice(String.join(" ", result.listCaveats()));
+
+        try (Run run =
+                Run.open(output.directory(), new SolveOptions().setMaxRounds(0).setDeadline(Duration.ofHours(1)))) {
+            RunResult later = run.solve(cancelAfterFirstPass(run::cancel));
+            assertThat(later.lastRound().round())
+                    .isGreaterThan(result.lastRound().round());
+            assertThat(later.plan().listMigrations()).hasSizeLessThanOrEqualTo(maxMoves);
+        }
+        auditDirectory(output.directory());
+        harness.startCommand("resume", output, "--max-moves=0").expectExit(1);
+        assertThat(output.readResult().get("outcome").textValue()).isEqualTo("max_moves_exceeded");
+    }
+
+    @Test
+    void theAdvisedLimitOfASiteAppliesToItsTotal() throws Exception {
+        List<RunResult> results;
+        try (FleetRun fleet = FleetRun.create(
+                WorkloadReader.readFleet(writeNight(1), CPU_HOST), output.directory(), createOptions())) {
+            results = fleet.solve(
+                            cluster -> cluster.equals("large") ? cancelAfterFirstPass(fleet::cancel) : round -> {})
+                    .clusterResults();
+        }
+        assertThat(output.readResult().get("outcome").textValue()).isEqualTo("moves_not_searched");
+        harness.startCommand("resume", output.directory().resolve("clusters/1-large"), "--max-moves=1")
+                .expectExit(2);
+
+        var unused = followAdvice(MoveText.describeSearchedTotal(results).orElseThrow());
+    }
+
+    @Test
+    void aResultOfRelease080KeepsItsOutcome() throws Exception {
+        RunResult result;
+        try (Run run =
+                Run.create(WorkloadReader.readWorkload(writeNight(0), CPU_HOST), output.directory(), createOptions())) {
+            result = run.solve(cancelAfterFirstPass(run::cancel));
+        }
+
+        StoredResults.editRecord(
+                output.directory(),
+                record -> record.clearMoveSearchMissing().setSearchedHostCount(result.getHostCount()));
+
+        assertThat(StoredResults.readResult(output.directory()).result().getOutcome())
+                .isEqualTo(Outcome.EXECUTABLE);
+    }
+}
