@@ -7,6 +7,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import io.roundpack.drivers.openstack.Cloud.Compute;
 import io.roundpack.formats.output.PlanCsv;
+import io.roundpack.formats.table.LabelChecker;
 import io.roundpack.model.Resource;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -62,9 +63,19 @@ final class CloudTables {
         serversByHost = Multimaps.index(cloud.servers(), Server::host);
         cloud.computes()
                 .forEach(compute -> allocations.putAll(compute.provider().allocations()));
-        new TreeMap<>(Multimaps.asMap(Multimaps.index(
-                        cloud.computes(), compute -> compute.service().zone())))
-                .forEach(this::addZone);
+        Map<String, List<Compute>> computesByZone = new TreeMap<>(Multimaps.asMap(
+                Multimaps.index(cloud.computes(), compute -> compute.service().zone())));
+        computesByZone.forEach((zone, computes) -> addZone(formatCluster(zone, computesByZone.keySet()), computes));
+    }
+
+    /** Nova's names are exact, whereas solve refuses a placeholder such as none, and names that differ only in their case. */
+    private static String formatCluster(String zone, Set<String> zones) {
+        boolean hasNamesake = zones.stream()
+                .anyMatch(other ->
+                        !other.equals(zone) && LabelChecker.computeKey(other).equals(LabelChecker.computeKey(zone)));
+        return hasNamesake || LabelChecker.isPlaceholder(zone)
+                ? "zone-" + zone + "-" + HostRequirements.computeDigest(Set.of(zone))
+                : zone;
     }
 
     private void addZone(String zone, List<Compute> computes) {
@@ -87,7 +98,7 @@ final class CloudTables {
             String labels = requiredLabels.stream()
                     .filter(label -> requirements.hasLabel(compute, label))
                     .collect(joining(";"));
-            addHost(compute, selectState(compute, rows), labels, ratios);
+            addHost(compute, zone, selectState(compute, rows), labels, ratios);
         });
         if (rowsByHost.values().stream().anyMatch(rows -> !rows.isEmpty())) {
             Map<String, Object> overcommit = new LinkedHashMap<>();
@@ -166,10 +177,10 @@ final class CloudTables {
         vmRows.add(cells);
     }
 
-    private void addHost(Compute compute, String state, String labels, Map<ResourceClass, BigDecimal> ratios) {
+    private void addHost(
+            Compute compute, String zone, String state, String labels, Map<ResourceClass, BigDecimal> ratios) {
         List<Map<String, Long>> foreignAllocations = listForeignAllocations(compute);
-        List<String> cells =
-                new ArrayList<>(List.of(compute.getName(), compute.service().zone(), state));
+        List<String> cells = new ArrayList<>(List.of(compute.getName(), zone, state));
         ratios.forEach((resource, ratio) -> {
             long capacity = compute.provider().getInventory(resource).computeCapacity()
                     - foreignAllocations.stream()

@@ -129,7 +129,7 @@ final class HostRequirements {
     }
 
     /** {@code values} must be sorted. */
-    private static String computeDigest(Set<String> values) {
+    static String computeDigest(Set<String> values) {
         return Hashing.sha256()
                 .hashString(String.join(",", values), UTF_8)
                 .toString()

@@ -2,6 +2,7 @@ package io.roundpack.drivers.openstack;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import io.roundpack.drivers.openstack.Cloud.Compute;
 import io.roundpack.drivers.openstack.Cloud.ServerGroup;
 import io.roundpack.drivers.openstack.Provider.Inventory;
@@ -56,8 +57,13 @@ class CloudTablesTest {
 
     private Workload readWorkload(List<Compute> computes, List<Server> servers, List<ServerGroup> groups)
             throws IOException {
+        return Iterables.getOnlyElement(readWorkloads(computes, servers, groups));
+    }
+
+    private List<Workload> readWorkloads(List<Compute> computes, List<Server> servers, List<ServerGroup> groups)
+            throws IOException {
         CloudTables tables = new CloudTables(new Cloud(computes, servers, groups, Map.of(), Set.of(), Map.of()));
-        return WorkloadReader.readWorkload(
+        return WorkloadReader.readWorkloads(
                 Files.write(directory.resolve("vms.csv"), tables.formatVms()),
                 InputOptions.NONE.withReading(new ReadOptions.Builder()
                         .setHostsFile(Files.write(directory.resolve("hosts.csv"), tables.formatHosts())
@@ -171,6 +177,20 @@ class CloudTablesTest {
             }
         }
         assertThat(List.of(acceptedCount, refusedCount)).allMatch(count -> count > 200);
+    }
+
+    @Test
+    void namesThatAreExactInNovaAreAccepted() throws IOException {
+        List<Compute> computes = new ArrayList<>(
+                List.of(createCompute(new ComputeService("old", "cmp0", "none", false, true, ""), Map.of())));
+        List<Server> servers = new ArrayList<>();
+        for (String zone : List.of("none", "AZ1", "az1")) {
+            String host = "cmp" + servers.size() + ".example.com";
+            computes.add(createCompute(new ComputeService(host, host, zone, true, true, ""), Map.of()));
+            servers.add(createServer("vm" + servers.size(), host, "ACTIVE", 1, Map.of()));
+        }
+
+        assertThat(readWorkloads(computes, servers, List.of())).hasSize(3);
     }
 
     private static Compute createRandomCompute(String name, Random random) {

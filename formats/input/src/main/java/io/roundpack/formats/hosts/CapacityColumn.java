@@ -65,9 +65,7 @@ final class CapacityColumn {
         columnUnit = declaredUnit.orElse(Header.findUnit(column.header()));
         ownUnit = findOwnUnit(cells, columnUnit);
         FormatUnits.checkColumn(hosts.table(), column.index(), columnUnit, hosts.errors());
-        shownMark = NumberParser.inferDecimalMark(
-                cells.stream().filter(cell -> !cell.isNumeric()).toList(),
-                hosts.table().getDelimiter());
+        shownMark = hosts.inferDecimalMark();
         hasWholeNumbers = column.origin() == BoundColumn.Origin.SOURCE_FORMAT;
     }
 

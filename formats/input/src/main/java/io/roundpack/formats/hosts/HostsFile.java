@@ -17,6 +17,7 @@ import io.roundpack.model.ReadOptions;
 import io.roundpack.model.Workload;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -26,6 +27,7 @@ import java.util.stream.Stream;
  * @param options the input's options, with a --host capacity for each resource that is planned
  * @param vmBinding the binding of the VM table, with the resources that were added to it
  * @param allHosts also has those that a filter removes
+ * @param undeclaredLabelKeys a cluster whose hosts differ in one of these is refused
  * @param records the hosts as the table lists them, without their locations
  */
 public record HostsFile(
@@ -35,6 +37,7 @@ public record HostsFile(
         SourceRules rules,
         List<String> ignoredColumns,
         List<ListedHost> allHosts,
+        Set<String> undeclaredLabelKeys,
         List<HostRecord> records) {
     private static final Pattern NO_VALUE = Pattern.compile("(?i)\\p{Pd}*|none");
 

@@ -66,7 +66,11 @@ final class HostsReader {
         resources = new PlannedResources(vmTable, vmBinding, options);
     }
 
-    HostsFile readHosts(VSphereVms vms, List<HostsFile.ListedHost> allHosts, InputErrors vmErrors) {
+    HostsFile readHosts(
+            VSphereVms vms,
+            List<HostsFile.ListedHost> allHosts,
+            Set<String> undeclaredLabelKeys,
+            InputErrors vmErrors) {
         List<HostsFile.Entry> entries = new ArrayList<>();
         List<HostRecord> records = new ArrayList<>();
         if (hosts.isPresent()) {
@@ -75,6 +79,7 @@ final class HostsReader {
             resources.readOption();
             resources.addDerivedResources(vms, hosts);
         }
+        resources.checkPercentages(hosts).forEach(vmErrors::addColumnError);
         Binding binding = resources.completeBinding();
         return new HostsFile(
                 entries,
@@ -89,6 +94,7 @@ final class HostsReader {
                         vmErrors),
                 hosts.map(rows -> rows.getTable().binding().ignoredHeaders()).orElse(List.of()),
                 allHosts,
+                undeclaredLabelKeys,
                 records);
     }
 
@@ -99,8 +105,8 @@ final class HostsReader {
                 .findFirst()
                 .orElseThrow(() -> table.match().createError("Use --column name=HEADER to select the hosts' names."));
         errors.setRowNames(nameCells);
-        table.checkTexts();
-        rows.findExportedTable().ifPresent(HostsTable::checkTexts);
+        table.checkTexts(reading);
+        rows.findExportedTable().ifPresent(sheet -> sheet.checkTexts(reading));
         List<Optional<String>> names = new LabelReader(reading, errors).parseNames(nameCells);
         checkNames(table, nameCells, names);
         List<HostClusters.Location> locations = readLocations(rows, names);

@@ -20,6 +20,7 @@ import io.roundpack.formats.table.HeaderMatch;
 import io.roundpack.formats.table.InputErrors;
 import io.roundpack.formats.table.InputFile;
 import io.roundpack.formats.table.LabelChecker;
+import io.roundpack.formats.table.NumberParser;
 import io.roundpack.formats.table.Row;
 import io.roundpack.formats.table.SheetRows;
 import io.roundpack.formats.table.Table;
@@ -27,6 +28,7 @@ import io.roundpack.formats.vms.RowFilter;
 import io.roundpack.formats.vms.RowRoles;
 import io.roundpack.formats.vsphere.RvTools;
 import io.roundpack.model.InputOptions;
+import io.roundpack.model.InputOptions.DecimalMark;
 import io.roundpack.model.ReadOptions;
 import io.roundpack.model.schema.ColumnSchema;
 import io.roundpack.model.schema.TableSchema;
@@ -49,9 +51,6 @@ record HostsTable(InputFile file, HeaderMatch match, Table table, Binding bindin
     /** Other sheets of an export, such as that of the snapshots, also have a column Name or Host. */
     private static final Pattern PREFERRED_SHEETS =
             Pattern.compile("(?i)(tab)?vhost|(esxi? ?)?hosts?|nodes|hypervisors");
-
-    /** The second key would be part of the first label's value, and so escape {@link HostLabelKeys}. */
-    private static final Pattern JOINED_LABELS = Pattern.compile("=[^;=]{0,200}[,|\\s][^;=]{0,200}=");
 
     /** Binds the table, and adds its other columns to {@code undeclared}. A table without names is bound too. */
     static HostsTable bindFile(
@@ -134,7 +133,7 @@ record HostsTable(InputFile file, HeaderMatch match, Table table, Binding bindin
     }
 
     /** Refuses the cells without a value, such as a failed formula, in the columns that take any text, and doubtful lists of labels. */
-    void checkTexts() {
+    void checkTexts(ReadOptions options) {
         binding.columns().stream()
                 .filter(column -> column.field().values().isEmpty())
                 .flatMap(column -> column.readCells(table).stream())
@@ -142,9 +141,23 @@ record HostsTable(InputFile file, HeaderMatch match, Table table, Binding bindin
                 .forEach(cell -> errors.addError(cell.createError("is the error of a formula.")));
         readColumns(HostFields.LABELS).stream()
                 .flatMap(List::stream)
-                .filter(cell -> JOINED_LABELS.matcher(cell.text()).find())
-                .forEach(cell ->
-                        errors.addError(cell.createError("may be several labels. Separate them with semicolons.")));
+                .flatMap(cell -> HostLabelKeys.findJoinedLabels(cell, options).stream())
+                .forEach(errors::addError);
+    }
+
+    /** Returns the decimal mark that the numbers of all columns show, or null. */
+    @Nullable
+    DecimalMark inferDecimalMark() {
+        return NumberParser.inferDecimalMark(
+                Stream.of(
+                                binding.resourceColumns(),
+                                binding.listColumns(HostFields.COST),
+                                binding.listColumns(HostFields.LINK_SPEED))
+                        .flatMap(List::stream)
+                        .flatMap(column -> column.readCells(table).stream())
+                        .filter(cell -> !cell.isNumeric())
+                        .toList(),
+                table.getDelimiter());
     }
 
     /** Returns the canonical cells of each column of {@code field}. */

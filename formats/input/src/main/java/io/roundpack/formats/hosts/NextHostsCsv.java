@@ -348,11 +348,7 @@ public final class NextHostsCsv {
             if (!isNumber(cell)) {
                 return cell;
             }
-            BigDecimal capacity = new BigDecimal(cell);
-            // A mark before exactly three digits could separate thousands.
-            String number = (capacity.scale() == 3 ? capacity.setScale(4) : capacity).toPlainString();
-            return (options.decimalMark() == InputOptions.DecimalMark.COMMA ? number.replace('.', ',') : number)
-                    + resource.unit();
+            return NextHostsFormat.formatNumber(new BigDecimal(cell), options.decimalMark()) + resource.unit();
         };
     }
 

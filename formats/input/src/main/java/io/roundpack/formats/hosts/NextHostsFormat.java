@@ -14,12 +14,15 @@ import io.roundpack.formats.table.OptionValues;
 import io.roundpack.formats.table.Row;
 import io.roundpack.formats.table.RowSource;
 import io.roundpack.formats.table.SheetRows;
+import io.roundpack.model.InputOptions.DecimalMark;
 import io.roundpack.model.schema.ColumnSchema;
 import io.roundpack.model.schema.TableSchema;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The source format of {@link NextHostsCsv}, in any release. Its column plan_action identifies it. */
 final class NextHostsFormat {
@@ -107,5 +110,11 @@ final class NextHostsFormat {
                 ? OptionValues.containsName(List.of(HostFields.NAME.name(), HostFields.STATE.name()), column.header())
                         || OptionValues.containsName(resourceNames, column.header())
                 : mappedHeaders.stream().noneMatch(header::hasColumn);
+    }
+
+    /** Returns {@code value} with one reading: with a decimal point or else {@code optionMark}, and never with three decimals. */
+    static String formatNumber(BigDecimal value, @Nullable DecimalMark optionMark) {
+        String number = (value.scale() == 3 ? value.setScale(4) : value).toPlainString();
+        return optionMark == DecimalMark.COMMA ? number.replace('.', ',') : number;
     }
 }

@@ -4,15 +4,19 @@ import io.roundpack.formats.binding.BoundColumn;
 import io.roundpack.formats.binding.Field;
 import io.roundpack.formats.table.Cell;
 import io.roundpack.formats.table.NumberParser;
+import io.roundpack.formats.table.QuantityText;
 import io.roundpack.model.InputOptions.DecimalMark;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** An optional column of a hosts table whose cells are numbers, but no capacities. */
 final class NumberColumn {
+    private static final Pattern NUMBER_WITH_MARK = Pattern.compile("\\+?(\\d.*)?[.,]\\d.*");
+
     private final Optional<BoundColumn> column;
     private final List<Cell> cells;
     private final @Nullable DecimalMark optionMark;
@@ -22,12 +26,7 @@ final class NumberColumn {
         this.optionMark = optionMark;
         column = table.binding().listColumns(field).stream().findFirst();
         cells = table.readColumns(field).stream().findFirst().orElse(List.of());
-        parser = new NumberParser(
-                optionMark != null
-                        ? optionMark
-                        : NumberParser.inferDecimalMark(
-                                cells.stream().filter(cell -> !cell.isNumeric()).toList(),
-                                table.table().getDelimiter()));
+        parser = new NumberParser(optionMark != null ? optionMark : table.inferDecimalMark());
     }
 
     Optional<BoundColumn> findColumn() {
@@ -44,12 +43,16 @@ final class NumberColumn {
         return parser.parseNumber(cell, number, 0);
     }
 
-    /** Adapts the copied {@code hostCells} for next-hosts.csv, in which a workbook's number is a text with --decimal-mark. */
+    /** Rewrites the number among the copied {@code hostCells} in the notation of next-hosts.csv. It must be valid. */
     void adaptCell(int index, Map<String, String> hostCells) {
-        if (column.isPresent()
-                && optionMark == DecimalMark.COMMA
-                && cells.get(index).isNumeric()) {
-            hostCells.computeIfPresent(column.get().header(), (header, text) -> text.replace('.', ','));
+        QuantityText text = QuantityText.splitQuantity(
+                column.isEmpty() ? "" : cells.get(index).text());
+        if (!NUMBER_WITH_MARK.matcher(text.number()).matches()) {
+            return;
         }
+        BigDecimal number = parseNumber(cells.get(index), text.number()).stripTrailingZeros();
+        String cell = (NextHostsFormat.formatNumber(number, optionMark) + " " + text.unit()).strip();
+        // A declared value, such as a name for a speed, applies again to its own text.
+        hostCells.replace(column.get().header(), cells.get(index).text(), cell);
     }
 }

@@ -1,5 +1,6 @@
 package io.roundpack.formats.hosts;
 
+import static io.roundpack.model.BadInputException.quoteText;
 import static io.roundpack.model.Names.normalizeName;
 
 import io.roundpack.formats.binding.Binding;
@@ -72,6 +73,32 @@ final class PlannedResources {
     /** Without a hosts table, the resources are those of --host. */
     void readOption() {
         options.host().forEach((name, text) -> resources.add(new HostCapacities(name, text, List.of(), List.of())));
+    }
+
+    /** Returns the problem of each resource whose demands or capacities are percentages, while the others may not be. */
+    List<String> checkPercentages(Optional<HostRows> rows) {
+        List<String> problems = new ArrayList<>();
+        for (HostCapacities resource :
+                options.reading().literalValues().contains("%") ? List.<HostCapacities>of() : resources) {
+            List<BoundColumn> capacityColumns = rows.map(
+                            hosts -> hosts.getTable().binding().listResourceColumns(resource.name()))
+                    .orElse(List.of());
+            List<String> headers = Stream.concat(
+                            completeBinding().listResourceColumns(resource.name()).stream(), capacityColumns.stream())
+                    .map(BoundColumn::header)
+                    .toList();
+            List<String> percentHeaders =
+                    headers.stream().filter(Header::statesPercent).toList();
+            boolean hasPercentCapacity =
+                    !capacityColumns.isEmpty() || resource.hostOption().equals("100");
+            if (!percentHeaders.isEmpty() && !(percentHeaders.equals(headers) && hasPercentCapacity)) {
+                problems.add(
+                        "the column " + quoteText(percentHeaders.get(0))
+                                + " has percentages, but another demand or capacity of " + resource.name()
+                                + " may not. Convert them to amounts or, only if all are percentages of one amount, pass --literal-value=%.");
+            }
+        }
+        return problems;
     }
 
     void replaceResource(String name, UnaryOperator<HostCapacities> operator) {

@@ -24,6 +24,7 @@ import io.roundpack.model.schema.InputSchema;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
@@ -44,6 +45,7 @@ public final class Sources {
     private final Optional<HostsTable> exportedHosts;
     private List<DetailSheet> detailSheets = List.of();
     private List<HostsFile.ListedHost> allHosts = List.of();
+    private boolean hasSeveralLabelledClusters;
 
     /** Binds the hosts table, and adds its undeclared columns to {@code undeclared}. */
     public Sources(InputFile vmFile, InputOptions options, Undeclared undeclared) {
@@ -101,7 +103,8 @@ public final class Sources {
     public void checkDeclarations(HeaderMatch vmMatch, Table vmTable, Binding vmBinding, Undeclared undeclared) {
         hosts.ifPresent(table -> {
             allHosts = table.selectRows(vmTable, vmBinding, options.reading());
-            HostLabelKeys.checkKeys(table, vmTable, vmBinding, schema.ignoredLabels(), undeclared);
+            hasSeveralLabelledClusters =
+                    HostLabelKeys.checkKeys(table, vmTable, vmBinding, schema.ignoredLabels(), undeclared);
         });
         List<String> emptyValues = HostsFile.listEmptyValues(vmTable, options.reading());
         WorkbookContents contents = new WorkbookContents(schema, RvTools.getFormat(options.reading()), undeclared);
@@ -121,16 +124,22 @@ public final class Sources {
         }
     }
 
+    /** Returns whether an undeclared label refuses only the clusters whose hosts differ in it. */
+    public boolean confinesLabels() {
+        return hasSeveralLabelledClusters;
+    }
+
     /**
-     * Reads the hosts and the rules of the source format, after {@link #checkDeclarations} has found nothing.
+     * Reads the hosts and the rules of the source format, after {@link #checkDeclarations} has found nothing but {@code undeclaredLabelKeys}.
      *
      * @param vmTable has all rows, and gets a column for each resource that it does not state itself
      * @param errors those of {@code vmTable}
      */
-    public HostsFile readHosts(Table vmTable, Binding vmBinding, InputErrors errors) {
+    public HostsFile readHosts(Table vmTable, Binding vmBinding, Set<String> undeclaredLabelKeys, InputErrors errors) {
         VSphereVms vms = new VSphereVms(vmTable, vmBinding, detailSheets, options.reading());
         Optional<HostRows> rows = hosts.map(table -> new HostRows(table, exportedHosts));
-        return prefixErrors(() -> new HostsReader(rows, vmTable, vmBinding, options).readHosts(vms, allHosts, errors));
+        return prefixErrors(() -> new HostsReader(rows, vmTable, vmBinding, options)
+                .readHosts(vms, allHosts, undeclaredLabelKeys, errors));
     }
 
     /** The readers of tables name the options of the VM table. */

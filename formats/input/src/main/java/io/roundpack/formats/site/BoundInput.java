@@ -13,6 +13,9 @@ import io.roundpack.formats.vms.VmTable;
 import io.roundpack.model.InputOptions;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * All tables of an input after binding, and before any cell is parsed.
@@ -43,10 +46,10 @@ public record BoundInput(
         return new Suggester(options, undeclared).listSuggestions(isDraft);
     }
 
-    /** Returns this input if all of it is declared, and else refuses it with every suggestion. */
+    /** Returns this input if all of it is declared, or all but labels that refuse single clusters, and else refuses it with every suggestion. */
     public BoundInput checkDeclarations() {
         List<Suggestion> suggestions = listSuggestions(/* isDraft= */ false);
-        if (suggestions.isEmpty()) {
+        if (suggestions.size() == (sources.confinesLabels() ? listLabelKeys().size() : 0)) {
             return this;
         }
         vms.checkHeader(options, suggestions);
@@ -54,6 +57,12 @@ public record BoundInput(
     }
 
     public HostsFile readHosts() {
-        return sources.readHosts(vms.table(), vms.binding(), errors);
+        return sources.readHosts(vms.table(), vms.binding(), listLabelKeys(), errors);
+    }
+
+    private Set<String> listLabelKeys() {
+        return undeclared.listEntries().stream()
+                .flatMap(entry -> entry instanceof Undeclared.Label label ? Stream.of(label.key()) : Stream.empty())
+                .collect(Collectors.toSet());
     }
 }

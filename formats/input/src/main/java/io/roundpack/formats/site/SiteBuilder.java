@@ -4,6 +4,7 @@ import static io.roundpack.model.BadInputException.quoteText;
 
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
+import io.roundpack.formats.hosts.HostLabelKeys;
 import io.roundpack.formats.hosts.HostRecords;
 import io.roundpack.formats.table.SizeLimits;
 import io.roundpack.formats.vms.CapacityPolicy;
@@ -42,7 +43,8 @@ public record SiteBuilder(
         List<UnplannedVm> unplannedVms,
         OutsideVms outsideVms,
         StartDemands startDemands,
-        SourceRules sourceRules) {
+        SourceRules sourceRules,
+        Set<String> undeclaredLabelKeys) {
 
     /**
      * Returns the valid workloads in file order.
@@ -94,6 +96,7 @@ public record SiteBuilder(
                                     + " has no host. Check its name, and list its hosts with --hosts.");
                 }
                 spreadGroups.checkCluster(cluster);
+                HostLabelKeys.checkCluster(listedHosts, undeclaredLabelKeys);
                 List<UnplannedVm> hostVms = unplannedVms.stream()
                         .filter(vm -> hostNames.contains(vm.host()))
                         .map(vm -> vm.withHostRules(
@@ -103,6 +106,7 @@ public record SiteBuilder(
                         .map(vm -> vm.withHostRules(
                                 vm.requiredLabels(), sourceRules.restrictHosts(vm.row(), vm.allowedHosts(), hostNames)))
                         .toList();
+                sourceRules.checkEvacuations(vms, listedHosts);
                 workloads.put(
                         cluster,
                         new HostClusterBuilder(

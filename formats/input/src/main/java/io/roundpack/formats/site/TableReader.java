@@ -46,6 +46,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -197,7 +198,8 @@ public final class TableReader {
                         unplannedVms,
                         unplannedRows.getOutsideVms(),
                         unplannedRows.readStartDemands(columns),
-                        hosts.rules())
+                        hosts.rules(),
+                        hosts.undeclaredLabelKeys())
                 .buildWorkloads(
                         source,
                         vmsByCluster,
@@ -261,7 +263,17 @@ public final class TableReader {
 
     private void checkHosts(UnplannedRows unplannedRows, HostClusters clusters) {
         List<Host> plannedHosts = unplannedRows.listPlannedHosts();
-        HostNameChecks.checkPlannedNames(plannedHosts.stream().map(Host::name).toList(), clusters, reading, errors);
+        // A disconnected host without rows, such as the old record of a renamed one, is neither used nor counted.
+        Set<String> namedKeys = Set.copyOf(unplannedRows.listNamedHosts());
+        HostNameChecks.checkPlannedNames(
+                plannedHosts.stream()
+                        .filter(host -> host.state() != Host.State.UNAVAILABLE
+                                || namedKeys.contains(host.name().toLowerCase(Locale.ROOT)))
+                        .map(Host::name)
+                        .toList(),
+                clusters,
+                reading,
+                errors);
         HostNameChecks.checkStateSuffixes(
                 plannedHosts.stream().filter(Host::acceptsVms).map(Host::name).toList(), reading, errors);
     }

@@ -15,6 +15,14 @@ public record Header(String name, Unit unit) {
     private static final Pattern POWER_CLI_HEADER =
             Pattern.compile("(?:Memory|MemoryTotal|ProvisionedSpace|UsedSpace)([MG])B|CpuTotalMhz");
 
+    private static final Pattern PERCENT =
+            Pattern.compile("[%\\uFF05]|(?i:per.?cent|prozent|(?<![a-z])pct(?![a-z]))|Pct");
+
+    /** Returns whether a header says that its numbers are percentages, which is no unit that converts to another. */
+    public static boolean statesPercent(String text) {
+        return PERCENT.matcher(text).find();
+    }
+
     /** Returns the unit that a header states. */
     public static Unit findUnit(String text) {
         Matcher matcher = POWER_CLI_HEADER.matcher(text);

@@ -44,6 +44,8 @@ public final class LabelChecker {
 
     private static final Pattern WORD_SEPARATOR = Pattern.compile("(?<=\\p{L})-(?=[\\p{L}\\d])|(?<=\\d)-(?=\\p{L})");
 
+    private static final Pattern LEADING_ZEROS = Pattern.compile("(?<![\\d.])0+(?=\\d)");
+
     private static final CharMatcher ASCII_LETTERS =
             CharMatcher.inRange('a', 'z').or(CharMatcher.inRange('A', 'Z'));
     private static final CharMatcher PLAIN_CHARACTERS =
@@ -126,10 +128,11 @@ public final class LabelChecker {
         return !label.isEmpty() && ASCII_LETTERS.matches(label.charAt(0)) && PLAIN_CHARACTERS.matchesAllOf(label);
     }
 
-    /** As {@link #computeKey}, but also the same for "sql-ha", "sql_ha" and "sqlha". A separator between two numbers remains. */
+    /** As {@link #computeKey}, but also the same for "sql-ha", "sql_ha" and "sqlha", and for "r1" and "r01". A separator between two numbers remains. */
     public static String computeWordKey(String label) {
+        String key = LEADING_ZEROS.matcher(computeKey(label)).replaceAll("");
         return WORD_SEPARATOR
-                .matcher(CharMatcher.anyOf("-_ ").collapseFrom(computeKey(label), '-'))
+                .matcher(CharMatcher.anyOf("-_ ").collapseFrom(key, '-'))
                 .replaceAll("");
     }
 
@@ -155,7 +158,7 @@ public final class LabelChecker {
 
     private static RowException createSeparatorError(Cell name, String otherName) {
         return name.createError(
-                "is ambiguous: another name differs only in its separators or its case",
+                "is ambiguous: another name differs only in its separators, its case or leading zeros",
                 " (" + quoteText(otherName) + "). Use one spelling, or pass --literal-value="
                         + quoteArgument(name.text()) + " if they are two names.");
     }

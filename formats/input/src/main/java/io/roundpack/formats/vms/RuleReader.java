@@ -2,7 +2,7 @@ package io.roundpack.formats.vms;
 
 import static io.roundpack.model.BadInputException.quoteText;
 
-import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
@@ -45,7 +45,7 @@ public final class RuleReader {
 
     private static final String PAIR_PREFIX = "fault-tolerance:";
 
-    /** {@code allowedHosts} is empty if all are allowed. */
+    /** {@code allowedHosts} is empty if all are allowed. The sets are sorted, so that the copies of a row share them. */
     public record RowRules(
             @Nullable String affinityGroup,
             List<String> antiAffinityGroups,
@@ -98,9 +98,10 @@ public final class RuleReader {
             }
         });
         visitCells(VmFields.PINNED_HOST, (cell, index) -> pinRow(cell, index, cell.text()));
-        visitCells(
-                VmFields.REQUIRED_LABELS,
-                (cell, index) -> requireLabels(cell, index, HostLabelKeys.parseLabels(cell.text())));
+        visitCells(VmFields.REQUIRED_LABELS, (cell, index) -> {
+            HostLabelKeys.findJoinedLabels(cell, options).ifPresent(errors::addError);
+            requireLabels(cell, index, HostLabelKeys.parseLabels(cell.text()));
+        });
         visitCells(
                 VmFields.LABEL, (cell, index) -> requireLabels(cell, index, List.of(HostLabelKeys.formatLabel(cell))));
         visitCells(
@@ -126,9 +127,9 @@ public final class RuleReader {
                             Iterables.getFirst(affinityGroups.getLabels(index), null),
                             antiAffinityGroups.getLabels(index),
                             pinnedIndexes.get(index) && hosts.get(index).isPresent(),
-                            ImmutableSet.copyOf(requiredLabels.getLabels(index)),
-                            ImmutableSet.copyOf(allowedHosts.getOrDefault(index, List.of())),
-                            ImmutableSet.copyOf(spreadGroups.getLabels(index))));
+                            ImmutableSortedSet.copyOf(requiredLabels.getLabels(index)),
+                            ImmutableSortedSet.copyOf(allowedHosts.getOrDefault(index, List.of())),
+                            ImmutableSortedSet.copyOf(spreadGroups.getLabels(index))));
         }
         return rules;
     }

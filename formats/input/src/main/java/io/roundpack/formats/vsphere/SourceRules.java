@@ -1,5 +1,6 @@
 package io.roundpack.formats.vsphere;
 
+import static io.roundpack.model.BadInputException.quoteText;
 import static java.util.stream.Collectors.toSet;
 
 import io.roundpack.formats.binding.Binding;
@@ -10,8 +11,11 @@ import io.roundpack.formats.table.Row;
 import io.roundpack.formats.table.RowException;
 import io.roundpack.formats.vms.RowFilter;
 import io.roundpack.model.BadInputException;
+import io.roundpack.model.Host;
 import io.roundpack.model.ReadOptions;
+import io.roundpack.model.Vm;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 
@@ -77,6 +81,24 @@ public record SourceRules(
                 .filter(needs -> (DetailSheet.getText(binding, needs.row, VSphereFields.RESOURCE_POOL) + "/")
                         .contains("ESX Agents/"))
                 .isPresent();
+    }
+
+    /** Throws a {@link BadInputException} if vSphere cannot migrate one of {@code clusterVms} that has to leave its host. */
+    public void checkEvacuations(List<Vm> clusterVms, List<Host> clusterHosts) {
+        Set<String> openHosts =
+                clusterHosts.stream().filter(Host::acceptsVms).map(Host::name).collect(toSet());
+        if (options.isObservation() || openHosts.isEmpty()) {
+            return;
+        }
+        List<String> names = clusterHosts.stream().map(Host::name).toList();
+        BadInputException.checkNoProblems(clusterVms.stream()
+                .filter(vm -> vm.currentHost() != null && !openHosts.contains(vm.currentHost()))
+                .flatMap(vm -> vms.findNeeds(vm.row()).stream()
+                        .filter(needs -> Collections.disjoint(hosts.listCompatibleHosts(needs, names), openHosts))
+                        .map(needs -> "VM " + vm.formatReference() + " must leave host " + quoteText(needs.host)
+                                + ", but vSphere cannot migrate it to any host that accepts VMs, because of "
+                                + hosts.describeObstacles(needs, names, openHosts) + "."))
+                .toList());
     }
 
     /**

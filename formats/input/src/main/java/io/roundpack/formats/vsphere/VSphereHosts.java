@@ -3,7 +3,11 @@ package io.roundpack.formats.vsphere;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import io.roundpack.formats.binding.HostFields;
 import io.roundpack.formats.hosts.HostRows;
 import io.roundpack.formats.table.Cell;
@@ -23,16 +27,17 @@ import java.util.regex.Pattern;
 
 /** Decides to which hosts vSphere can migrate a VM. Where the export states nothing about a host, the VMs that it runs are the evidence. */
 public final class VSphereHosts {
-    /** The EVC modes of each vendor. Each has the CPU features of those before it. */
+    /** The sequences of EVC modes, in which each has the CPU features of those before it. AMD's later modes lack 3DNow!. */
     private static final List<List<String>> EVC_MODES = List.of(
             List.of(
                     ("intel-merom intel-penryn intel-nehalem intel-westmere intel-sandybridge intel-ivybridge intel-haswell"
                                     + " intel-broadwell intel-skylake intel-cascadelake intel-icelake intel-sapphirerapids")
                             .split(" ", -1)),
-            List.of(
-                    ("amd-rev-e amd-rev-f amd-greyhound-no3dnow amd-greyhound amd-bulldozer amd-piledriver amd-steamroller"
-                                    + " amd-zen amd-zen2 amd-zen3 amd-zen4")
-                            .split(" ", -1)));
+            List.of("amd-rev-e", "amd-rev-f", "amd-greyhound"),
+            List.of("amd-greyhound-no3dnow", "amd-greyhound"),
+            List.of(("amd-greyhound-no3dnow amd-bulldozer amd-piledriver amd-steamroller"
+                            + " amd-zen amd-zen2 amd-zen3 amd-zen4")
+                    .split(" ", -1)));
 
     /** The latest hardware version of each release of ESXi, whose version x.y.z is the number xyz. */
     private static final NavigableMap<Integer, Integer> HARDWARE_VERSIONS =
@@ -60,7 +65,7 @@ public final class VSphereHosts {
     private static final int STRETCHED_DOMAIN_COUNT = 2;
 
     private static final class Platform {
-        /** Its current and its maximum mode, of which the lower applies. */
+        /** The mode that it runs in, or else its maximum. */
         List<String> evcModes = List.of();
 
         String esxVersion = "";
@@ -95,7 +100,11 @@ public final class VSphereHosts {
         List<Boolean> lacksVmotion = hosts.matchValue(HostFields.VMOTION, "false");
         for (int index = 0; index < evcModes.size(); index++) {
             Platform platform = getPlatform(hosts.listNames().get(index));
-            platform.evcModes = evcModes.get(index).stream().map(Cell::text).toList();
+            List<Cell> currentModes = evcModes.get(index).stream()
+                    .filter(cell -> cell.column().contains("Current"))
+                    .toList();
+            platform.evcModes =
+                    Lists.transform(currentModes.isEmpty() ? evcModes.get(index) : currentModes, Cell::text);
             platform.esxVersion = esxVersions.get(index);
             platform.release = parseRelease(platform.esxVersion);
             Matcher vendor = CPU_VENDOR.matcher(cpuModels.get(index));
@@ -111,6 +120,25 @@ public final class VSphereHosts {
 
     /** Returns those of {@code clusterHosts} that can run the VM, which include its own. */
     List<String> listCompatibleHosts(Needs needs, Collection<String> clusterHosts) {
+        Map<String, Predicate<String>> conditions = createConditions(needs, clusterHosts);
+        return clusterHosts.stream()
+                .filter(host -> host.equals(needs.host)
+                        || Iterables.all(conditions.values(), condition -> condition.test(host)))
+                .toList();
+    }
+
+    /** Names the conditions that some of {@code targets} do not meet. */
+    String describeObstacles(Needs needs, Collection<String> clusterHosts, Collection<String> targets) {
+        return String.join(
+                " or ",
+                Maps.filterValues(
+                                createConditions(needs, clusterHosts),
+                                condition -> !targets.stream().allMatch(condition))
+                        .keySet());
+    }
+
+    /** Returns the tests of a target's name, each under a text for messages. */
+    private Map<String, Predicate<String>> createConditions(Needs needs, Collection<String> clusterHosts) {
         List<Platform> cluster = clusterHosts.stream().map(this::getPlatform).toList();
         boolean statesVersions = cluster.stream().anyMatch(platform -> !platform.esxVersion.isEmpty());
         boolean isStretched = cluster.stream()
@@ -120,23 +148,21 @@ public final class VSphereHosts {
                         .count()
                 == STRETCHED_DOMAIN_COUNT;
         Platform source = getPlatform(needs.host);
-        return clusterHosts.stream()
-                .filter(host -> {
-                    Platform target = getPlatform(host);
-                    return host.equals(needs.host)
-                            || ((!needs.isRunning || canMigrateLive(needs, source, target))
-                                    && (!statesVersions || supportsHardware(needs, source, target))
-                                    && (!isStretched || source.faultDomain.equals(target.faultDomain))
-                                    && needs.sharedObjects.stream()
-                                            .allMatch(object -> vms.hasObject(host, object, needs.host)));
-                })
-                .toList();
+        return ImmutableMap.of(
+                "a host without vMotion",
+                host -> !needs.isRunning || !(source.lacksVmotion || getPlatform(host).lacksVmotion),
+                "the CPU's vendor or EVC mode",
+                host -> !(needs.isRunning || needs.isSuspended) || supportsCpu(needs, source, getPlatform(host)),
+                "its hardware version",
+                host -> !statesVersions || supportsHardware(needs, source, getPlatform(host)),
+                "its site in a stretched cluster",
+                host -> !isStretched || source.faultDomain.equals(getPlatform(host).faultDomain),
+                "a datastore or a network",
+                host -> needs.sharedObjects.stream().allMatch(object -> vms.hasObject(host, object, needs.host)));
     }
 
-    private static boolean canMigrateLive(Needs needs, Platform source, Platform target) {
-        if (source.lacksVmotion
-                || target.lacksVmotion
-                || !(source.vendor.isEmpty() || target.vendor.isEmpty() || source.vendor.equals(target.vendor))) {
+    private static boolean supportsCpu(Needs needs, Platform source, Platform target) {
+        if (!(source.vendor.isEmpty() || target.vendor.isEmpty() || source.vendor.equals(target.vendor))) {
             return false;
         }
         // A VM without a mode of its own may use all features that its host exposes.

@@ -46,6 +46,10 @@ public final class VSphereVms {
         final Row row;
         public final String host;
         public final boolean isRunning;
+
+        /** It counts as stopped, but resumes only on a compatible CPU. */
+        final boolean isSuspended;
+
         final BigDecimal vcpuCount;
         public final BigDecimal mebibytes;
         final String evcMode;
@@ -63,6 +67,8 @@ public final class VSphereVms {
             this.row = row;
             host = DetailSheet.getText(binding, row, VmFields.CURRENT_HOST);
             isRunning = !DetailSheet.hasValue(binding, row, VmFields.STATE, "stopped");
+            isSuspended =
+                    DetailSheet.getText(binding, row, VSphereFields.POWER_STATE).equalsIgnoreCase("suspended");
             vcpuCount = parseSize(
                     row, binding.findColumn(VSphereFields.VCPU_COUNT).or(() -> binding.findResourceColumn("cpu")));
             mebibytes = parseSize(

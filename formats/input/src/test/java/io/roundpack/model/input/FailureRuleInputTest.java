@@ -102,6 +102,8 @@ class FailureRuleInputTest {
             name,cpu,spread_group / a,1,db / b,1,db                                            | name,failure_domain / h1,r1 / h2,R1 | 0 | "r1";"R1"
             name,cpu,spread_group / a,1,db / b,1,db                                            | name,failure_domain / h1,r1 / h2,N/A | 0 | "N/A"
             name,cpu,spread_group,current_host,state / a,1,db,h2,pinned / b,1,db,h1,disconnected |                                  | 0 | "b" (row 3), which the plan cannot move;"r1"
+            name,cpu,spread_group / a,1,db / b,1,db                                            | name,failure_domain / h1,rack-1 / h2,rack-01 | 0 | "rack-1";"rack-01"
+            name,cpu,spread_group / a,1,db1 / b,1,db01                                         |                                    | 0 | "db1";"db01"
             name,cpu,allowed_hosts / a,1,h2                                                    |                                    | 1 | a second host;"a" (row 2);"h2"
             name,cpu,allowed_hosts,anti_affinity_group / a,1,h1;h2,db / b,1,h1;h2,db           |                                    | 1 | require 3 hosts;"a";"b";"h1";"h2"
             """)

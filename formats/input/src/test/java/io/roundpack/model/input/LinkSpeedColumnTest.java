@@ -37,6 +37,8 @@ class LinkSpeedColumnTest {
             name,cpu,link_speed#h1,8,10 Gbit/s#h2,8,25Gbps     | [1250000000, 3125000000]
             name,cpu,Link Speed (Mbit/s)#h1,8,1000#h2,8,1 GB/s | [125000000, 1000000000]
             name;cpu;link_speed#h1;8;2,5 Gbit/s#h2;8;          | [312500000, 0]
+            name,cpu,link_speed#h1,8,10GbE#h2,8,25G            | [1250000000, 3125000000]
+            name,cpu,link_speed#h1,8,10 GBit/s#h2,8,100Mb      | [1250000000, 12500000]
             name,cpu#h1,8#h2,8                                 | [0, 0]
             """)
     void speedsAreInBytesPerSecondAndSplitNoHostType(String hosts, String expectedSpeeds) throws IOException {
@@ -50,7 +52,7 @@ class LinkSpeedColumnTest {
     @CsvSource(delimiter = '|', textBlock = """
             10            | with its unit
             10 GB         | with its unit
-            10 GbE        | with its unit
+            10 gb/s       | --hosts-value
             0 Gbit/s      | from 1 Mbit/s
             999 Pbit/s    | to 100 Tbit/s
             -1 Gbit/s     | must not be negative

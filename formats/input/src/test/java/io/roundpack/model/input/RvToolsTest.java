@@ -107,6 +107,24 @@ class RvToolsTest {
                 .hasMessageContainingAll("Annotation", "Owner", "Plan");
     }
 
+    @ParameterizedTest
+    @CsvSource({"suspended, 2", "poweredOff, 0"})
+    void suspendedVmNeedsACompatibleCpu(String state, int expectedHostCount) throws IOException {
+        Workload workload = readExport(
+                "Powerstate / " + state + " / poweredOn / poweredOn", "CPU Model / Intel Xeon / Intel Xeon / AMD EPYC");
+
+        assertThat(workload.getUnplannedVms().get(0).allowedHosts()).hasSize(expectedHostCount);
+    }
+
+    @Test
+    void vmThatCannotLeaveAHostInMaintenanceIsRefusedWithTheRuleOfVSphere() {
+        assertThatThrownBy(() -> readExport(
+                        null,
+                        "Max EVC;in Maintenance Mode / intel-icelake;True / intel-skylake;False / intel-skylake;False"))
+                .hasMessageContainingAll("\"a\" (row 2) must leave host \"h1\"", "EVC mode")
+                .hasMessageNotContaining("allowed_hosts");
+    }
+
     @Test
     void fieldNamesAreHeaders() throws IOException {
         Path file = WorkbookFixture.writeWorkbook(
@@ -123,6 +141,8 @@ class RvToolsTest {
     @ParameterizedTest
     @CsvSource(delimiterString = "=>", textBlock = """
             min Required EVC Mode Key / intel-icelake / intel-skylake / intel-haswell => Max EVC / intel-icelake / intel-skylake / intel-haswell => => 1 12 *
+            min Required EVC Mode Key / amd-zen3 / amd-zen3 / amd-zen3 => Current EVC;Max EVC / amd-zen3;amd-zen9 / amd-zen3;amd-zen9 / amd-zen3;amd-zen4 => => * * *
+            min Required EVC Mode Key / amd-greyhound / amd-greyhound-no3dnow / amd-piledriver => Max EVC / amd-greyhound / amd-greyhound / amd-piledriver => => 12 * 3
             => Max EVC / intel-icelake / intel-skylake / intel-skylake => => 1 * *
             => Current EVC;Max EVC / intel-haswell;intel-icelake / intel-haswell;intel-skylake / intel-haswell;intel-haswell => => * * *
             min Required EVC Mode Key / amd-zen2 / amd-zen / amd-zen => => => 1 * *

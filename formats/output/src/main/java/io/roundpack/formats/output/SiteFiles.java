@@ -12,6 +12,7 @@ import io.roundpack.model.Outcome;
 import io.roundpack.model.SiteLimits;
 import io.roundpack.model.SkippedCluster;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -165,9 +166,17 @@ public final class SiteFiles {
                 }
             }
             return true;
-        } catch (NoSuchFileException | JsonProcessingException | BadInputException e) {
+        } catch (NoSuchFileException | JsonProcessingException | BadInputException | UncheckedIOException e) {
             // A file is missing or damaged.
             return false;
+        }
+    }
+
+    private static void checkTable(List<List<String>> table, String clusterName, String fileName) {
+        if (table.isEmpty()
+                || table.stream().anyMatch(row -> row.size() != table.get(0).size())) {
+            throw new BadInputException(
+                    fileName + " of cluster " + BadInputException.quoteText(clusterName) + " is empty or cut short.");
         }
     }
 
@@ -181,6 +190,7 @@ public final class SiteFiles {
                 continue;
             }
             List<List<String>> table = PlanCsv.parseTable(content);
+            checkTable(table, index.clusterNames().get(cluster), fileName);
             header = table.get(0).size() > header.size() ? new ArrayList<>(table.get(0)) : header;
             for (List<String> row : table.subList(1, table.size())) {
                 List<String> extendedRow = new ArrayList<>(row);

@@ -232,6 +232,15 @@ class FleetFailureTest extends ApiTestBase {
         harness.runCommand("verify", output);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", "name,host\nvm", "name,host\n\"vm"})
+    void statusAdvisesAResumeForAClusterTableThatIsCutShort(String content) throws Exception {
+        solveFleet(new SolveOptions().setDeadline(Duration.ofMillis(1)));
+        Files.writeString(getRunDirectory(0).resolve("placement.csv"), content);
+
+        assertThat(harness.runCommand("status", output).readStdout()).contains("resume");
+    }
+
     @Test
     void failedTotalsJoinNoDamagedTableThatAFailedClusterHasKept() throws Exception {
         solveFleet(new SolveOptions().setDeadline(Duration.ofMillis(1)));
