@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.roundpack.store.Blob;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Independent tasks with their sealed inputs.
@@ -73,6 +74,11 @@ public record Job(
             seconds += task.expectedDuration().toNanos() / 1e9;
         }
         return seconds;
+    }
+
+    /** Returns the latest end of this job if it is submitted at {@code submitNanos}. */
+    public long computeMaxDeadlineNanos(long submitNanos) {
+        return TimeUnit.NANOSECONDS.convert(timeLimit.plus(maxSlotWait).plusNanos(submitNanos));
     }
 
     public Job withTimeLimit(Duration limit) {

@@ -96,6 +96,10 @@ final class ClosingQueue<T> {
         return entries.size();
     }
 
+    int countStartedDrivers() {
+        return startedEntries.size();
+    }
+
     private T startEntry(Entry<T> entry) {
         removeDriver(entry.driver());
         startedEntries.put(entry.driver(), entry);

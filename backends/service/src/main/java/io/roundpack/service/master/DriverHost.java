@@ -19,6 +19,9 @@ interface DriverHost {
     /** Starts {@code job}. Cancelling the future cancels it. */
     CompletableFuture<JobResult> submitJob(Job job) throws IOException;
 
+    /** Ends the run's job as {@link JobResult.Status#CANCELLED} unless it has started. Does not block. */
+    void withdrawJob(String runId);
+
     int getWorkerCount();
 
     void recordDriverStart();

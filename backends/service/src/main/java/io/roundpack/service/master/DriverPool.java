@@ -16,6 +16,9 @@ final class DriverPool {
     /** How long a large run that is queued after its deadline waits for the memory to get round 0. */
     private static final long LATE_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
 
+    /** While more runs than this are being closed, the leader is behind, and an admission would make them late. */
+    private static final int MAX_CLOSING_COUNT = 128;
+
     private final DriverContext context;
     private final Map<String, HostedDriver> drivers = new HashMap<>();
     private final AdmissionQueue<HostedDriver> queue;
@@ -65,16 +68,22 @@ final class DriverPool {
         return queue.countQueuedDrivers() + closingQueue.countQueuedDrivers();
     }
 
-    /** Ends the queued runs that are near their deadlines, and admits runs for the workers that have joined. */
+    /** Ends the queued runs that are near their deadlines, and admits runs for the workers and the memory that they need. */
     synchronized void handleTick() {
-        admitDrivers();
         long nowNanos = context.ticker().read();
+        for (HostedDriver driver : queue.takeTimedOutImprovements(nowNanos)) {
+            driver.clearJobRank();
+            addToQueue(driver);
+        }
+        admitDrivers();
         for (HostedDriver driver : queue.takeExpiredDrivers(nowNanos)) {
             driver.markExpired();
             addToClosingQueue(driver, nowNanos);
         }
         closingQueue.takeTimedOutDrivers(nowNanos).forEach(HostedDriver::startClosing);
         admitDrivers();
+        queue.takeOutrankedDrivers(context.host().getWorkerCount())
+                .forEach(driver -> context.host().withdrawJob(driver.getRunId()));
     }
 
     /** Lets a queued run commit round 0 without an admission, because the caller is about to cancel it. */
@@ -94,18 +103,23 @@ final class DriverPool {
         List.copyOf(drivers.values()).forEach(HostedDriver::requestStop);
     }
 
+    /** See {@link AdmissionQueue#getClosingNanos}. */
+    synchronized long getClosingNanos() {
+        return queue.getClosingNanos();
+    }
+
     /** Returns whether {@code driver} may decode its problem. Otherwise it must be queued again. */
     synchronized boolean reserveMemory(HostedDriver driver) {
         return queue.reserveMemory(driver, driver.getByteCount());
     }
 
-    /** Records that {@code driver} has loaded its run or committed a round, and now holds {@code byteCount} bytes and a job of size {@code jobSeconds}. */
-    synchronized void recordStep(HostedDriver driver, long byteCount, double jobSeconds) {
-        queue.updateDriver(driver, driver.getCommitCount(), byteCount, jobSeconds);
+    /** Records that {@code driver} has loaded its run or committed a round, and now holds {@code byteCount} bytes. */
+    synchronized void recordStep(HostedDriver driver, long byteCount) {
+        queue.updateDriver(driver, driver.getRank(), byteCount);
         admitDrivers();
     }
 
-    /** Returns whether {@code driver} must give its memory to a queued run, or has no admission to search. */
+    /** Returns whether {@code driver} must yield to a queued run, or has no admission to search. */
     synchronized boolean shouldYield(HostedDriver driver) {
         return !queue.isAdmitted(driver)
                 || queue.shouldYield(
@@ -148,6 +162,7 @@ final class DriverPool {
     private void addToQueue(HostedDriver driver) {
         queue.addDriver(
                 driver,
+                driver.getRank(),
                 driver.getCommitCount(),
                 driver.getByteCount(),
                 driver.getDeadlineNanos(),
@@ -156,8 +171,13 @@ final class DriverPool {
 
     private void admitDrivers() {
         if (!stopped) {
-            queue.admitDrivers(context.host().getWorkerCount()).forEach(HostedDriver::startDriver);
             closingQueue.admitDrivers().forEach(HostedDriver::startDriver);
+            if (closingQueue.countStartedDrivers() <= MAX_CLOSING_COUNT) {
+                queue.admitDrivers(
+                                context.host().getWorkerCount(),
+                                context.ticker().read())
+                        .forEach(HostedDriver::startDriver);
+            }
         }
     }
 }

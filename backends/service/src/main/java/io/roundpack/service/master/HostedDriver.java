@@ -6,6 +6,7 @@ import com.google.common.math.LongMath;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.roundpack.batch.Job;
 import io.roundpack.batch.JobResult;
+import io.roundpack.batch.cluster.scheduler.JobRank;
 import io.roundpack.engine.CommittedRun;
 import io.roundpack.engine.DriverEnvironment;
 import io.roundpack.engine.DriverStep;
@@ -48,6 +49,13 @@ final class HostedDriver {
     static final int HEAP_BYTES_PER_SPEC_BYTE = 200;
     /** The copies of a definition between its pack and its spec. */
     private static final int HEAP_BYTES_PER_DEFINITION_BYTE = 4;
+    /** Estimates the budgets of a first round. See journal/first-plans.md. */
+    private static final double SPEC_BYTES_PER_JOB_SECOND = 8000;
+    /**
+     * An inherited run that has searched usually has a plan. Unless it is loaded within this part of its time, it then ranks as a first
+     * result, which its first round of moves may be.
+     */
+    private static final double ASSUMED_IMPROVEMENT_FRACTION = 0.25;
 
     private static final String MEMORY_ADVICE =
             "Give the masters more memory and resume it, or solve it without a cluster.";
@@ -67,6 +75,11 @@ final class HostedDriver {
 
     private volatile int commitCount;
     private volatile int specBytes;
+    /** When the run's last job ended, or else when this driver was created. */
+    private volatile long waitStartNanos;
+    /** That of the job that the run planned last, until it has ended. */
+    private volatile @Nullable JobRank jobRank;
+
     private volatile boolean expired;
     private volatile boolean inTrial;
     private volatile boolean stopped;
@@ -91,6 +104,7 @@ final class HostedDriver {
         this.suspected = suspected;
         deadlineNanos =
                 LongMath.saturatedAdd(context.ticker().read(), TimeUnit.NANOSECONDS.convert(run.remainingTime()));
+        waitStartNanos = context.ticker().read();
         commitCount = run.commitCount();
         try {
             metadata = RunMetadata.parseFrom(run.metadata());
@@ -98,6 +112,11 @@ final class HostedDriver {
             throw new UncheckedIOException(e);
         }
         specBytes = metadata.getSpecBytes();
+        if (commitCount > 1) {
+            long endNanos =
+                    waitStartNanos + (long) (ASSUMED_IMPROVEMENT_FRACTION * ((double) deadlineNanos - waitStartNanos));
+            jobRank = new JobRank(/* lacksResult= */ false, 0, endNanos, endNanos);
+        }
     }
 
     String getTeam() {
@@ -117,6 +136,19 @@ final class HostedDriver {
         return Math.max(
                 (long) HEAP_BYTES_PER_SPEC_BYTE * specBytes,
                 (long) HEAP_BYTES_PER_DEFINITION_BYTE * metadata.getDefinitionBytes());
+    }
+
+    /** Returns the rank of the run's next job. One that has not been planned counts as a first result of the usual size. */
+    JobRank getRank() {
+        return Objects.requireNonNullElseGet(
+                jobRank,
+                () -> JobRank.create(
+                        waitStartNanos, deadlineNanos, specBytes / SPEC_BYTES_PER_JOB_SECOND, /* lacksResult= */ true));
+    }
+
+    /** Forgets the planned job of a queued run. */
+    void clearJobRank() {
+        jobRank = null;
     }
 
     /** Returns whether the run waits for the result of its trial process. */
@@ -215,7 +247,7 @@ final class HostedDriver {
         }
         if (!passedTrial && context.trial().isRequired(specBytes, suspected)) {
             // A run that waits for its trial must not keep others from loading.
-            pool.recordStep(this, 0, 0);
+            pool.recordStep(this, 0);
             inTrial = true;
             CompletableFuture<Boolean> exhaustsHeap = context.trial()
                     .startTrial(
@@ -231,8 +263,8 @@ final class HostedDriver {
         LOGGER.atInfo().addKeyValue("committed_rounds", commitCount).log("Starting the driver");
         context.host().recordDriverStart();
         RunSpec spec = context.host().readSpec(run, store);
-        Duration timeLimit =
-                Duration.ofNanos(expired ? 0 : deadlineNanos - context.ticker().read());
+        long remainingNanos = expired ? 0 : deadlineNanos - context.ticker().read();
+        Duration timeLimit = Duration.ofNanos(remainingNanos - Math.min(pool.getClosingNanos(), remainingNanos / 4));
         RoundLoop loop = new RoundLoop(
                 // The step writes each commit itself, once it has started the next job.
                 new DriverEnvironment(
@@ -293,10 +325,7 @@ final class HostedDriver {
             pendingResult = result;
         }
         if (result != null) {
-            continueAfter(result, () -> {
-                loop.finishRound(result.get());
-                startRound(loop);
-            });
+            continueAfter(result, () -> finishRound(loop, result.get()));
         } else if (step instanceof DriverStep.Stop stop) {
             finishRun(
                     new CloseReason(stop.outcome().stopReason(), stop.outcome().lastTaskError()));
@@ -305,10 +334,27 @@ final class HostedDriver {
         }
     }
 
-    /** Returns null without submitting {@code job} if a queued run needs this driver's memory. */
-    private @Nullable CompletableFuture<JobResult> submitOrYield(Job job) throws IOException {
-        pool.recordStep(this, getByteCount(), job.computeSizeSeconds());
-        return pool.shouldYield(this) ? null : context.host().submitJob(job.withTeam(getTeam()));
+    private void finishRound(RoundLoop loop, JobResult result) throws IOException {
+        if (result.status() == JobResult.Status.CANCELLED) {
+            // The pool has withdrawn the job.
+            requeueRun(Duration.ZERO);
+            return;
+        }
+        waitStartNanos = context.ticker().read();
+        jobRank = null;
+        loop.finishRound(result);
+        startRound(loop);
+    }
+
+    /** Returns null without submitting {@code plannedJob} if this driver must yield to a queued run. */
+    private @Nullable CompletableFuture<JobResult> submitOrYield(Job plannedJob) throws IOException {
+        long nowNanos = context.ticker().read();
+        Job job = plannedJob
+                .withTeam(getTeam())
+                .withProgress(plannedJob.progress().withWaitTime(Duration.ofNanos(nowNanos - waitStartNanos)));
+        jobRank = JobRank.forJob(job, nowNanos);
+        pool.recordStep(this, getByteCount());
+        return pool.shouldYield(this) ? null : context.host().submitJob(job);
     }
 
     private void continueAfter(CompletableFuture<?> result, Step step) {

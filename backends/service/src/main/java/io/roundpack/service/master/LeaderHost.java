@@ -42,6 +42,11 @@ record LeaderHost(
     }
 
     @Override
+    public void withdrawJob(String runId) {
+        batchMaster.withdrawJobs(runId);
+    }
+
+    @Override
     public int getWorkerCount() {
         return batchMaster.getWorkerCount(codeVersion);
     }

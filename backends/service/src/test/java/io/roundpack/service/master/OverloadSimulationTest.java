@@ -77,12 +77,13 @@ class OverloadSimulationTest {
             assertThat(run.closeReason).isEqualTo(new CloseReason(StopReason.MAX_ROUNDS, ""));
             assertThat(readDigests(run)).hasSize(SHORT_MAX_ROUND + 1).isEqualTo(expectedDigests);
         }
-        assertThat(leader.peakJobCount).as("jobs at once").isLessThan(100);
-        assertThat(leader.driverStartCount).as("driver starts").isLessThan(runCount + 300);
+        // The first plans and the improvements each have the limit, and a run is queued between the two.
+        assertThat(leader.peakJobCount).as("jobs at once").isLessThan(2 * 100);
+        assertThat(leader.driverStartCount).as("driver starts").isLessThan(2 * runCount + 300);
     }
 
     @Test
-    void everyRunEndsByItsDeadlineWhenMostCannotBeSearched() {
+    void everyRunEndsByItsDeadlineWhenMostCannotBeSearched() throws IOException {
         startCluster(AMPLE_HEAP_BYTES, 1);
         for (int index = 0; index < 2000; index++) {
             submitShortRun("run-" + index, Duration.ofSeconds(10));
@@ -92,9 +93,13 @@ class OverloadSimulationTest {
 
         assertThat(leader.runs.values())
                 .allMatch(run -> run.closeReason != null && run.store.countCommits() > 0, "has a result")
-                .anyMatch(run -> run.closeReason.reason() == StopReason.DEADLINE_WITHOUT_SEARCH)
-                .filteredOn(run -> run.closeReason.reason() == StopReason.MAX_ROUNDS)
-                .hasSizeGreaterThan(300);
+                .anyMatch(run -> run.closeReason.reason() == StopReason.DEADLINE_WITHOUT_SEARCH);
+        long searchRoundCount = 0;
+        for (StoredRun run : leader.runs.values()) {
+            searchRoundCount += new CommittedRun(run.store)
+                    .readReports(1).stream().filter(round -> !round.cutShort()).count();
+        }
+        assertThat(searchRoundCount).isGreaterThan(300 * SHORT_MAX_ROUND);
     }
 
     @Test
@@ -119,10 +124,10 @@ class OverloadSimulationTest {
             leader.submitRun(createDefinition("large-" + index, Duration.ofSeconds(3)), SHORT_MAX_ROUND, DEADLINE);
         }
         cluster.advanceTime(Duration.ofSeconds(1));
-        submitShortRun("short", DEADLINE);
+        submitFirstRound("short", DEADLINE);
 
-        // Each of its two rounds waits for the end of one task.
-        cluster.advanceTime(Duration.ofSeconds(7));
+        // Its round waits for the end of one task.
+        cluster.advanceTime(Duration.ofMillis(3500));
 
         assertThat(leader.runs.get("short").closeReason).isEqualTo(new CloseReason(StopReason.MAX_ROUNDS, ""));
     }
@@ -133,9 +138,9 @@ class OverloadSimulationTest {
         for (int index = 0; index < 1000; index++) {
             submitShortRun("run-" + index, DEADLINE);
         }
-        submitShortRun("urgent", Duration.ofMinutes(1));
+        submitFirstRound("urgent", Duration.ofMinutes(1));
 
-        cluster.advanceTime(Duration.ofSeconds(4));
+        cluster.advanceTime(Duration.ofSeconds(2));
 
         assertThat(leader.runs.get("urgent").closeReason).isEqualTo(new CloseReason(StopReason.MAX_ROUNDS, ""));
         assertThat(leader.runs.get("run-999").store.countCommits()).isZero();
@@ -149,7 +154,7 @@ class OverloadSimulationTest {
             leader.submitRun(createDefinition("run-" + index, LONG_BUDGET), SHORT_MAX_ROUND, Duration.ofMinutes(30));
         }
         cluster.advanceTime(Duration.ofSeconds(2));
-        submitShortRun("urgent", Duration.ofSeconds(30));
+        submitFirstRound("urgent", Duration.ofSeconds(30));
 
         // Without memory, it waits for the end of one round.
         cluster.advanceTime(driverHeapBytes == 1 ? LONG_BUDGET.multipliedBy(3).dividedBy(2) : Duration.ofSeconds(2));
@@ -215,7 +220,7 @@ class OverloadSimulationTest {
         int specBytes = createDefinition("", SHORT_BUDGET).getSpec().getSerializedSize();
         startCluster((long) admittedCount * HostedDriver.HEAP_BYTES_PER_SPEC_BYTE * specBytes, 1);
         for (int index = 0; index < 100; index++) {
-            submitShortRun("run-" + index, DEADLINE);
+            submitFirstRound("run-" + index, DEADLINE);
         }
 
         cluster.advanceTime(Duration.ofSeconds(30));
@@ -245,6 +250,43 @@ class OverloadSimulationTest {
                 .allMatch(run -> run.closeReason != null && run.closeNanos - run.submitNanos < 2e9);
     }
 
+    @Test
+    void noRunImprovesItsPlanWhileAFirstPlanIsQueued() {
+        startCluster(AMPLE_HEAP_BYTES, 1);
+        for (int index = 0; index < 360; index++) {
+            leader.submitRun(createDefinition("run-" + index, Duration.ofSeconds(1)), 1000, Duration.ofMinutes(1));
+        }
+
+        // The first rounds need 360 x 1.6 s / 16, about 36 s.
+        cluster.advanceTime(Duration.ofSeconds(30));
+        assertThat(leader.runs.values()).allMatch(run -> run.store.countCommits() <= 2, "has no improvement");
+        cluster.advanceTime(Duration.ofSeconds(31));
+
+        assertThat(leader.runs.values())
+                .extracting(run -> run.closeReason)
+                .containsOnly(new CloseReason(StopReason.DEADLINE, ""));
+    }
+
+    @Test
+    void aCheaperRunTakesTheMemoryOfOneWhoseJobHasNotStarted() {
+        int specBytes = createDefinition("", LONG_BUDGET).getSpec().getSerializedSize();
+        int admittedCount = WORKER_COUNT + 4;
+        startCluster((long) admittedCount * HostedDriver.HEAP_BYTES_PER_SPEC_BYTE * specBytes, 1);
+        for (int index = 0; index < admittedCount; index++) {
+            leader.submitRun(createDefinition("long-" + index, LONG_BUDGET), 1, DEADLINE);
+        }
+        cluster.advanceTime(Duration.ofSeconds(1));
+        submitFirstRound("short", Duration.ofSeconds(5));
+
+        cluster.advanceTime(Duration.ofSeconds(2));
+        assertThat(leader.runs.get("short").closeReason).isEqualTo(new CloseReason(StopReason.MAX_ROUNDS, ""));
+        cluster.advanceTime(DEADLINE);
+
+        assertThat(leader.runs.values())
+                .extracting(run -> run.closeReason)
+                .containsOnly(new CloseReason(StopReason.MAX_ROUNDS, ""));
+    }
+
     private void startCluster(long driverHeapBytes, long seed) {
         cluster = new SimulatedCluster(
                 FUNCTION, SchedulerOptions.DEFAULT, HardwareModel.ofSize(WORKER_COUNT, 1), FaultModel.NONE, seed);
@@ -253,6 +295,10 @@ class OverloadSimulationTest {
 
     private void submitShortRun(String runId, Duration deadline) {
         leader.submitRun(createDefinition(runId, SHORT_BUDGET), SHORT_MAX_ROUND, deadline);
+    }
+
+    private void submitFirstRound(String runId, Duration deadline) {
+        leader.submitRun(createDefinition(runId, SHORT_BUDGET), 1, deadline);
     }
 
     private static RunDefinition createDefinition(String runId, Duration budget) {

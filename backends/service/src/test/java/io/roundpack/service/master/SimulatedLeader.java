@@ -173,6 +173,11 @@ final class SimulatedLeader implements DriverHost, AutoCloseable {
     }
 
     @Override
+    public void withdrawJob(String runId) {
+        cluster.withdrawJobs(runId);
+    }
+
+    @Override
     public int getWorkerCount() {
         return cluster.getWorkers().size();
     }

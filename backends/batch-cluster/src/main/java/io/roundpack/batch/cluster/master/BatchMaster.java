@@ -112,6 +112,11 @@ public final class BatchMaster implements BatchBackend, AutoCloseable {
         postEvent(target -> target.abortJobs(job -> job.owner().equals(owner), JobResult.Status.CANCELLED));
     }
 
+    /** See {@link Scheduler#withdrawJobs}. */
+    public void withdrawJobs(String owner) {
+        postEvent(target -> target.withdrawJobs(owner));
+    }
+
     @Override
     public int getWorkerCount() {
         return availableSlotCounts.values().stream().mapToInt(Integer::intValue).sum();

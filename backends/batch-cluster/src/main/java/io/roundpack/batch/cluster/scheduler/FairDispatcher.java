@@ -8,16 +8,19 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 
 /**
- * Divides the slots of one team among its owners. Small owners are served one after the other, by their {@link DueTime},
- * and large ones share the other slots by weighted max-min fairness. See journal/run-order.md and journal/many-runs.md.
+ * Divides the slots of one team among its owners. First results and small owners are served one after the other, by their
+ * {@link JobRank}, and large ones share the other slots by weighted max-min fairness. See journal/run-order.md and journal/many-runs.md.
  */
 final class FairDispatcher {
     /**
@@ -55,7 +58,7 @@ final class FairDispatcher {
         double sizeSeconds;
 
         /** That of the present job. */
-        DueTime dueTime;
+        JobRank rank;
 
         /** Whether the slots that the owner already has do not count against it. */
         boolean isServedWhole;
@@ -70,8 +73,8 @@ final class FairDispatcher {
         /** The time since the owner last had its share or one slot, whichever is more, or since it last passed. */
         long waitNanos;
 
-        Owner(DueTime dueTime) {
-            this.dueTime = dueTime;
+        Owner(JobRank rank) {
+            this.rank = rank;
         }
 
         // Loops, because every dispatch calls these for every owner.
@@ -106,19 +109,15 @@ final class FairDispatcher {
     }
 
     /** The order in which owners get slots. */
-    private record Candidate(Owner owner, double load, DueTime dueTime, int arrivalIndex)
-            implements Comparable<Candidate> {
-        Candidate(Owner owner, long nowNanos, int arrivalIndex) {
-            this(
-                    owner,
-                    owner.isServedWhole ? 0 : owner.countAttempts() / owner.weight,
-                    owner.dueTime.advanceTo(nowNanos),
-                    arrivalIndex);
+    private record Candidate(Owner owner, double load, int arrivalIndex) implements Comparable<Candidate> {
+        Candidate(Owner owner, int arrivalIndex) {
+            // A first result is served whole, so no load puts it behind an improvement.
+            this(owner, owner.isServedWhole ? 0 : owner.countAttempts() / owner.weight, arrivalIndex);
         }
 
         @Override
         public int compareTo(Candidate other) {
-            int order = load != other.load ? Double.compare(load, other.load) : dueTime.compareTo(other.dueTime);
+            int order = load != other.load ? Double.compare(load, other.load) : owner.rank.compareTo(other.owner.rank);
             return order != 0 ? order : Integer.compare(arrivalIndex, other.arrivalIndex);
         }
     }
@@ -128,6 +127,15 @@ final class FairDispatcher {
     private final SchedulerContext context;
     private final WorkerGroup group;
     private final Map<String, Owner> owners = new LinkedHashMap<>();
+    /** The attempts in {@link JobRank#OVERDUE_SHARE}, and some that have ended. */
+    private final Set<AttemptState> overdueAttempts = new LinkedHashSet<>();
+
+    /** The team's share of the slots. */
+    private double slotCount;
+    /** The dispatches since the last one in {@link JobRank#OVERDUE_SHARE}. */
+    private long rankedDispatchCount;
+    /** The time for which first results have waited for slots, since they last preempted. */
+    private long firstResultWaitNanos;
 
     FairDispatcher(SchedulerContext context, WorkerGroup group) {
         this.context = context;
@@ -137,11 +145,10 @@ final class FairDispatcher {
     void addJob(JobState job, double teamSlotCount) {
         OwnerProgress progress = job.job.progress();
         double totalSeconds = job.job.computeSizeSeconds();
-        DueTime dueTime =
-                DueTime.forJob(context.getNowNanos(), job.maxDeadlineNanos, totalSeconds, progress.lacksResult());
-        Owner owner = owners.computeIfAbsent(job.job.owner(), unused -> new Owner(dueTime));
+        JobRank rank = JobRank.forJob(job.job, context.getNowNanos());
+        Owner owner = owners.computeIfAbsent(job.job.owner(), unused -> new Owner(rank));
         owner.jobs.add(job);
-        owner.dueTime = dueTime;
+        owner.rank = rank;
         owner.isServedWhole = progress.lacksResult() || totalSeconds <= MAX_SMALL_SIZE_SECONDS;
         // The job's own work counts as stalled, so that a very wide round yields at once.
         owner.sizeSeconds = (double) progress.stalledWork().toSeconds() + job.queue.getTotalExpectedNanos() / 1e9;
@@ -150,6 +157,7 @@ final class FairDispatcher {
                 ? Math.max(MIN_WEIGHT, 1 / (1 + ratio * ratio))
                 : 1;
         // The next tick computes the exact shares.
+        slotCount = teamSlotCount;
         job.selector.setSlotShare(teamSlotCount / owners.size());
     }
 
@@ -178,6 +186,18 @@ final class FairDispatcher {
         return total;
     }
 
+    boolean hasFirstResult() {
+        return owners.values().stream().anyMatch(owner -> owner.rank.lacksResult());
+    }
+
+    /** Counts the tasks of first results that wait for slots. */
+    private int countWaitingFirstTasks() {
+        return owners.values().stream()
+                .filter(owner -> owner.rank.lacksResult())
+                .mapToInt(owner -> owner.countDemand() - owner.countAttempts())
+                .sum();
+    }
+
     List<AttemptState> listAttempts() {
         return owners.values().stream()
                 .flatMap(owner -> owner.jobs.stream())
@@ -186,55 +206,86 @@ final class FairDispatcher {
     }
 
     /**
-     * Returns an action that fills one idle slot with a task of the first {@link Candidate}, and returns false if it
-     * cannot. Any other change of the jobs or attempts invalidates the action.
+     * Returns an action that fills one idle slot with a task of the first {@link Candidate} or of an overdue owner, and returns
+     * false if it cannot. Any other change of the jobs or attempts invalidates the action.
      */
     BooleanSupplier startDispatch() {
         long nowNanos = context.getNowNanos();
-        PriorityQueue<Candidate> candidates = new PriorityQueue<>();
+        overdueAttempts.removeIf(attempt -> !attempt.job.attempts.active.contains(attempt));
+        Queue<Candidate> candidates = new PriorityQueue<>();
+        Queue<Owner> overdueOwners =
+                new PriorityQueue<>(Comparator.comparing(owner -> owner.rank, JobRank.BY_DUE_TIME));
         for (Owner owner : owners.values()) {
             if (owner.hasCandidates()) {
-                candidates.add(new Candidate(owner, nowNanos, candidates.size()));
-            }
-        }
-        return () -> {
-            while (!candidates.isEmpty()) {
-                Candidate next = candidates.remove();
-                if (dispatchTask(next.owner())) {
-                    candidates.add(new Candidate(next.owner(), nowNanos, next.arrivalIndex()));
-                    return true;
+                candidates.add(new Candidate(owner, candidates.size()));
+                if (owner.rank.isOverdue(nowNanos) && hasOverdueSlot()) {
+                    overdueOwners.add(owner);
                 }
             }
-            return false;
-        };
+        }
+        return () -> dispatchOverdueTask(overdueOwners) || dispatchRankedTask(candidates);
     }
 
-    private boolean dispatchTask(Owner owner) {
-        for (JobState job : owner.jobs) {
-            if (job.selector.hasCandidates() && job.isLaunched() && dispatchTaskOfJob(job)) {
+    /** If the share is less than one slot, it applies to the dispatches. */
+    private boolean hasOverdueSlot() {
+        return overdueAttempts.size() + 1 <= JobRank.OVERDUE_SHARE * slotCount
+                || (overdueAttempts.isEmpty() && JobRank.OVERDUE_SHARE * (rankedDispatchCount + 1) >= 1);
+    }
+
+    private boolean dispatchOverdueTask(Queue<Owner> overdueOwners) {
+        while (!overdueOwners.isEmpty() && hasOverdueSlot()) {
+            Optional<AttemptState> attempt = dispatchTask(overdueOwners.element());
+            if (attempt.isPresent()) {
+                overdueAttempts.add(attempt.get());
+                rankedDispatchCount = 0;
+                return true;
+            }
+            overdueOwners.remove();
+        }
+        return false;
+    }
+
+    private boolean dispatchRankedTask(Queue<Candidate> candidates) {
+        while (!candidates.isEmpty()) {
+            Candidate next = candidates.remove();
+            if (dispatchTask(next.owner()).isPresent()) {
+                candidates.add(new Candidate(next.owner(), next.arrivalIndex()));
+                rankedDispatchCount++;
                 return true;
             }
         }
         return false;
     }
 
-    private boolean dispatchTaskOfJob(JobState job) {
+    private Optional<AttemptState> dispatchTask(Owner owner) {
+        for (JobState job : owner.jobs) {
+            Optional<AttemptState> attempt =
+                    job.selector.hasCandidates() && job.isLaunched() ? dispatchTaskOfJob(job) : Optional.empty();
+            if (attempt.isPresent()) {
+                return attempt;
+            }
+        }
+        return Optional.empty();
+    }
+
+    private Optional<AttemptState> dispatchTaskOfJob(JobState job) {
         List<WorkerState> candidates = job.job.needsConfirmation()
                 ? group.getIdleWorkersOfDistinctMachines(CANDIDATE_WORKER_COUNT)
                 : group.getIdleWorkers(CANDIDATE_WORKER_COUNT);
         for (WorkerState worker : candidates) {
             Optional<TaskState> task = job.selector.selectTask(worker);
             if (task.isPresent()) {
-                job.startAttempt(task.get(), worker);
-                return true;
+                return Optional.of(job.startAttempt(task.get(), worker));
             }
         }
-        return false;
+        return Optional.empty();
     }
 
     /** Recomputes the shares, and preempts for the owners that have been below theirs for too long. */
     void enforceShares(double teamSlotCount) {
+        slotCount = teamSlotCount;
         computeShares(teamSlotCount);
+        preemptImprovements();
 
         int claimedCount = 0;
         List<Owner> passingOwners = new ArrayList<>();
@@ -277,7 +328,7 @@ final class FairDispatcher {
         long nowNanos = context.getNowNanos();
         Owner next = owners.values().stream()
                 .filter(owner -> owner.countAttempts() == 0 && owner.demand > 0)
-                .min(Comparator.comparing(owner -> owner.dueTime.advanceTo(nowNanos)))
+                .min(Comparator.comparing(owner -> owner.rank))
                 .orElse(null);
         if (next == null
                 || !waitingOwners.contains(next)
@@ -285,20 +336,51 @@ final class FairDispatcher {
                 || listAttempts().stream().anyMatch(this::endsSoon)) {
             return;
         }
-        double minDeadlineNanos =
-                nowNanos + PASSING_RATIO * Math.max(0, (double) next.dueTime.deadlineNanos() - nowNanos);
+        double minDeadlineNanos = nowNanos + PASSING_RATIO * Math.max(0, (double) next.rank.deadlineNanos() - nowNanos);
+        Set<AttemptState> protectedAttempts = findProtectedAttempts();
         owners.values().stream()
-                .filter(owner -> (double) owner.dueTime.deadlineNanos() > minDeadlineNanos && isDueBefore(next, owner))
+                .filter(owner -> (double) owner.rank.deadlineNanos() > minDeadlineNanos && precedes(next, owner))
                 .flatMap(owner -> owner.jobs.stream())
                 .flatMap(job -> job.attempts.active.stream())
-                .filter(attempt -> !attempt.task.isCombination())
+                .filter(attempt -> !attempt.task.isCombination() && !protectedAttempts.contains(attempt))
                 .max(Comparator.comparingLong(attempt -> attempt.startNanos))
                 .ifPresent(attempt -> attempt.job.preemptAttempt(attempt));
     }
 
-    private boolean isDueBefore(Owner first, Owner second) {
-        long nowNanos = context.getNowNanos();
-        return first.dueTime.advanceTo(nowNanos).compareTo(second.dueTime.advanceTo(nowNanos)) < 0;
+    private static boolean precedes(Owner first, Owner second) {
+        return first.rank.compareTo(second.rank) < 0;
+    }
+
+    /** Stops the youngest attempts of improvements for the first results that wait. An attempt that is about to end counts as a free slot. */
+    private void preemptImprovements() {
+        int waitingCount = group.hasIdleWorker() ? 0 : countWaitingFirstTasks();
+        firstResultWaitNanos = waitingCount == 0 ? 0 : firstResultWaitNanos + Scheduler.TICK_INTERVAL.toNanos();
+        if (firstResultWaitNanos < PASSING_DELAY_NANOS || !context.options.isEnabled(Feature.PREEMPTION)) {
+            return;
+        }
+        firstResultWaitNanos = 0;
+        List<AttemptState> attempts = listAttempts();
+        attempts.stream()
+                .filter(attempt -> !attempt.job.job.progress().lacksResult()
+                        && !attempt.task.isCombination()
+                        && !endsSoon(attempt))
+                .sorted(Comparator.comparingLong(attempt -> -attempt.startNanos))
+                .limit(Math.max(
+                        0,
+                        waitingCount - attempts.stream().filter(this::endsSoon).count()))
+                .forEach(attempt -> attempt.job.preemptAttempt(attempt));
+    }
+
+    /**
+     * Returns the attempts that an owner of a better rank cannot pass: those of the overdue share, and of the tasks that have been
+     * preempted before. They are limited to half of the slots, so an urgent owner still finds one.
+     */
+    private Set<AttemptState> findProtectedAttempts() {
+        return listAttempts().stream()
+                .filter(attempt -> attempt.task.wasPreempted || overdueAttempts.contains(attempt))
+                .sorted(Comparator.comparingLong(attempt -> attempt.startNanos))
+                .limit((long) Math.ceil(slotCount / 2))
+                .collect(Collectors.toSet());
     }
 
     private void computeShares(double teamSlotCount) {
@@ -322,12 +404,15 @@ final class FairDispatcher {
         Queue<Owner> claims = new ArrayDeque<>();
         waitingOwners.forEach(owner -> claims.addAll(Collections.nCopies(owner.countMissingSlots(1), owner)));
         int claimCount = claims.size();
+        Set<AttemptState> protectedAttempts = findProtectedAttempts();
         for (Victim victim : victims) {
             if (!claims.isEmpty()
                     && victim.attempt().stopOutcome == null
                     && victim.owner().sizeSeconds >= PASSING_RATIO * claims.element().sizeSeconds
                     && (!victim.owner().isServedWhole
-                            || (claims.element().isServedWhole && isDueBefore(claims.element(), victim.owner())))
+                            || (claims.element().isServedWhole
+                                    && precedes(claims.element(), victim.owner())
+                                    && !protectedAttempts.contains(victim.attempt())))
                     && !endsSoon(victim.attempt())) {
                 claims.remove();
                 preemptAttempt(victim);

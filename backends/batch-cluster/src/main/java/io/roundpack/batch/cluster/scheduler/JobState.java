@@ -3,6 +3,7 @@ package io.roundpack.batch.cluster.scheduler;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.math.LongMath;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.roundpack.batch.Attempt;
 import io.roundpack.batch.Attempt.Outcome;
@@ -45,7 +46,7 @@ final class JobState {
     final TaskSelector selector;
     final CompletableFuture<JobResult> result;
     /** The latest end of the job. For a round, it is the deadline of its run. */
-    final long maxDeadlineNanos;
+    private final long maxDeadlineNanos;
 
     private final SchedulerContext context;
     private final TaskGraph graph;
@@ -77,7 +78,7 @@ final class JobState {
         long limitNanos = TimeUnit.NANOSECONDS.convert(job.timeLimit());
         launchNanos = nowNanos + context.options.launchDelay().toNanos();
         deadlineNanos = LongMath.saturatedAdd(nowNanos, limitNanos);
-        maxDeadlineNanos = LongMath.saturatedAdd(deadlineNanos, TimeUnit.NANOSECONDS.convert(job.maxSlotWait()));
+        maxDeadlineNanos = job.computeMaxDeadlineNanos(nowNanos);
         combinationReserveNanos =
                 graph.hasCombinations() ? Math.min(MAX_COMBINATION_RESERVE_NANOS, limitNanos / 10) : 0;
     }
@@ -86,16 +87,18 @@ final class JobState {
         return context.getNowNanos() >= launchNanos;
     }
 
-    void startAttempt(TaskState task, WorkerState worker) {
+    @CanIgnoreReturnValue
+    AttemptState startAttempt(TaskState task, WorkerState worker) {
         checkState(task.isRunnable(), "%s is not runnable.", task.node);
-        attempts.startAttempt(
-                new AttemptState(context.allocateId(), this, task, worker, context.getNowNanos()),
-                graph.getMaxInlineSummaryBytes(task, worker));
+        AttemptState attempt = new AttemptState(context.allocateId(), this, task, worker, context.getNowNanos());
+        attempts.startAttempt(attempt, graph.getMaxInlineSummaryBytes(task, worker));
         updateQueue(task);
+        return attempt;
     }
 
     void preemptAttempt(AttemptState attempt) {
         attempts.stopAttempt(attempt, Outcome.PREEMPTED);
+        attempt.task.wasPreempted = true;
         updateQueue(attempt.task);
     }
 

@@ -78,6 +78,13 @@ public final class Scheduler {
         jobs.stream().filter(state -> isSelected.test(state.job)).forEach(state -> state.abortJob(status));
     }
 
+    /** Cancels the jobs of {@code owner} that have had no attempt, so that no work is lost. */
+    public void withdrawJobs(String owner) {
+        jobs.stream()
+                .filter(state -> state.job.owner().equals(owner) && state.attempts.getPeakActiveCount() == 0)
+                .forEach(state -> state.abortJob(JobResult.Status.CANCELLED));
+    }
+
     /** Handles a message. Those that arrive after their session has ended are ignored. */
     public void handleMessage(WorkerLink link, WorkerMessage message) {
         WorkerState worker = workers.findWorker(link);

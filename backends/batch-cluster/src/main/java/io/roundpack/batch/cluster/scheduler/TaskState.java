@@ -47,6 +47,7 @@ final class TaskState {
     /** Whether the node is in its job's {@link TaskQueue}. */
     boolean queued;
 
+    boolean wasPreempted;
     int failureCount;
     int lossCount;
     long lastLossNanos;

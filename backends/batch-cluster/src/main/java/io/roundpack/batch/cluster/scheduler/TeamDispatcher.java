@@ -17,6 +17,11 @@ final class TeamDispatcher {
     /** How long a team stays below its share before it preempts. A night has several rounds, and each waits this long. */
     private static final long PREEMPTION_DELAY_NANOS = Duration.ofMillis(100).toNanos();
 
+    /** Improvements go first, and then the attempts that lose the least work. */
+    private static final Comparator<AttemptState> VICTIM_ORDER = Comparator.<AttemptState, Boolean>comparing(
+                    attempt -> attempt.job.job.progress().lacksResult())
+            .thenComparingLong(attempt -> -attempt.startNanos);
+
     private static final class Team {
         final FairDispatcher owners;
         int demand;
@@ -28,6 +33,14 @@ final class TeamDispatcher {
 
         Team(FairDispatcher owners) {
             this.owners = owners;
+        }
+
+        /**
+         * Returns the slots that the team may claim, and that no other may take. With more teams than slots, only a first result
+         * has one.
+         */
+        int countGuaranteedSlots() {
+            return slotShare < 1 && owners.hasFirstResult() ? 1 : (int) slotShare;
         }
     }
 
@@ -90,7 +103,7 @@ final class TeamDispatcher {
             Team team = sortedTeams.get(index);
             team.slotShare = remainingSlotCount / (sortedTeams.size() - index);
             remainingSlotCount -= Math.min(team.demand, team.slotShare);
-            int missingCount = Math.min(team.demand, (int) team.slotShare) - team.owners.countAttempts();
+            int missingCount = Math.min(team.demand, team.countGuaranteedSlots()) - team.owners.countAttempts();
             team.waitNanos = missingCount > 0 ? team.waitNanos + Scheduler.TICK_INTERVAL.toNanos() : 0;
             if (team.waitNanos >= PREEMPTION_DELAY_NANOS) {
                 team.waitNanos = 0;
@@ -104,13 +117,13 @@ final class TeamDispatcher {
         sortedTeams.forEach(team -> team.owners.enforceShares(team.slotShare));
     }
 
-    /** Frees {@code count} slots of the teams above their share. An attempt that is about to end counts as a free slot. */
+    /** Frees {@code count} slots of the teams that have more than they are guaranteed. An attempt that is about to end counts as a free slot. */
     private static void preemptAttempts(List<Team> teams, int count) {
         int missingCount = count;
         List<AttemptState> victims = new ArrayList<>();
         for (Team team : teams) {
             List<AttemptState> attempts = team.owners.listAttempts();
-            int excessCount = attempts.size() - (int) Math.ceil(team.slotShare);
+            int excessCount = attempts.size() - team.countGuaranteedSlots();
             if (excessCount > 0) {
                 int endingCount = (int) Math.min(
                         excessCount,
@@ -118,13 +131,13 @@ final class TeamDispatcher {
                 missingCount -= endingCount;
                 attempts.stream()
                         .filter(attempt -> !attempt.task.isCombination() && !team.owners.endsSoon(attempt))
-                        .sorted(Comparator.comparingLong(attempt -> -attempt.startNanos))
+                        .sorted(VICTIM_ORDER)
                         .limit(excessCount - endingCount)
                         .forEach(victims::add);
             }
         }
         victims.stream()
-                .sorted(Comparator.comparingLong(attempt -> -attempt.startNanos))
+                .sorted(VICTIM_ORDER)
                 .limit(Math.max(0, missingCount))
                 .forEach(attempt -> attempt.job.preemptAttempt(attempt));
     }

@@ -82,6 +82,11 @@ public final class SimulatedCluster implements BatchBackend {
                 scheduler -> scheduler.abortJobs(job -> job.owner().equals(owner), JobResult.Status.CANCELLED));
     }
 
+    /** See {@link Scheduler#withdrawJobs}. */
+    public void withdrawJobs(String owner) {
+        context.handleEvent(scheduler -> scheduler.withdrawJobs(owner));
+    }
+
     @Override
     public int getWorkerCount() {
         return getStatus().countSlots(ClusterStatus.WorkerHealth.AVAILABLE);

@@ -1,0 +1,73 @@
+# First plans under overload
+
+## Problem
+
+Of 10,000 nights on 200 workers with 120 s, release 0.8.0 left 2,574 without a search. 1,037 of those needed 4% of the work that was spent.
+Admission ordered runs by commits, deadline and memory, and the scheduler by [due time](run-order.md). Each was tested alone, and each undid the other:
+the scheduler made improvements wait, which kept their admissions, so the first plans never reached it.
+
+## Method
+
+`NightRecorder` ran 180 nights of `bench/generate-midnight --seed 7301`, planned for 200 workers, and printed each task's budget and work. `MidnightSimulation` replays
+them through the real drivers, round engine, admission and scheduler on a virtual clock. A step of the leader takes 2 ms on one core.
+
+| VMs | Spec | Budgets of round 1 | Work of the first plan |
+|---|---|---|---|
+| 200 | 7.5 kB | 1.6 s | Up to 1.6 s |
+| 1,000 | 40 kB | 3.8 s | Up to 3.8 s |
+| 3,000 | 120 kB | 3 s | 22 to 35 s, nearly all for the moves |
+| 10,000 | 400 kB | 16 s | 95 to 140 s, likewise |
+
+Two constants are fitted to the real machines: their speed, so that a night of 200 VMs takes 0.9 worker-seconds, and the 20 rounds that follow the end of a recording, so that
+midnight takes 28,500 worker-seconds (30,700 were measured). The first guess, 2 rounds on faster machines, left 0.8.0 only 212 nights without a plan and no cheap one, so it showed nothing.
+The model still flatters 0.8.0, with 5% to 15% of the nights instead of 26%. It has no cold code and no client.
+
+## The order
+
+`JobRank` is the only order. A run that has not been loaded ranks by its spec, as 1 s for each 8 kB. That is slightly high, because a run whose estimate is too low is loaded only to be queued again.
+
+1. First results precede all improvements, and preempt them after 0.1 s. An improvement returns to the queue while a first result of its team is queued.
+2. First results are ordered by their budgets times their time to the deadline, in steps of √2, and within a step by their due time.
+3. A first result is overdue after a quarter of its time, which includes its time in the queue. The overdue ones get a quarter of the slots and of the memory, oldest first.
+4. A run is admitted while fewer than 64 runs, plus one for each slot, precede it. If memory is short, the worst jobs that have not started are withdrawn.
+
+| Option for the large nights | Why not |
+|---|---|
+| The size alone | A stream of small nights starves a large one |
+| Overdue results first (0.8.0) | In an overload all are overdue, and the order is lost |
+| The deadline plus a delay for the size | By calculation. The delay must exceed the spread of a burst's deadlines, about a third of the time, and must stay under a quarter to protect a large night from a stream |
+| The overdue share in the order of deadlines | By calculation. A larger night has an earlier search deadline, so the share would go to the largest, just before it is too late for them |
+
+## Results
+
+Nights without a search for hosts or for moves, of 10,000 on 200 workers with 120 s. In brackets are those whose first plan needs under 2 s of work.
+
+| Leader's heap, seed | 0.8.0 | Now |
+|---|---|---|
+| 16 GiB, 1 | 532 (92) | 159 (0) |
+| 16 GiB, 2 | 525 (92) | 149 (0) |
+| 4 GiB, 3 | 1,179 (385) | 77 (0) |
+| 2 GiB, 2 | 1,459 (494) | 769 (188) |
+
+With 2 GiB the drivers' memory holds too few nights of 1,000 VMs to occupy 200 workers, and a quarter of the slot time is idle.
+
+Seconds of an ordinary midnight, 2,000 nights with 300 s, as p50, p90 and p99:
+
+| Workers, seed | 0.8.0 | Now |
+|---|---|---|
+| 492, 1 | 0.8, 9.5, 57.6 | 0.8, 9.8, 54.5 |
+| 492, 2 | 0.8, 8.5, 56.0 | 0.8, 8.7, 53.2 |
+| 492, 3 | 0.8, 10.3, 58.2 | 0.8, 9.8, 58.0 |
+| 200, 1 | 0.9, 27.7, 134.7 | 0.9, 27.6, 135.1 |
+
+## What failed: ending the queue
+
+A run that returns to the queue needs one more step to be closed. With 2,000 runs and 10 s, that made the last runs 0.2 s late. Closing them 5 ms apart, ahead of any admission,
+was on time but left the workers idle from the fifth second: 554 rounds against 856. The cause of the delay was elsewhere: all admitted runs stop at the same instant, and each
+had reserved only its own commit. Now a driver also reserves 3 ms for each admitted run. The queue closes one run for each 3 ms that it is short of, the worst rank first.
+
+## Costs
+
+- Under overload a night that wants a second round waits for all first plans of its team, even with a much earlier deadline. The p90 of the 10,000 nights rose from 95 to 108 s. Proof checks wait likewise.
+- Such a night is loaded twice.
+- No stored format and no message has changed.
