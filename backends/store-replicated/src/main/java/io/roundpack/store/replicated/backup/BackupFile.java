@@ -10,7 +10,6 @@ import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
 import io.roundpack.rpc.Credentials;
 import io.roundpack.rpc.Rpc;
-import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.replicated.NotLeaderException;
 import io.roundpack.store.replicated.pack.RunPack;
 import io.roundpack.store.replicated.proto.BackupGrpc;
@@ -46,10 +45,10 @@ public final class BackupFile {
         BackupContent content = new BackupContent();
         ManagedChannel channel = Rpc.openChannel(leader, credentials);
         try {
-            if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)
-                    || !AtomicFiles.createFile(file, output -> writeRecords(channel, leader, content, output))) {
+            if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
                 throw new FileAlreadyExistsException(file.toString());
             }
+            PartialBackup.createFile(file, output -> writeRecords(channel, leader, content, output));
         } catch (StatusRuntimeException e) {
             throw switch (e.getStatus().getCode()) {
                 case PERMISSION_DENIED, UNAUTHENTICATED ->

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import io.roundpack.store.Blob;
 import io.roundpack.store.Commit;
@@ -123,6 +124,21 @@ class BackupTest extends ReplicaFixture {
         Files.writeString(file, "earlier");
         assertThatThrownBy(() -> cluster.downloadBackup(leader, file)).isInstanceOf(FileAlreadyExistsException.class);
         assertThat(file).hasContent("earlier");
+    }
+
+    @Test
+    void backupDeletesThePartialFilesOfKilledCommandsOnly() throws IOException {
+        int leader = startCluster(1);
+        Path directory = Files.createDirectory(root.resolve("backups"));
+        Files.writeString(directory.resolve(".roundpack-backup-killed.tmp"), "partial");
+        Path otherFile = Files.writeString(directory.resolve(".other.tmp"), "other");
+
+        PartialBackup.createFile(directory.resolve("slow"), output -> {
+            var unused = cluster.downloadBackup(leader, directory.resolve("concurrent"));
+        });
+
+        assertThat(MoreFiles.listFiles(directory))
+                .containsExactlyInAnyOrder(otherFile, directory.resolve("slow"), directory.resolve("concurrent"));
     }
 
     @Test
