@@ -234,6 +234,10 @@ public final class Replica implements Closeable {
             if (members.get().isAlone() && supervisor.findNode().isEmpty()) {
                 members.probeListedMasters();
             }
+            members.applyConfirmedAddresses(supervisor
+                    .findNode()
+                    .filter(node -> node.getGuard().isCaughtUp())
+                    .isEmpty());
             return MAINTENANCE_INTERVAL;
         });
         startLoop("raise the fence term", this::raiseFenceTerm);

@@ -9,6 +9,7 @@ import io.roundpack.store.BlobId;
 import io.roundpack.store.PackId;
 import io.roundpack.store.replicated.clock.ClusterClock;
 import io.roundpack.store.replicated.disk.DataDirectory;
+import io.roundpack.store.replicated.membership.MemberAddresses;
 import io.roundpack.store.replicated.membership.MemberView;
 import io.roundpack.store.replicated.membership.Members;
 import io.roundpack.store.replicated.membership.Peer;
@@ -92,6 +93,7 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
                     .setMasterIndex(view.ownIndex())
                     .setMasterCount(view.list().getMembers().size())
                     .setAddress(options.address().toString())
+                    .addAllMemberAddresses(MemberAddresses.listAddresses(view, identity.getBinding()))
                     .setClusterId(identity.getClusterId())
                     .setOrigin(identity.getOrigin())
                     .setHoldsPacks(store.holdsPacks())
@@ -219,6 +221,11 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
     private void sendRaftReply(RaftMessage message, StreamObserver<RaftMessage> observer, RaftHandler handler) {
         sendReply(observer, () -> {
             identity.checkSender(message.getClusterId());
+            Optional<String> conflict =
+                    MemberAddresses.findConflict(members.listMemberAddresses(), message.getMemberAddressesList());
+            if (conflict.isPresent()) {
+                throw new IOException("The sender is refused, since " + conflict.get());
+            }
             if (members.get().isAlone()) {
                 // It has an old disk, and may hold commits of its own. A probe brings the later list.
                 throw new IOException(

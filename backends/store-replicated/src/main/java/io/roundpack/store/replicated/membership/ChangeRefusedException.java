@@ -6,7 +6,7 @@ import java.io.IOException;
 public final class ChangeRefusedException extends IOException {
     private static final long serialVersionUID = 1;
 
-    ChangeRefusedException(String message) {
+    public ChangeRefusedException(String message) {
         super(message);
     }
 }

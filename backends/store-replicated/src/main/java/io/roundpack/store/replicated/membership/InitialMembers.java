@@ -58,6 +58,10 @@ public final class InitialMembers {
             throw new IOException("The data directory %s belongs to a cluster of %d masters. Name them with --cluster"
                     .formatted(directory, masterCount));
         }
+        // The others in --cluster are future members, or those of a later list. Members asks them before it starts.
+        if (masterCount == 1 && !directory.isEmpty() && options.masterIndex() != MemberView.NO_INDEX) {
+            return MemberList.createInitialList(List.of(options.address()));
+        }
         return options.canCreateCluster() && options.masterAddresses().size() == masterCount
                 ? MemberList.createInitialList(options.masterAddresses())
                 : MemberList.EMPTY;
@@ -78,7 +82,7 @@ public final class InitialMembers {
                 : list;
     }
 
-    private static boolean hasSameSize(ReplicaOptions options, MemberList list) {
+    static boolean hasSameSize(ReplicaOptions options, MemberList list) {
         return options.masterIndex() != MemberView.NO_INDEX
                 && options.masterAddresses().size() == list.getMembers().size();
     }

@@ -6,6 +6,7 @@ import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.ChecksummedFiles;
 import io.roundpack.store.replicated.disk.DataDirectory;
 import io.roundpack.store.replicated.disk.LogStorage;
+import io.roundpack.store.replicated.proto.MemberListRecord.Member;
 import io.roundpack.store.replicated.proto.ProbeReply;
 import io.roundpack.store.replicated.proto.StoredMember;
 import io.roundpack.store.replicated.raft.RaftSettings;
@@ -49,7 +50,7 @@ public final class MemberBinding {
         file = directory.getRoot().resolve(MEMBER_FILE);
         Map<String, Object> attributes = Files.readAttributes(directory.getLockFile(), "unix:ino,ctime");
         fileIdentity = attributes.get("ino") + " " + attributes.get("ctime");
-        Optional<StoredMember> storedMember = directory.isEmpty() ? Optional.empty() : readMember();
+        Optional<StoredMember> storedMember = directory.isEmpty() ? Optional.empty() : readMember(directory.getRoot());
         member = storedMember.isPresent()
                 ? storedMember.get()
                 : describeUnboundDirectory(directory).build();
@@ -74,6 +75,14 @@ public final class MemberBinding {
 
     synchronized void storeMemberList(MemberList list, int ownIndex) {
         StoredMember.Builder boundMember = member.toBuilder().setMemberList(list.record());
+        for (Member previous : member.getMemberList().getMembersList()) {
+            if (!hasMoved(previous.getIndex())
+                    && list.findMember(previous.getIndex())
+                            .filter(next -> !next.getAddress().equals(previous.getAddress()))
+                            .isPresent()) {
+                boundMember.addMovedIndexes(previous.getIndex());
+            }
+        }
         if (ownIndex != MemberView.NO_INDEX) {
             boundMember.setMemberId(RaftSettings.getPeerId(ownIndex).toString());
         } else if (list.findMember(findMemberIndex().orElse(MemberView.NO_INDEX))
@@ -83,6 +92,10 @@ public final class MemberBinding {
         isStored &= boundMember.build().equals(member);
         member = boundMember.build();
         storeMember();
+    }
+
+    boolean hasMoved(int index) {
+        return member.getMovedIndexesList().contains(index);
     }
 
     long getStoredListVersion() {
@@ -162,13 +175,15 @@ public final class MemberBinding {
         }
     }
 
-    private Optional<StoredMember> readMember() {
+    /** Returns empty if the file is missing or damaged. A master may be using {@code dataDirectory}. */
+    public static Optional<StoredMember> readMember(Path dataDirectory) {
+        Path file = dataDirectory.resolve(MEMBER_FILE);
         try {
             return Files.notExists(file)
                     ? Optional.empty()
                     : Optional.of(ChecksummedFiles.readMessage(file, StoredMember.parser()));
         } catch (IOException e) {
-            LOGGER.warn("Replacing {}: {}", file, e.toString());
+            LOGGER.warn("Ignoring {}: {}", file, e.toString());
             return Optional.empty();
         }
     }

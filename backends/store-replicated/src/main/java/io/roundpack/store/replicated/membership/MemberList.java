@@ -29,7 +29,7 @@ public record MemberList(MemberListRecord record) {
         return new MemberList(record.build());
     }
 
-    static HostAndPort parseAddress(Member member) {
+    public static HostAndPort parseAddress(Member member) {
         return HostAndPort.fromString(member.getAddress());
     }
 
@@ -45,7 +45,7 @@ public record MemberList(MemberListRecord record) {
         return List.copyOf(Lists.transform(getMembers(), MemberList::parseAddress));
     }
 
-    Optional<Member> findMember(HostAndPort address) {
+    public Optional<Member> findMember(HostAndPort address) {
         return findMember(member -> member.getAddress().equals(address.toString()));
     }
 
@@ -58,7 +58,7 @@ public record MemberList(MemberListRecord record) {
         return findMember(member -> member.getRole() == Role.ROLE_JOINING || member.getRole() == Role.ROLE_LEAVING);
     }
 
-    boolean isFormerAddress(HostAndPort address) {
+    public boolean isFormerAddress(HostAndPort address) {
         return record.getFormerAddressesList().contains(address.toString());
     }
 
@@ -84,7 +84,7 @@ public record MemberList(MemberListRecord record) {
             changed.getMembersBuilder(position)
                     .setAddress(addresses.get(position).toString());
         }
-        return new MemberList(changed.build());
+        return new MemberList(removeFormerAddresses(changed, addresses));
     }
 
     MemberList withLearners(List<HostAndPort> addresses) {
@@ -96,11 +96,15 @@ public record MemberList(MemberListRecord record) {
                     .setRole(Role.ROLE_LEARNER);
             next.setNextIndex(next.getNextIndex() + 1);
         }
-        next.clearFormerAddresses();
+        return new MemberList(removeFormerAddresses(next, addresses));
+    }
+
+    private MemberListRecord removeFormerAddresses(MemberListRecord.Builder changed, List<HostAndPort> addresses) {
+        changed.clearFormerAddresses();
         record.getFormerAddressesList().stream()
                 .filter(address -> !addresses.contains(HostAndPort.fromString(address)))
-                .forEach(next::addFormerAddresses);
-        return new MemberList(next.build());
+                .forEach(changed::addFormerAddresses);
+        return changed.build();
     }
 
     MemberList withRole(int index, Role role) {

@@ -6,6 +6,7 @@ import com.google.common.net.HostAndPort;
 import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
 import io.roundpack.store.replicated.ReplicaOptions;
+import io.roundpack.store.replicated.proto.MemberAddress;
 import io.roundpack.store.replicated.proto.MemberListRecord;
 import io.roundpack.store.replicated.proto.MemberListRecord.Member;
 import io.roundpack.store.replicated.proto.ProbeReply;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,6 +68,10 @@ public final class Members implements Supplier<MemberView>, AutoCloseable {
         return Optional.of(view.list().record()).filter(record -> record.getVersion() > 0);
     }
 
+    public List<MemberAddress> listMemberAddresses() {
+        return MemberAddresses.listAddresses(view, identity.getBinding());
+    }
+
     /** Takes the list of this master's applied log. */
     public void observeAppliedList(MemberListRecord record) {
         if (record.getVersion() > view.list().getVersion()) {
@@ -110,22 +116,62 @@ public final class Members implements Supplier<MemberView>, AutoCloseable {
     /** A single master has no peer that could tell it of a later list, so it asks the others that {@code --cluster} names. */
     public void probeListedMasters() {
         for (HostAndPort address : listSilentAddresses()) {
-            ManagedChannel channel = context.channelFactory().apply(address);
-            try {
-                ProbeReply reply = ReplicationGrpc.newBlockingStub(channel)
-                        .withDeadlineAfter(LISTED_PROBE_TIMEOUT_SECONDS, SECONDS)
-                        .probe(ProbeRequest.getDefaultInstance());
+            probeAddress(address).ifPresent(reply -> {
                 observePeerList(reply.getMemberList(), /* hasOtherHistory= */ false);
                 if (reply.getMemberList().getVersion() <= view.list().getVersion()
                         && (reply.getClusterId().isEmpty()
                                 || reply.getClusterId().equals(identity.getClusterId()))) {
                     answeredAddresses.add(address);
                 }
-            } catch (StatusRuntimeException e) {
-                LOGGER.debug("Cannot probe {}: {}", address, e.toString());
-            } finally {
-                channel.shutdownNow();
+            });
+        }
+    }
+
+    /**
+     * A {@code --cluster} with the address of a removed master may be outdated, so the start has ignored it. This method applies
+     * it once each member that it moves is unreachable, and its successor answers at the new address.
+     *
+     * @param acceptsEmptyMaster whether this master waits for the others. Otherwise an empty one may be meant for an addition
+     */
+    public void applyConfirmedAddresses(boolean acceptsEmptyMaster) {
+        MemberView current = view;
+        MemberList list = current.list();
+        List<HostAndPort> addresses = options.masterAddresses();
+        if (!InitialMembers.hasSameSize(options, list)
+                || list.getMembers().get(options.masterIndex()).getIndex() != current.ownIndex()
+                || addresses.stream().noneMatch(list::isFormerAddress)) {
+            return;
+        }
+        for (Peer peer : current.listAllPeers()) {
+            HostAndPort address = addresses.get(list.listAddresses().indexOf(peer.getAddress()));
+            Predicate<ProbeReply> isSuccessor = reply -> reply.getClusterId().isEmpty()
+                    ? acceptsEmptyMaster && !reply.getHoldsPacks()
+                    : reply.getClusterId().equals(identity.getClusterId())
+                            && reply.getMasterIndex() == peer.getMasterIndex();
+            if (!address.equals(peer.getAddress())
+                    && (!peer.isUnreachable()
+                            || probeAddress(address).filter(isSuccessor).isEmpty())) {
+                return;
             }
+        }
+        synchronized (this) {
+            if (view.equals(current)) {
+                setList(list.withAddresses(addresses), /* isFromPeer= */ false);
+            }
+        }
+    }
+
+    private Optional<ProbeReply> probeAddress(HostAndPort address) {
+        ManagedChannel channel = context.channelFactory().apply(address);
+        try {
+            return Optional.of(ReplicationGrpc.newBlockingStub(channel)
+                    .withDeadlineAfter(LISTED_PROBE_TIMEOUT_SECONDS, SECONDS)
+                    .probe(ProbeRequest.getDefaultInstance()));
+        } catch (StatusRuntimeException e) {
+            LOGGER.debug("Cannot probe {}: {}", address, e.toString());
+            return Optional.empty();
+        } finally {
+            channel.shutdownNow();
         }
     }
 
@@ -193,7 +239,10 @@ public final class Members implements Supplier<MemberView>, AutoCloseable {
             }
         }
         // A single master commits each change itself, so it learns one from a peer only if its disk is old.
-        boolean mustRecover = ownIndex != previous.ownIndex() || (isFromPeer && previous.isAlone());
+        boolean mustRecover = ownIndex != previous.ownIndex()
+                || (isFromPeer && previous.isAlone())
+                // Only the addresses differ, and a start must follow that.
+                || list.getVersion() == previous.list().getVersion();
         MemberView next =
                 new MemberView(list, ownIndex, peers, learners, previous.generation() + (mustRecover ? 1 : 0));
         context.clock().setMembers(next);

@@ -112,6 +112,7 @@ public final class Peer implements AutoCloseable {
     private final AtomicBoolean isProbing = new AtomicBoolean();
 
     private volatile @Nullable Probe lastProbe;
+    private volatile String reportedAddress;
     private volatile String probeError = "";
     private volatile boolean absent;
     /** Whether the last reply with a log was from a copy of this cluster. A failed probe does not reset it. */
@@ -143,6 +144,7 @@ public final class Peer implements AutoCloseable {
         this.members = members;
         this.masterIndex = masterIndex;
         this.address = address;
+        reportedAddress = address.toString();
         controlChannel = context.channelFactory().apply(address);
         packChannel = context.channelFactory().apply(address);
         uploads = new Batcher<>(
@@ -174,6 +176,11 @@ public final class Peer implements AutoCloseable {
 
     HostAndPort getAddress() {
         return address;
+    }
+
+    /** Returns the {@code --address} of the peer's last reply, of which {@link #getAddress} may be an alias. */
+    String getReportedAddress() {
+        return reportedAddress;
     }
 
     /** Has no effect after the first call. */
@@ -305,6 +312,7 @@ public final class Peer implements AutoCloseable {
         }
         RaftMessage.Builder message = RaftMessage.newBuilder()
                 .setRequest(UnsafeByteOperations.unsafeWrap(request))
+                .addAllMemberAddresses(members.listMemberAddresses())
                 .setClusterId(identity.getClusterId());
         clock.findMillis().ifPresent(message::setClusterClockMillis);
         CallOptions callOptions = CallOptions.DEFAULT
@@ -390,7 +398,7 @@ public final class Peer implements AutoCloseable {
         return request.build();
     }
 
-    /** Adopts the peer's list first, so that no decision combines its state with an older one. Fails for another member. */
+    /** Adopts the peer's list first, so that no decision combines its state with an older one. Fails for another member, or for other addresses. */
     private ProbeReply checkReply(ProbeReply receivedReply) {
         ProbeReply reply = compareTerms(receivedReply);
         members.observePeerList(reply.getMemberList(), reply.getContradictsCaller());
@@ -403,6 +411,15 @@ public final class Peer implements AutoCloseable {
                     .withDescription("it has index %d of %d masters, expected %d of %d"
                             .formatted(reply.getMasterIndex(), reply.getMasterCount(), masterIndex, masterCount))
                     .asRuntimeException();
+        }
+        if (!reply.getAddress().isEmpty()) {
+            reportedAddress = reply.getAddress();
+        }
+        Optional<String> conflict =
+                MemberAddresses.findConflict(members.listMemberAddresses(), reply.getMemberAddressesList());
+        if (conflict.isPresent()) {
+            compared = false;
+            throw Status.FAILED_PRECONDITION.withDescription(conflict.get()).asRuntimeException();
         }
         return reply;
     }

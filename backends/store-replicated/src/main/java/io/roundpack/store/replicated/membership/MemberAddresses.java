@@ -1,0 +1,49 @@
+package io.roundpack.store.replicated.membership;
+
+import io.roundpack.store.replicated.proto.MemberAddress;
+import io.roundpack.store.replicated.proto.MemberListRecord.Member;
+import io.roundpack.store.replicated.raft.RaftSettings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Keeps two processes from voting as one member. A {@code --cluster} gives a member a new address without a commit, while the
+ * process at the old one may still run. So masters cooperate only if they take the same process for each member that has moved.
+ */
+public final class MemberAddresses {
+    private MemberAddresses() {}
+
+    public static List<MemberAddress> listAddresses(MemberView view, MemberBinding binding) {
+        List<MemberAddress> addresses = new ArrayList<>();
+        for (Member member : view.list().getMembers()) {
+            addresses.add(MemberAddress.newBuilder()
+                    .setIndex(member.getIndex())
+                    .setAddress(view.findPeer(member.getIndex())
+                            .map(Peer::getReportedAddress)
+                            .orElse(member.getAddress()))
+                    .setMoved(binding.hasMoved(member.getIndex()))
+                    .build());
+        }
+        return addresses;
+    }
+
+    /** The addresses of a member that has never moved may differ, as aliases of one process do. */
+    public static Optional<String> findConflict(List<MemberAddress> ownAddresses, List<MemberAddress> peerAddresses) {
+        for (MemberAddress own : ownAddresses) {
+            for (MemberAddress peer : peerAddresses) {
+                if (own.getIndex() == peer.getIndex()
+                        && (own.getMoved() || peer.getMoved())
+                        && !own.getAddress().equals(peer.getAddress())) {
+                    return Optional.of(
+                            "it has the member %s at %s, and this master at %s. Restart the masters with the same --cluster"
+                                    .formatted(
+                                            RaftSettings.getPeerId(own.getIndex()),
+                                            peer.getAddress(),
+                                            own.getAddress()));
+                }
+            }
+        }
+        return Optional.empty();
+    }
+}
