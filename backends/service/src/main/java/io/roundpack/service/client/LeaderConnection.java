@@ -169,7 +169,7 @@ final class LeaderConnection implements AutoCloseable {
         }
         Duration delay = Backoff.computeDelay(failureCount, ThreadLocalRandom.current());
         if (isFinal(failure)
-                || LeaderMonitor.isCertificateFailure(failure)
+                || (LeaderMonitor.isCertificateFailure(failure) && monitor.isRefused())
                 || (Status.fromThrowable(failure).getCode() == Status.Code.DATA_LOSS
                         && failureCount >= MAX_DATA_LOSS_RETRY_COUNT)
                 || deadline.timeRemaining(NANOSECONDS) < delay.toNanos()) {

@@ -36,6 +36,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -153,7 +154,7 @@ final class LeaderMonitor {
         masters = newMasters;
     }
 
-    /** Completes once a leader is known. Fails if no master leads and one refuses this client. */
+    /** Completes once a leader is known. Fails if no master leads and {@link #isRefused} holds. */
     synchronized ListenableFuture<Leader> findLeader() {
         return leader == null ? Futures.nonCancellationPropagating(nextLeader) : Futures.immediateFuture(leader);
     }
@@ -186,7 +187,28 @@ final class LeaderMonitor {
 
     /** Returns why no leader is known. */
     synchronized Throwable getLastFailure() {
-        return lastFailure;
+        List<Throwable> refusals = listRefusals();
+        if (refusals.isEmpty() || isRefused()) {
+            return refusals.isEmpty() ? lastFailure : refusals.get(0);
+        }
+        // Without a cause, since the other masters may still elect a leader.
+        return new IOException(masters.stream()
+                .filter(failures::containsKey)
+                .map(master -> master + ": " + LeaderConnection.describeCause(requireNonNull(failures.get(master))))
+                .collect(Collectors.joining("; ")));
+    }
+
+    /** Returns whether so many masters refuse this client, or are not trusted by it, that the others are no majority. */
+    synchronized boolean isRefused() {
+        return 2 * listRefusals().size() >= masters.size();
+    }
+
+    private List<Throwable> listRefusals() {
+        return masters.stream()
+                .filter(failures::containsKey)
+                .map(master -> requireNonNull(failures.get(master)))
+                .filter(cause -> isCertificateFailure(cause) || LeaderConnection.isFinal(cause))
+                .toList();
     }
 
     /** Also completes the list of masters if the caller gave only some of them. */
@@ -310,12 +332,8 @@ final class LeaderMonitor {
             forgetLeader(String.valueOf(failure.getMessage()));
             probeMasters();
         }
-        if (failures.keySet().containsAll(listCandidates())) {
-            masters.stream()
-                    .map(address -> requireNonNull(failures.get(address)))
-                    .filter(cause -> isCertificateFailure(cause) || LeaderConnection.isFinal(cause))
-                    .findAny()
-                    .ifPresent(cause -> takeNextLeader().setException(cause));
+        if (failures.keySet().containsAll(listCandidates()) && isRefused()) {
+            takeNextLeader().setException(listRefusals().get(0));
         }
     }
 
