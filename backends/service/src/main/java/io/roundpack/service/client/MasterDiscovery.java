@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Gives a worker the addresses that it lacks. It asks the masters until one has responded, and later only while the worker
- * lacks a session with one, or after one has announced a change.
+ * lacks a session with one, after a new session, or after a master has announced a change.
  */
 public final class MasterDiscovery implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(MasterDiscovery.class);
@@ -33,7 +33,8 @@ public final class MasterDiscovery implements AutoCloseable {
     private boolean hasResponse;
 
     private long masterChangeCount;
-    private Deadline nextRequestTime = Deadline.after(INITIAL_DELAY_SECONDS, SECONDS);
+    private final Deadline firstRequestTime = Deadline.after(INITIAL_DELAY_SECONDS, SECONDS);
+    private Deadline nextRequestTime = firstRequestTime;
 
     public MasterDiscovery(Worker worker, List<HostAndPort> masters, Credentials credentials) {
         this.worker = worker;
@@ -44,7 +45,8 @@ public final class MasterDiscovery implements AutoCloseable {
 
     private void updateMasters() {
         long changeCount = worker.getMasterChangeCount();
-        if (changeCount != masterChangeCount) {
+        // Each new session announces the addresses. The first request covers those of the start.
+        if (changeCount != masterChangeCount && firstRequestTime.isExpired()) {
             masterChangeCount = changeCount;
             hasResponse = false;
         } else if (!nextRequestTime.isExpired() || (hasResponse && worker.isConnectedToAllMasters())) {

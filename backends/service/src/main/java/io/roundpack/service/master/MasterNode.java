@@ -160,11 +160,9 @@ public final class MasterNode implements Closeable {
 
     private static void announceMasters(Replica replica, BatchMaster batchMaster) {
         MasterList masters = replica.getMasterList();
-        if (masters.version() > 0) {
-            batchMaster.announceMasters(Hashing.sha256()
-                    .hashUnencodedChars(masters.addresses().toString())
-                    .asLong());
-        }
+        batchMaster.announceMasters(Hashing.sha256()
+                .hashUnencodedChars(masters.addresses().toString())
+                .asLong());
     }
 
     /** Stops the master, after handing over its leadership. Its open runs continue on the next leader, or after its restart. */
