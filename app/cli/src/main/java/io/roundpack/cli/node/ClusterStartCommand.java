@@ -1,6 +1,7 @@
 package io.roundpack.cli.node;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Maps;
 import com.google.common.net.HostAndPort;
 import io.roundpack.api.Backend;
 import io.roundpack.api.SolveOptions;
@@ -13,6 +14,7 @@ import io.roundpack.runtime.JavaCommand;
 import io.roundpack.runtime.WorkerHeap;
 import io.roundpack.service.client.ClusterClient;
 import io.roundpack.service.client.ClusterSnapshot;
+import io.roundpack.service.proto.MasterStatus;
 import io.roundpack.service.proto.WorkerGroup;
 import io.roundpack.store.replicated.Quorum;
 import java.io.IOException;
@@ -66,6 +68,8 @@ final class ClusterStartCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         validateOptions();
         try (NodeProcesses processes = new NodeProcesses(StateHome.getClusterDirectory())) {
+            LocalMasterList.updateMastersFile();
+            validateStoredCount();
             StateHome.createMissingCredentials();
             Map<String, ProcessHandle> nodes = processes.findNodes();
             boolean wasRunning = !nodes.isEmpty();
@@ -101,7 +105,7 @@ final class ClusterStartCommand implements Callable<Integer> {
             if (!exitedNames.isEmpty()) {
                 throw new IOException(describeExits(processes, exitedNames) + " The other nodes keep running.");
             }
-            if (countJoinedNodes(snapshot) < nodes.size()) {
+            if (countJoinedNodes(snapshot) < countExpectedNodes(nodes, snapshot)) {
                 throw new IOException("Some nodes have not joined the cluster after " + START_TIMEOUT.toSeconds()
                         + " s. All keep running. See the logs in " + StateHome.getClusterDirectory() + ".");
             }
@@ -115,7 +119,7 @@ final class ClusterStartCommand implements Callable<Integer> {
         }
     }
 
-    private void validateOptions() throws IOException {
+    private void validateOptions() {
         var unused = scheduler.toSchedulerOptions();
         if (workerCount != null && (workerCount < 0 || workerCount > SolveOptions.MAX_WORKER_COUNT)) {
             throw new BadInputException(
@@ -126,6 +130,9 @@ final class ClusterStartCommand implements Callable<Integer> {
                     "--port (" + firstPort + ") must be between 1 and " + LocalMasters.MAX_PORT + ".");
         }
         validateMasterCount(masterCount);
+    }
+
+    private void validateStoredCount() throws IOException {
         int storedCount = StateHome.readLocalMasters().size();
         if (masterCount != null && masterCount != storedCount && Files.exists(StateHome.getMastersFile())) {
             throw new BadInputException("--masters (" + masterCount + ") differs from the " + storedCount
@@ -216,7 +223,7 @@ final class ClusterStartCommand implements Callable<Integer> {
             }
             boolean timedOut = System.nanoTime() - startNanos >= START_TIMEOUT.toNanos();
             if (snapshot.findLeader().isPresent()) {
-                if (!joinedTime.isRunning() && countJoinedNodes(snapshot) >= nodes.size() - exitedNames.size()) {
+                if (!joinedTime.isRunning() && countJoinedNodes(snapshot) >= countExpectedNodes(nodes, snapshot)) {
                     joinedTime.start();
                 }
                 boolean isReady = joinedTime.isRunning() && snapshot.getHealth() == ClusterSnapshot.Health.HEALTHY;
@@ -229,6 +236,20 @@ final class ClusterStartCommand implements Callable<Integer> {
             }
             Thread.sleep(NodeProcesses.POLL_INTERVAL.toMillis());
         }
+    }
+
+    /** Omits the nodes that have exited, and the masters that an interrupted change has left outside the leader's list. */
+    private static long countExpectedNodes(Map<String, ProcessHandle> nodes, ClusterSnapshot snapshot)
+            throws IOException {
+        List<String> memberAddresses = snapshot.findLeader()
+                .map(snapshot.masters()::get)
+                .<List<String>>map(MasterStatus::getMasterAddressesList)
+                .orElse(List.of());
+        Map<String, HostAndPort> addressByName = StateHome.readLocalMasterNodes();
+        return Maps.filterValues(nodes, ProcessHandle::isAlive).keySet().stream()
+                .filter(name -> !name.startsWith(StateHome.MASTER_PREFIX)
+                        || memberAddresses.contains(String.valueOf(addressByName.get(name))))
+                .count();
     }
 
     /** A master with a full disk counts, although it cannot catch up before a deletion. */

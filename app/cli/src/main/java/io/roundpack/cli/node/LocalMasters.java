@@ -165,7 +165,7 @@ final class LocalMasters {
                 .toList();
     }
 
-    private static String getAddedName(int port) {
+    static String getAddedName(int port) {
         return StateHome.MASTER_PREFIX + "at-" + port;
     }
 }

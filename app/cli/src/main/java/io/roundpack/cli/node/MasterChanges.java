@@ -5,9 +5,11 @@ import com.google.common.net.HostAndPort;
 import io.roundpack.api.Backend;
 import io.roundpack.cli.Console;
 import io.roundpack.model.BadInputException;
+import io.roundpack.service.client.ClusterClient;
 import io.roundpack.store.replicated.membership.ChangeRefusedException;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** What {@code cluster add-master} and {@code cluster remove-master} share. */
 final class MasterChanges {
@@ -15,13 +17,25 @@ final class MasterChanges {
 
     private MasterChanges() {}
 
-    /** Returns the masters afterwards. A refusal, which has changed nothing, is bad input. */
+    /** Returns the masters afterwards. A refusal of the first request, which has changed nothing, is bad input. */
     static List<HostAndPort> changeMasters(Backend.Cluster cluster, LeaderCalls.Call<List<HostAndPort>> change)
             throws IOException {
+        AtomicInteger requestCount = new AtomicInteger();
         try {
-            return LeaderCalls.callLeader(cluster, MAX_ATTEMPT_COUNT, failure -> {}, change);
+            return LeaderCalls.callLeader(cluster, MAX_ATTEMPT_COUNT, failure -> {}, (leader, credentials) -> {
+                requestCount.incrementAndGet();
+                return change.sendTo(leader, credentials);
+            });
         } catch (ChangeRefusedException e) {
-            throw new BadInputException(String.valueOf(e.getMessage()), e);
+            if (requestCount.get() == 1) {
+                throw new BadInputException(String.valueOf(e.getMessage()), e);
+            }
+            try (ClusterClient client = cluster.openClient()) {
+                throw new IOException(
+                        "The leader has changed during this command, which may be partly complete. The masters are "
+                                + Joiner.on(',')
+                                        .join(client.getSnapshot().masters().keySet()) + ". " + e.getMessage());
+            }
         }
     }
 

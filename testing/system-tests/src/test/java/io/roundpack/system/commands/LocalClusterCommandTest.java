@@ -152,6 +152,52 @@ class LocalClusterCommandTest extends CommandTestBase {
                 .doesNotContain(first.toString());
     }
 
+    /** A change continues if its command is killed, which leaves the file of masters as it was before. */
+    @Test
+    void startFollowsAChangeWhoseCommandWasInterrupted() throws IOException {
+        harness.runCommand(
+                "cluster",
+                "start",
+                "--masters=3",
+                "--workers=0",
+                "--port",
+                TestCluster.reserveAddress().getPort());
+        Path file = harness.resolvePath("home/cluster/masters");
+        List<String> threeMasters = Files.readAllLines(file);
+        harness.runCommand("cluster", "add-master", "--count=2");
+        harness.runCommand("cluster", "stop");
+        Files.write(file, threeMasters);
+
+        harness.runCommand("cluster", "start", "--workers=0");
+
+        assertThat(Files.readAllLines(file)).hasSize(5);
+        List<String> fiveMasters = Files.readAllLines(file);
+        harness.runCommand("cluster", "remove-master", fiveMasters.subList(1, 3));
+        harness.runCommand("cluster", "stop");
+        Files.write(file, fiveMasters);
+
+        harness.runCommand("cluster", "start", "--masters=3", "--workers=0");
+
+        assertThat(Files.readAllLines(file)).hasSize(3).doesNotContainAnyElementsOf(fiveMasters.subList(1, 3));
+    }
+
+    /** The files of an add-master that was interrupted before its request. */
+    @Test
+    void startDoesNotWaitForAMasterThatWasNeverAdded() throws IOException {
+        HostAndPort first = TestCluster.reserveAddress();
+        HostAndPort second = TestCluster.reserveAddress();
+        harness.runCommand("cluster", "start", "--workers=0", "--port", first.getPort());
+        harness.runCommand("cluster", "stop");
+        Files.createFile(harness.resolvePath("home/cluster/growth-pending"));
+        Files.write(
+                harness.resolvePath("home/cluster/masters"),
+                List.of(first.toString(), second + " master-at-" + second.getPort()));
+
+        harness.runCommand("cluster", "start", "--workers=0");
+
+        assertThat(harness.runCommand("cluster", "add-master").readStdout()).contains("2 masters");
+    }
+
     @Test
     void singleMasterGrowsOnlyOnceItsNextStartNamesTheNewMasters() throws IOException {
         HostAndPort first = TestCluster.reserveAddress();
