@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * ones are a shared token without a certificate, and work only on loopback.
  */
 public final class Credentials {
+    /** The entry that {@link #readFiles(Path, Path)} may create in its state directory. */
+    public static final String REVOCATION_DIRECTORY = "revocations";
+
     private static final int TOKEN_BYTES = 32;
 
     /** Empty for stored credentials. */

@@ -15,15 +15,13 @@ import java.util.Set;
  * as an empty file, so concurrent processes cannot remove one. Not thread-safe.
  */
 final class RevocationHistory {
-    private static final String DIRECTORY_NAME = "revocations";
-
     private final Path directory;
     private final Set<String> serials = new HashSet<>();
     private final Set<String> storedSerials = new HashSet<>();
     private String writeError = "";
 
     RevocationHistory(Path parentDirectory) throws IOException {
-        directory = parentDirectory.resolve(DIRECTORY_NAME);
+        directory = parentDirectory.resolve(Credentials.REVOCATION_DIRECTORY);
         // A directory that another user's command has created holds no history of this user.
         if (Files.isDirectory(directory) && Files.isReadable(directory)) {
             for (Path file : MoreFiles.listFiles(directory)) {

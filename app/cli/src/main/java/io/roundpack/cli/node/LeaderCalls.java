@@ -29,10 +29,7 @@ final class LeaderCalls {
                 // Returns once there is a leader, and otherwise fails with the cause.
                 var unused = client.getLeaderStatus(client.createDeadline());
                 try {
-                    HostAndPort leader = client.getSnapshot()
-                            .findLeader()
-                            .orElseThrow(() -> new NotLeaderException("The cluster has lost its leader"));
-                    return call.sendTo(leader, credentials);
+                    return client.callCurrentLeader(leader -> call.sendTo(leader, credentials));
                 } catch (NotLeaderException e) {
                     if (attemptCount == maxAttemptCount) {
                         throw e;

@@ -113,6 +113,24 @@ public final class ClusterClient implements AutoCloseable {
                 .count();
     }
 
+    /** A blocking gRPC call on a channel of its own. */
+    @FunctionalInterface
+    public interface LeaderCall<T> {
+        T sendTo(HostAndPort leader) throws IOException;
+    }
+
+    /** Waits for a leader, and makes {@code call} once. It has no timeout, and is cancelled when that master stops leading. */
+    public <T> T callCurrentLeader(LeaderCall<T> call) throws IOException {
+        LeaderMonitor.Leader leader = connection.awaitResponse(
+                Futures.withTimeout(connection.monitor.findLeader(), timeout, connection.monitor.getTimer()));
+        Context previous = leader.calls().attach();
+        try {
+            return call.sendTo(leader.address());
+        } finally {
+            leader.calls().detach(previous);
+        }
+    }
+
     /** Gives up at {@code deadline} if that is before the usual timeout. */
     public LeaderStatus getLeaderStatus(Deadline deadline) throws IOException {
         return callLeader(deadline.minimum(createDeadline()), stub -> stub.getLeaderStatus(Empty.getDefaultInstance()));

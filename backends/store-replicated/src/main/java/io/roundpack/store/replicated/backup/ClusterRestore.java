@@ -8,6 +8,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import io.roundpack.rpc.Credentials;
 import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.ChecksummedFiles;
 import io.roundpack.store.FileLocks;
@@ -58,8 +59,17 @@ public final class ClusterRestore {
     private static final TermIndex SNAPSHOT_ENTRY = TermIndex.valueOf(2, 1);
 
     private static final String STAGING_DIRECTORY = "restore" + AtomicFiles.TEMPORARY_SUFFIX;
-    /** What the root of an empty file system holds, and what an interrupted restore leaves. */
-    private static final Set<String> IGNORED_NAMES = Set.of("lost+found", DataDirectory.LOCK_FILE, STAGING_DIRECTORY);
+    /** What the root of an empty file system holds, and what an interrupted restore or a refused start of a master leaves. */
+    private static final Set<String> IGNORED_NAMES =
+            Set.of("lost+found", DataDirectory.LOCK_FILE, STAGING_DIRECTORY, Credentials.REVOCATION_DIRECTORY);
+
+    /** The log comes last. Without it no master creates a cluster in a directory that has packs, or starts one from it. */
+    private static final List<String> PUBLISHED_NAMES = List.of(
+            DataDirectory.SEGMENT_DIRECTORY,
+            DataDirectory.FORMAT_FILE,
+            DataDirectory.CLUSTER_ID_FILE,
+            MemberBinding.MEMBER_FILE,
+            DataDirectory.RAFT_DIRECTORY);
 
     private static final int MAX_REPORTED_GAP_COUNT = 10;
 
@@ -115,7 +125,7 @@ public final class ClusterRestore {
                 throw new DirectoryNotEmptyException(dataDirectory.toString());
             }
             checkIsEmpty(dataDirectory);
-            deleteIfExists(stagingDirectory);
+            deleteUnfinishedRestore(dataDirectory);
             try {
                 ClusterRestore restore =
                         new ClusterRestore(backup, isValidRun, stagingDirectory, checkedContent.getRuns());
@@ -123,7 +133,7 @@ public final class ClusterRestore {
                 restore.publishDirectory(dataDirectory);
                 return report;
             } finally {
-                deleteIfExists(stagingDirectory);
+                deleteUnfinishedRestore(dataDirectory);
             }
         }
     }
@@ -169,11 +179,33 @@ public final class ClusterRestore {
     }
 
     private static void checkIsEmpty(Path directory) throws IOException {
+        boolean isUnfinished = isPartlyPublished(directory);
         if (Files.exists(directory)
                 && !MoreFiles.listFiles(directory).stream()
-                        .allMatch(file -> IGNORED_NAMES.contains(String.valueOf(file.getFileName())))) {
+                        .map(file -> String.valueOf(file.getFileName()))
+                        .allMatch(name ->
+                                IGNORED_NAMES.contains(name) || (isUnfinished && PUBLISHED_NAMES.contains(name)))) {
             throw new DirectoryNotEmptyException(directory.toString());
         }
+    }
+
+    /** Returns whether a restore has moved its first entry to {@code dataDirectory}, and not its last. */
+    private static boolean isPartlyPublished(Path dataDirectory) {
+        Path stagingDirectory = dataDirectory.resolve(STAGING_DIRECTORY);
+        return Files.notExists(stagingDirectory.resolve(DataDirectory.SEGMENT_DIRECTORY))
+                && Files.exists(stagingDirectory.resolve(DataDirectory.RAFT_DIRECTORY))
+                && Files.notExists(dataDirectory.resolve(DataDirectory.RAFT_DIRECTORY));
+    }
+
+    /** The staging directory comes last, since it shows where the other entries are from. */
+    private static void deleteUnfinishedRestore(Path dataDirectory) throws IOException {
+        if (isPartlyPublished(dataDirectory)) {
+            for (String name : PUBLISHED_NAMES) {
+                deleteIfExists(dataDirectory.resolve(name));
+            }
+            AtomicFiles.syncPath(dataDirectory);
+        }
+        deleteIfExists(dataDirectory.resolve(STAGING_DIRECTORY));
     }
 
     private static void deleteIfExists(Path directory) throws IOException {
@@ -215,14 +247,8 @@ public final class ClusterRestore {
         return Quorum.isSupported(originalCount) ? originalCount : originalCount - 1;
     }
 
-    /** The log comes last. Without it no master creates a cluster in a directory that has packs, or starts one from it. */
     private void publishDirectory(Path dataDirectory) throws IOException {
-        for (String name : List.of(
-                DataDirectory.SEGMENT_DIRECTORY,
-                DataDirectory.FORMAT_FILE,
-                DataDirectory.CLUSTER_ID_FILE,
-                MemberBinding.MEMBER_FILE,
-                DataDirectory.RAFT_DIRECTORY)) {
+        for (String name : PUBLISHED_NAMES) {
             Files.move(stagingDirectory.resolve(name), dataDirectory.resolve(name), StandardCopyOption.ATOMIC_MOVE);
             AtomicFiles.syncPath(dataDirectory);
         }

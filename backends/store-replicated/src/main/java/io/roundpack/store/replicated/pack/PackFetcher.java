@@ -76,7 +76,9 @@ public final class PackFetcher {
     /** Reads a pack from another master if the local copy is missing or damaged. Returns empty if no master sends it. */
     public Optional<RunPack> readPack(PackKey key) throws InterruptedIOException {
         try {
-            return Optional.of(new RunPack(key.runNumber(), store.readPack(key.runNumber(), key.id())));
+            return Optional.of(new RunPack(
+                    key.runNumber(),
+                    store.getReadWatchdog().watchReads(() -> store.readPack(key.runNumber(), key.id()))));
         } catch (IOException localError) {
             List<RunPack> receivedPacks = new ArrayList<>();
             try {

@@ -266,6 +266,27 @@ class BackupTest extends ReplicaFixture {
     }
 
     @Test
+    void restoreCanBeRepeatedAfterEachOfItsRenames() throws IOException {
+        startClusterWithBackup(1);
+        List<String> names = List.of("packs", "format", "cluster-id", "member", "raft");
+
+        for (int renameCount = 0; renameCount < names.size(); renameCount++) {
+            Path directory = root.resolve("interrupted-" + renameCount);
+            BackupReport report =
+                    ClusterRestore.restoreBackup(getBackupFile(), directory, OptionalInt.empty(), false, run -> true);
+            Path stagingDirectory = Files.createDirectory(directory.resolve("restore.tmp"));
+            for (String name : names.subList(renameCount, names.size())) {
+                Files.move(directory.resolve(name), stagingDirectory.resolve(name));
+            }
+
+            assertThat(ClusterRestore.restoreBackup(
+                            getBackupFile(), directory, OptionalInt.empty(), false, run -> true))
+                    .isEqualTo(report);
+            assertThat(stagingDirectory).doesNotExist();
+        }
+    }
+
+    @Test
     void restoreNeitherReadsNorReplacesTheDirectoryOfARunningMaster() throws IOException {
         startClusterWithBackup(1);
 

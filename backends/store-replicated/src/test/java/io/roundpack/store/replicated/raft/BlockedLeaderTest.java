@@ -3,7 +3,6 @@ package io.roundpack.store.replicated.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
-import io.roundpack.store.Commit;
 import io.roundpack.store.RunStore;
 import io.roundpack.store.replicated.ReplicaCluster;
 import io.roundpack.store.replicated.ReplicaFixture;
@@ -18,15 +17,15 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The elected master sends heartbeats, but cannot serve its packs. */
 class BlockedLeaderTest extends ReplicaFixture {
     /** Opening a named pipe blocks until it has a writer. */
-    @Test
-    void leaderWhoseReadHangsGivesWay() throws IOException, InterruptedException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void leaderWhoseReadHangsGivesWay(boolean isBackup) throws IOException, InterruptedException {
         startCluster(3);
         IntStream.range(0, 3).forEach(this::waitForPacks);
         int leader = cluster.waitForLeader();
@@ -38,7 +37,9 @@ class BlockedLeaderTest extends ReplicaFixture {
         Files.move(pipe, segment, StandardCopyOption.ATOMIC_MOVE);
 
         try {
-            new Thread(new FutureTask<Commit>(() -> store.readCommit(0))).start();
+            new Thread(new FutureTask<Object>(() ->
+                            isBackup ? cluster.downloadBackup(leader, root.resolve("backup")) : store.readCommit(0)))
+                    .start();
 
             ReplicaCluster.waitUntil(() -> cluster.waitForLeader() != leader);
             waitForProblem(leader, "A read of a pack took over");
