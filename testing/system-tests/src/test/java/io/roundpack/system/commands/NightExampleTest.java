@@ -7,7 +7,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.LocalDate;
+import java.time.ZoneId;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -20,29 +23,69 @@ class NightExampleTest extends CommandTestBase {
             exit 3
             """;
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aNightFirstEndsTheApplyThatAnEarlierOneLeftUnfinished(boolean hasUnknownMove) throws IOException {
-        Path launcher = Files.writeString(harness.resolvePath("launcher"), LAUNCHER);
-        Files.setPosixFilePermissions(launcher, PosixFilePermissions.fromString("rwx------"));
-        for (String name : List.of(
-                "2020-01-01/run/apply/journal.jsonl",
-                "2020-01-01/run/apply/result.json",
-                "2020-01-02/run/apply/journal.jsonl")) {
-            Path file = harness.resolvePath("nights").resolve(name);
-            Files.createDirectories(file.getParent());
-            Files.createFile(file);
-        }
-        if (hasUnknownMove) {
-            Files.writeString(
-                    harness.resolvePath("nights/2020-01-02/run/apply/result.json"),
-                    "The outcome is unknown of: migrate");
-        }
-        Path script = Distribution.findInstallation().resolve("examples/night/run-night");
+    /** An apply that sends SIGTERM to the script, and ends only after it has got that signal itself. */
+    private static final String STOPPED_LAUNCHER = """
+            #!/bin/sh
+            trap 'sleep 1; echo "$1 was stopped" >>calls; exit 3' TERM
+            kill -TERM "$PPID"
+            for _ in $(seq 300); do sleep 0.1; done
+            """;
 
+    private void writeFile(String name, String content) throws IOException {
+        Path file = harness.resolvePath("nights").resolve(name);
+        Files.createDirectories(file.getParent());
+        Files.writeString(file, content);
+    }
+
+    private void runNight(String launcherText, int expectedStatus) throws IOException {
+        Path launcher = Files.writeString(harness.resolvePath("launcher"), launcherText);
+        Files.setPosixFilePermissions(launcher, PosixFilePermissions.fromString("rwx------"));
+        Path script = Distribution.findInstallation().resolve("examples/night/run-night");
         harness.startProcess(List.of("env", "ROUNDPACK=" + launcher, script.toString()), "nights")
-                .expectExit(3);
+                .expectExit(expectedStatus);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "",
+                "The outcome is unknown of: migrate",
+                "The outcome is unknown of: power-on",
+                "Not confirmed: migrate",
+                "Host \"h2\" may still be disabled."
+            })
+    void aNightFirstEndsTheApplyThatAnEarlierOneLeftUnfinished(String problem) throws IOException {
+        writeFile("2020-01-01/run/apply/journal.jsonl", "");
+        writeFile("2020-01-01/run/apply/result.json", "");
+        writeFile("2020-01-02/run/apply/journal.jsonl", "");
+        if (!problem.isEmpty()) {
+            writeFile("2020-01-02/run/apply/result.json", problem);
+        }
+
+        runNight(LAUNCHER, 3);
 
         assertThat(harness.resolvePath("calls")).hasContent("apply nights/2020-01-02/run\nexport --driver");
+    }
+
+    @Test
+    void aStopReachesTheApplyOfAnEarlierNight() throws IOException {
+        writeFile("2020-01-01/run/apply/journal.jsonl", "");
+
+        runNight(STOPPED_LAUNCHER, 1);
+
+        assertThat(harness.resolvePath("calls")).hasContent("apply was stopped");
+    }
+
+    @Test
+    void aSolveThatWasKilledDuringItsSetupIsRepeated() throws IOException {
+        LocalDate today = LocalDate.now(ZoneId.systemDefault());
+        for (LocalDate date : List.of(today, today.plusDays(1))) {
+            writeFile(date + "/input/vms.csv", "");
+            writeFile(date + "/run/.lock", "");
+        }
+
+        runNight(LAUNCHER, 3);
+
+        assertThat(harness.resolvePath("calls")).content().startsWith("solve ");
     }
 }
