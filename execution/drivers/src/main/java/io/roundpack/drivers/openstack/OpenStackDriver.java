@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
 /** Reads a region from Nova and Placement, migrates its servers and disables its hosts. A program may power them. */
@@ -35,6 +36,11 @@ public final class OpenStackDriver implements PlatformDriver {
     private final Poller poller;
     private final Optional<CommandDriver> powerDriver;
     private final String platformId;
+    /**
+     * The hosts whose disabling has included the wait for the scheduler. Their power-off calls the program at once, because a kill
+     * before that call would leave its outcome unknown.
+     */
+    private final Set<String> settledHosts = ConcurrentHashMap.newKeySet();
 
     /**
      * Authenticates at the cloud.
@@ -111,9 +117,14 @@ public final class OpenStackDriver implements PlatformDriver {
     private void changeHost(HostChange change, Duration timeout) throws IOException, InterruptedException {
         ComputeService service = prepareChange(change);
         switch (change.kind()) {
-            case DISABLE ->
+            case DISABLE -> {
                 disableService(
                         service, controlsPower() ? ComputeService.DISABLED_REASON : ComputeService.UNUSED_REASON);
+                if (controlsPower()) {
+                    awaitScheduler();
+                    settledHosts.add(change.host());
+                }
+            }
             case ENABLE -> {
                 if (!service.isUp()) {
                     throw new ActionFailedException("The compute service of " + quoteText(change.host()) + " is down.");
@@ -122,25 +133,40 @@ public final class OpenStackDriver implements PlatformDriver {
             }
             case POWER_OFF -> {
                 getPowerDriver().performAction(change, timeout);
-                recordPowerState(service, ComputeService.UNUSED_REASON);
+                recordPowerOff(change.host());
             }
-            case POWER_ON -> {
-                getPowerDriver().performAction(change, timeout);
-                if (!poller.waitUntil(timeout, () -> readService(change.host()).isUp())) {
-                    throw new IOException("The compute service of " + quoteText(change.host()) + " is still down.");
-                }
-                recordPowerState(service, ComputeService.DISABLED_REASON);
-            }
+            case POWER_ON -> powerOn(change, service, timeout);
         }
+    }
+
+    /** The reason is written first, so that the host shows as booted without this process, and an operator's later reason stays. */
+    private void powerOn(HostChange change, ComputeService service, Duration timeout)
+            throws IOException, InterruptedException {
+        CommandDriver driver = getPowerDriver();
+        disableService(service, ComputeService.DISABLED_REASON);
+        try {
+            driver.performAction(change, timeout);
+        } catch (ActionFailedException e) {
+            recordPowerOff(change.host());
+            throw e;
+        }
+        if (!poller.waitUntil(timeout, () -> readService(change.host()).isUp())) {
+            throw new IOException("The compute service of " + quoteText(change.host()) + " is still down.");
+        }
+    }
+
+    private void awaitScheduler() throws InterruptedException {
+        TimeUnit.NANOSECONDS.sleep(
+                poller.maxInterval().multipliedBy(SCHEDULER_INTERVAL_COUNT).toNanos());
     }
 
     /** Returns the host's service if {@code change} may start. It only reads, so each failure is known to have changed nothing. */
     private ComputeService prepareChange(HostChange change) throws ActionFailedException, InterruptedException {
         try {
             if (change.kind() == HostChange.Kind.POWER_OFF) {
-                TimeUnit.NANOSECONDS.sleep(poller.maxInterval()
-                        .multipliedBy(SCHEDULER_INTERVAL_COUNT)
-                        .toNanos());
+                if (!settledHosts.remove(change.host())) {
+                    awaitScheduler();
+                }
                 Set<String> consumers = CloudReader.listConsumers(client, change.host());
                 if (!consumers.isEmpty()) {
                     throw new IOException("Placement has allocations on host " + quoteText(change.host()) + " for "
@@ -160,12 +186,15 @@ public final class OpenStackDriver implements PlatformDriver {
         }
     }
 
-    /** The program has succeeded, so a rejection here must not pass for an action without effect, which would be repeated. */
-    private void recordPowerState(ComputeService service, String reason) throws IOException, InterruptedException {
+    /** The program has run, so a rejection here must not pass for an action without effect, which would be repeated. */
+    private void recordPowerOff(String host) throws IOException, InterruptedException {
         try {
-            disableService(service, reason);
+            ComputeService service = readService(host);
+            if (!service.isDisabledByOperator()) {
+                disableService(service, ComputeService.UNUSED_REASON);
+            }
         } catch (ActionFailedException e) {
-            throw new IOException("The program has succeeded, but Nova has not recorded it. " + e.getMessage(), e);
+            throw new IOException("The program has ended, but Nova has not recorded it. " + e.getMessage(), e);
         }
     }
 

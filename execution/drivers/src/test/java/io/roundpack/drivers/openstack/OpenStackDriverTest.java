@@ -19,10 +19,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class OpenStackDriverTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(5);
@@ -316,6 +319,32 @@ class OpenStackDriverTest {
                 .isInstanceOf(IOException.class)
                 .isNotInstanceOf(ActionFailedException.class);
         assertThat(directory.resolve("power.log")).hasContent("power-off b");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"POWER_ON", "POWER_OFF"})
+    void reasonThatAnOperatorGivesDuringAPowerChangeStays(HostChange.Kind kind) throws Exception {
+        OpenStackDriver driver = createDriverWithProgram();
+        driver.performAction(new HostChange(HostChange.Kind.DISABLE, "b"), TIMEOUT);
+        // The program signals its start through a FIFO, and then waits for this test to write to it.
+        Path log = directory.resolve("power.log");
+        Files.writeString(directory.resolve("power"), "#!/bin/sh\necho >\"$0.log\"\ncat \"$0.log\"\n");
+        assertThat(new ProcessBuilder("mkfifo", log.toString()).start().waitFor())
+                .isZero();
+        FutureTask<Boolean> change = new FutureTask<>(() -> {
+            driver.performAction(new HostChange(kind, "b"), TIMEOUT);
+            return true;
+        });
+        new Thread(change).start();
+
+        assertThat(Files.readAllLines(log)).hasSize(1);
+        cloud.disableHost("b", "bad memory");
+        Files.writeString(log, "");
+
+        assertThat(change.get()).isTrue();
+        assertThat(readTable(driver, "hosts.csv").get(2)).startsWith("b,nova,maintenance,");
+        assertThatThrownBy(() -> driver.performAction(new HostChange(HostChange.Kind.ENABLE, "b"), TIMEOUT))
+                .hasMessageContaining("An operator has disabled");
     }
 
     @Test
