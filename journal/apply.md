@@ -113,22 +113,38 @@ failures, plans and restarts is a special case, and the rollbacks are gone.
 
 | Question | Decision |
 |---|---|
-| Return the others, or repeat the unknown move? | Return them. A repetition could meet a migration that the platform hides, so it is the last resort. If it fails, the outcome stays unknown, because the hidden move may be the cause |
+| Return the others, or repeat the unknown move? | Neither. Until 0.8.0 it returned them, and repeated the move as a last resort. See [apply-evidence.md](apply-evidence.md) |
 | A member still migrates when all else is done | Wait, for 15 minutes at most, since every night must end. Returning the others first would be wrong whenever the move succeeds |
 | Neither host has the headroom | Use it, and plan again |
 | No move can join the group | The further plan pins its members and omits the group, so the rest of the cluster goes on |
-
-One case has no solution. If the platform hides a migration, then "it will complete" and "it was aborted" give equal inventories for as long as `apply` looks. Where the partner stays is right in only one
-of them. So listing such migrations is a duty of the driver. Without that, the next `apply` joins the group, even after the window, and so does the next plan.
-
-A power-off that a kill interrupts is the same problem: a host that is shutting down looks like one that never got the request. Never repeating it would leave that host on and disabled for good.
-`apply` waits five minutes for the new state, and then repeats it.
 
 ## An inventory is no input
 
 The reader refuses a cluster whose rules no plan can meet, such as a spread group with a member on a failed host. That stopped `apply` exactly when the platform was in trouble.
 Narrowing the other members' allowed hosts in the reader would also have served `solve`, but restarts ignore spread groups and obey allowed hosts, so its bounds would have been false.
 An inventory is now read as an *observation*, which skips those checks. Only a further plan, whose bound nobody relies on, gets the narrower hosts.
+
+That skipped two checks, and left the others: a booted host that was still disabled refused the inventory which was to confirm its boot. Enabling the host without an inventory was rejected, because after a kill nothing shows that the
+options name the right platform. An observation now builds its instance only on demand, so no check of the search can refuse it.
+
+## The goals of the approved plan
+
+The status was "the current plan has no problems", and a further plan is complete by construction once it has dropped whatever failed. Three bugs had that cause. `PlanGoals` compares the last inventory with the approved plan instead.
+
+| Question | Decision |
+|---|---|
+| Each approved move, or the goals? | The goals. With moves, a further plan that empties another host could never give `all` |
+| Every violated rule, or those of the input? | Those of the input, and the groups of moved VMs. A tenant who overloads an untouched host has not undone the plan |
+| A VM that failed twice, although the goals are reached? | `all`. With `part`, the next `apply` would find nothing to do and report `all`, which looks like the old bug |
+| A disconnected source | An unmet goal of its own, because the reader gives its VMs no load and a platform may omit them |
+| The limit on further moves | Twice the approved moves over all plans. The approved number alone would leave nothing for a VM that arrives on an emptied host. A repair that returns a VM refunds its move. The factor was not tuned |
+
+A night in which new VMs need a host that the plan powers off now ends with `part`.
+
+## The age of an inventory
+
+The inventory's timeout is 15 minutes by default, which is no bound on a pause. A fixed 10 s would stop every large cloud. The limit is therefore 10 s or twice the last read, and a late inventory is read again. A slow platform pays one further read at the start.
+The thread that calls the driver checks the age again, because a journal sync can stall after the decision.
 
 ## What the seeded nights found
 
@@ -141,7 +157,7 @@ The simulated platform executes whatever it is told, and records each broken rul
 | 83 | The pinned copy of a hung VM needed a fifth domain for its spread group, so no plan could repair that group | The copy drops its spread groups if they contradict the rules |
 | 193 | After a failed enable, the host was disabled a second time | A host counts as disabled until an enable completes |
 
-Threads interleave differently in each run, so a seed does not fix its faults: 83 and 193 had passed before they failed. After the last fix, the seeds 0 to 199 and the unused 1,000 to 1,199 passed.
+Threads interleaved differently in each run, so a seed did not fix its faults: 83 and 193 had passed before they failed. The nights now run in one thread on the platform's clock (`LockstepScheduler`). After the last fix, the seeds 0 to 199 and the unused 1,000 to 1,199 passed.
 
 With `AffinityRepair`, the checker again accepts no violated rule. The unused seeds 7,000 to 7,419 passed at a load of 45 to 80 on 32 cores. So did 60 nights in which a third of the moves
 failed or hung, and three times as many VMs had an affinity group.

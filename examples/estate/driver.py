@@ -41,6 +41,8 @@ def write_inventory(directory: Path) -> None:
     directory.mkdir(parents=True, exist_ok=True)
     for table_name in TABLE_NAMES:
         write_rows(directory / table_name, read_rows(table_name))
+    # No migration outlives its call.
+    (directory / "running-migrations.csv").write_text("vm,from_host,to_host\n")
 
 
 def migrate_vm(name: str, source: str, target: str) -> None:
@@ -68,9 +70,10 @@ def perform_action(arguments: list[str]) -> None:
             write_inventory(Path(directory))
         case ["migrate", vm, source, target]:
             migrate_vm(vm, source, target)
-        case ["disable", host]:
+        case ["disable" | "power-on", host]:
+            # A host boots as it was powered off, which is disabled.
             set_host_state(host, "maintenance")
-        case ["enable" | "power-on", host]:
+        case ["enable", host]:
             set_host_state(host, "on")
         case ["power-off", host]:
             set_host_state(host, "off")

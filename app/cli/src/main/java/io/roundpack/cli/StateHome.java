@@ -2,9 +2,9 @@ package io.roundpack.cli;
 
 import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
-import com.google.common.base.Strings;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
+import io.roundpack.output.HomeDirectory;
 import io.roundpack.rpc.CertificateAuthority;
 import io.roundpack.store.AtomicFiles;
 import java.io.IOException;
@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 
 /** The default locations under ROUNDPACK_HOME, which is ~/.roundpack if it is unset or empty. */
 public final class StateHome {
@@ -27,10 +26,7 @@ public final class StateHome {
     private StateHome() {}
 
     public static Path getDirectory() {
-        String directory = System.getenv("ROUNDPACK_HOME");
-        String userHome = Objects.requireNonNullElse(System.getenv("HOME"), System.getProperty("user.home"));
-        return (Strings.isNullOrEmpty(directory) ? Path.of(userHome, ".roundpack") : Path.of(directory))
-                .toAbsolutePath();
+        return HomeDirectory.getPath();
     }
 
     public static Path getCredentialsDirectory() {

@@ -23,7 +23,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -57,13 +56,15 @@ public final class Application implements Closeable {
         if (!isDryRun) {
             acquireLocks(runDirectories, driver, options.lockDirectory);
         }
+        checkNotBegunInFleet(directory);
         results = BoundResults.readResults(directory);
         clusterDirectories = SiteIndex.holdsFleet(directory) ? results.directoriesById() : Map.of();
         List<ApplyEvent> events = Journal.readEvents(getJournalFile());
         startTime = events.isEmpty() ? Instant.now() : events.get(0).time();
         Replanner replanner = new Replanner(getStateDirectory().resolve("plans"), options);
-        HostClusterExecution.Context context = new HostClusterExecution.Context(
-                options, results.usesIds(), driver.controlsPower(), InstantSource.system());
+        Scheduler scheduler = options.schedulerFactory.get();
+        HostClusterExecution.Context context =
+                new HostClusterExecution.Context(options, results.usesIds(), driver.controlsPower(), scheduler);
         for (VerifiedResult result : results.executableResults()) {
             String name = HostClusterExecution.getClusterName(result);
             clusters.add(new HostClusterExecution(
@@ -83,7 +84,8 @@ public final class Application implements Closeable {
                 isDryRun ? new DryRunPlatform(platform, results.usesIds()) : platform,
                 replanner,
                 results.maxMoves(),
-                options.pollInterval);
+                options,
+                scheduler);
     }
 
     /**
@@ -101,6 +103,25 @@ public final class Application implements Closeable {
         } catch (IOException | RuntimeException e) {
             resources.close();
             throw e;
+        }
+    }
+
+    /** A second journal of a cluster would know neither the actions nor the limits of the first. */
+    private static void checkNotBegunInFleet(Path directory) throws IOException {
+        Path realDirectory = directory.toRealPath();
+        Optional<Path> fleetDirectory = Optional.ofNullable(realDirectory.getParent())
+                .map(Path::getParent)
+                .filter(SiteIndex::holdsFleet);
+        if (fleetDirectory.isEmpty()
+                || Journal.hasEvents(directory)
+                || !SiteIndex.findRunDirectories(fleetDirectory.get()).contains(realDirectory)) {
+            return;
+        }
+        String name = HostClusterExecution.getClusterName(VerifiedResult.readResult(directory));
+        if (Journal.readEvents(Journal.getFile(fleetDirectory.get())).stream()
+                .anyMatch(event -> event.cluster().equals(name))) {
+            throw new BadInputException("apply has begun this cluster from the directory " + fleetDirectory.get()
+                    + ". Pass that directory to continue.");
         }
     }
 
@@ -183,7 +204,7 @@ public final class Application implements Closeable {
     private ApplyResult createResult() {
         List<ApplyResult.Cluster> parts = new ArrayList<>();
         clusters.forEach(cluster -> parts.add(cluster.createResult()));
-        parts.addAll(results.refusals());
+        parts.addAll(results.otherClusters());
         return new ApplyResult(startTime, Instant.now(), parts);
     }
 
@@ -197,7 +218,7 @@ public final class Application implements Closeable {
     }
 
     private Path getJournalFile() {
-        return getStateDirectory().resolve(Journal.FILE_NAME);
+        return Journal.getFile(directory);
     }
 
     @Override

@@ -39,7 +39,7 @@ public record ApplyEvent(
         FAILED,
         /** The action may still take effect. */
         UNKNOWN,
-        /** An earlier process has started the action, and the platform shows it as neither done nor running. */
+        /** The action may start again: it was not sent, the platform has lost it, or someone has undone it. */
         RESET,
         /** The move is not needed, because its VM has left the platform or is on its target. */
         OBSOLETE,

@@ -4,10 +4,13 @@ import com.google.common.collect.Comparators;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.roundpack.api.SolveOptions;
 import io.roundpack.model.BadInputException;
+import io.roundpack.output.HomeDirectory;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** The options of {@link Application#open}. docs/apply.md describes them. */
 public final class ApplyOptions {
@@ -19,8 +22,9 @@ public final class ApplyOptions {
     Duration replanDeadline = Duration.ofMinutes(1);
     int maxReplanCount = 10;
     Duration pollInterval = Duration.ofSeconds(1);
-    Path lockDirectory = Path.of(System.getProperty("user.home"), ".roundpack", "platforms");
+    Path lockDirectory = HomeDirectory.getPath().resolve("platforms");
     Consumer<SolveOptions> replanOverride = options -> {};
+    Supplier<Scheduler> schedulerFactory = () -> new ThreadScheduler(InstantSource.system());
     private Optional<Duration> actionTimeout = Optional.empty();
 
     /** Reads one inventory and reports the actions that would follow. It changes neither the platform nor the directory. */
@@ -67,7 +71,7 @@ public final class ApplyOptions {
         return this;
     }
 
-    /** Sets the directory of the platforms' locks. All processes that act on one platform must share it. */
+    /** Sets the directory of the platforms' locks, by default in ROUNDPACK_HOME. All processes that act on one platform must share it. */
     @CanIgnoreReturnValue
     public ApplyOptions setLockDirectory(Path directory) {
         lockDirectory = directory;

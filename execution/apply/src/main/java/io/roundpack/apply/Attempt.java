@@ -12,7 +12,10 @@ import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** An action that has started and has no verdict yet. The inventory decides that verdict wherever it can. */
+/**
+ * An action that has started and has no verdict yet. It ends only on evidence: the driver's report, or {@link #findEvidence}.
+ * Without any, its outcome stays unknown, also across restarts.
+ */
 final class Attempt {
     /** How long a platform may take to stop an action after its timeout. */
     private static final Duration STOP_TIME = Duration.ofSeconds(15);
@@ -32,7 +35,7 @@ final class Attempt {
     final Duration timeout;
 
     private final boolean startsHost;
-    private final Duration powerChangeTime;
+    private final Duration evidenceTimeout;
     private Phase phase;
     private final Instant deadline;
     private @Nullable Throwable failure;
@@ -42,12 +45,12 @@ final class Attempt {
     /**
      * Creates the attempt.
      *
-     * @param powerChangeTime how long a host may take to show its new power state after the driver's call has ended
+     * @param evidenceTimeout how long the effect of an inherited action is awaited after the platform last showed it running
      * @param startsHost whether the action makes a host usable that is off, which only an inventory can confirm
      */
-    Attempt(ApplyEvent start, Duration timeout, Duration powerChangeTime, boolean isInherited, boolean startsHost) {
+    Attempt(ApplyEvent start, Duration timeout, Duration evidenceTimeout, boolean isInherited, boolean startsHost) {
         this.startsHost = startsHost;
-        this.powerChangeTime = powerChangeTime;
+        this.evidenceTimeout = evidenceTimeout;
         lastRunningTime = start.time();
         index = start.index();
         action = Objects.requireNonNull(start.action());
@@ -66,7 +69,12 @@ final class Attempt {
         return phase == Phase.CALLING;
     }
 
-    /** Returns the verdict that needs no inventory. A platform need not show a disabled host, or one that is shutting down. */
+    /** Returns false for enabling a host that apply has disabled, which is safe in any state. */
+    boolean needsInventory() {
+        return startsHost || !(action instanceof HostChange change && change.kind() == HostChange.Kind.ENABLE);
+    }
+
+    /** Returns the verdict that needs no inventory. A platform need not show that a host is shutting down. */
     Optional<Verdict> judgeReturn() {
         if (phase != Phase.RETURNED || action instanceof Migration) {
             return Optional.empty();
@@ -88,55 +96,47 @@ final class Attempt {
                     ? Optional.of(new Verdict(Kind.UNKNOWN, "It still runs after its timeout."))
                     : Optional.empty();
         }
-        if (isDone(action, state)) {
+        Optional<Verdict> evidence = findEvidence(action, state, inventory);
+        if (evidence.filter(verdict -> verdict.kind() != Kind.FAILED).isPresent()) {
+            return evidence;
+        } else if (failure != null) {
+            Verdict verdict = judgeFailure(failure);
+            return Optional.of(evidence.isPresent() ? new Verdict(Kind.FAILED, verdict.detail()) : verdict);
+        } else if (phase == Phase.RETURNED) {
+            return time.isAfter(deadline)
+                    ? Optional.of(new Verdict(Kind.UNKNOWN, "The driver reports success, but no inventory shows it."))
+                    : Optional.empty();
+        } else if (evidence.isPresent()) {
+            return Optional.of(
+                    wasSeenRunning && time.isAfter(deadline)
+                            ? new Verdict(Kind.FAILED, "It was stopped at its timeout.")
+                            : new Verdict(Kind.RESET, evidence.get().detail()));
+        }
+        return time.isBefore(deadline) && time.isBefore(lastRunningTime.plus(evidenceTimeout))
+                ? Optional.empty()
+                : Optional.of(new Verdict(
+                        Kind.UNKNOWN, "An earlier apply has started it, and no inventory shows its effect."));
+    }
+
+    /**
+     * Returns how {@code action} has ended, if the inventory proves that it has. That an inventory does not show it is a proof only
+     * if the driver lists all actions of its kind, and none does so for the changes of hosts.
+     */
+    static Optional<Verdict> findEvidence(Action action, HostClusterState state, Platform.Inventory inventory) {
+        if (inventory.isRunning(action)) {
+            return Optional.empty();
+        } else if (isDone(action, state)) {
             return Optional.of(new Verdict(Kind.COMPLETED, ""));
         }
-        if (action instanceof Migration move && state.listRows(move.vmId()).isEmpty()) {
-            return Optional.of(new Verdict(Kind.OBSOLETE, "The VM has left the cluster."));
-        }
-        if (failure != null) {
-            return Optional.of(judgeFailure(failure));
-        }
-        if (phase == Phase.INHERITED) {
-            if (wasSeenRunning && time.isAfter(deadline)) {
-                return Optional.of(new Verdict(Kind.UNKNOWN, "It was stopped at its timeout."));
-            }
-            return mayBeChangingPower(time)
-                    ? Optional.empty()
-                    : Optional.of(new Verdict(Kind.RESET, "The platform shows it as neither done nor running."));
-        }
-        return time.isAfter(deadline)
-                ? Optional.of(new Verdict(Kind.UNKNOWN, "The driver reports success, but no inventory shows it."))
-                : Optional.empty();
-    }
-
-    /** A host that is shutting down or booting may look like one that never got the request. */
-    private boolean mayBeChangingPower(Instant time) {
-        return action instanceof HostChange change
-                && (change.kind() == HostChange.Kind.POWER_OFF || change.kind() == HostChange.Kind.POWER_ON)
-                && time.isBefore(deadline)
-                && time.isBefore(lastRunningTime.plus(powerChangeTime));
-    }
-
-    /** Returns the verdict on a move of unknown outcome that is not running. */
-    static Optional<Verdict> judgeLateMove(Migration move, HostClusterState state, boolean listsAllMigrations) {
-        if (isDone(move, state)) {
-            return Optional.of(new Verdict(Kind.COMPLETED, "It has ended after all."));
-        }
-        return listsAllMigrations && state.isOnHost(move.vmId(), move.fromHost())
-                ? Optional.of(new Verdict(Kind.FAILED, "The platform shows it as neither done nor running."))
-                : Optional.empty();
-    }
-
-    /** Returns the verdict on a change of unknown outcome that is not running. A power change may take effect much later. */
-    static Optional<Verdict> judgeLateChange(HostChange change, HostClusterState state) {
-        if (state.getHostState(change.host()) == Host.State.UNAVAILABLE) {
+        if (!(action instanceof Migration move)) {
             return Optional.empty();
-        } else if (isDone(change, state)) {
-            return Optional.of(new Verdict(Kind.COMPLETED, "It has ended after all."));
+        } else if (state.listRows(move.vmId()).isEmpty()) {
+            return state.hasLeftCluster(move)
+                    ? Optional.of(new Verdict(Kind.OBSOLETE, "The VM has left the cluster."))
+                    : Optional.empty();
         }
-        return change.kind() == HostChange.Kind.DISABLE || change.kind() == HostChange.Kind.ENABLE
-                ? Optional.of(new Verdict(Kind.FAILED, "It had no effect."))
+        return inventory.listsAllMigrations()
+                ? Optional.of(new Verdict(Kind.FAILED, "The platform shows it as neither done nor running."))
                 : Optional.empty();
     }
 
@@ -149,7 +149,7 @@ final class Attempt {
         return switch (change.kind()) {
             case DISABLE -> hostState == Host.State.MAINTENANCE || hostState == Host.State.OFF;
             case ENABLE -> hostState == Host.State.ON;
-            case POWER_OFF -> hostState == Host.State.OFF || hostState == Host.State.UNAVAILABLE;
+            case POWER_OFF -> hostState == Host.State.OFF;
             case POWER_ON -> hostState == Host.State.ON || hostState == Host.State.MAINTENANCE;
         };
     }

@@ -1,5 +1,8 @@
 package io.roundpack.apply;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.roundpack.api.FleetResult;
@@ -23,12 +26,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
  * The verified results of an output directory, divided into those that may be executed and the others.
  *
  * @param directoriesById the directory of each executable result
+ * @param otherClusters those that are refused, or that apply has begun from their own directories
  * @param inventoryOptions those with which an inventory is read
  * @param usesIds whether the input has the column id
  * @param maxMoves the limit on the moves of all clusters
@@ -36,7 +41,7 @@ import java.util.stream.Stream;
 record BoundResults(
         List<VerifiedResult> executableResults,
         Map<String, Path> directoriesById,
-        List<ApplyResult.Cluster> refusals,
+        List<ApplyResult.Cluster> otherClusters,
         InputOptions inventoryOptions,
         boolean usesIds,
         OptionalInt maxMoves) {
@@ -69,9 +74,23 @@ record BoundResults(
             index.listRefusedClusters()
                     .forEach(cluster -> refusals.add(ApplyResult.Cluster.createRefused(
                             cluster.name(), "", "It has no plan: " + cluster.error())));
+            Set<String> begunClusters = Journal.readEvents(Journal.getFile(directory)).stream()
+                    .map(ApplyEvent::cluster)
+                    .collect(toSet());
+            for (VerifiedResult result : List.copyOf(results)) {
+                Path runDirectory = requireNonNull(directoriesById.get(result.id()));
+                if (!begunClusters.contains(HostClusterExecution.getClusterName(result))
+                        && Journal.hasEvents(runDirectory)) {
+                    results.remove(result);
+                    refusals.add(readSeparateResult(result, runDirectory));
+                    maxMoves = maxMoves.stream()
+                            .map(limit -> limit - countMoves(result.result()))
+                            .findFirst();
+                }
+            }
         } else if (workloads.get(0).getSource().clusterCount() > 1 && maxMoves.isPresent()) {
             // The other clusters may need the rest of the limit.
-            maxMoves = OptionalInt.of(runResults.get(0).plan().listMigrations().size());
+            maxMoves = OptionalInt.of(countMoves(runResults.get(0)));
         }
         List<VerifiedResult> executableResults = new ArrayList<>();
         for (VerifiedResult result : results) {
@@ -87,6 +106,32 @@ record BoundResults(
         refusals.forEach(refusal -> directoriesById.remove(refusal.resultId()));
         return new BoundResults(
                 executableResults, directoriesById, refusals, createInventoryOptions(workloads), usesIds, maxMoves);
+    }
+
+    private static int countMoves(RunResult result) {
+        return result.plan().listMigrations().size()
+                + result.plan().listVmsToRelocate().size();
+    }
+
+    /** Returns the part of a cluster that apply has begun from its own directory, whose journal alone can continue it. */
+    private static ApplyResult.Cluster readSeparateResult(VerifiedResult result, Path runDirectory) throws IOException {
+        Optional<ApplyResult.Cluster> completeResult = ApplyResult.readResult(runDirectory)
+                .map(stored -> stored.clusters().get(0))
+                .filter(cluster -> cluster.status() == ApplyResult.Status.ALL
+                        && cluster.resultId().equals(result.id()));
+        return completeResult.orElseGet(() -> new ApplyResult.Cluster(
+                HostClusterExecution.getClusterName(result),
+                result.id(),
+                ApplyResult.Status.PART,
+                countMoves(result.result()),
+                0,
+                0,
+                0,
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of("apply has begun it from the directory " + runDirectory
+                        + ". Pass that directory to continue.")));
     }
 
     /** The run has settled each label key of its hosts, also if the platform lists no VM that requires it any more. */

@@ -60,9 +60,9 @@ final class DryRunPlatform implements Platform {
             statesByHost.put(
                     change.host(),
                     switch (change.kind()) {
-                        case DISABLE -> Host.State.MAINTENANCE;
+                        case DISABLE, POWER_ON -> Host.State.MAINTENANCE;
                         case POWER_OFF -> Host.State.OFF;
-                        case ENABLE, POWER_ON -> Host.State.ON;
+                        case ENABLE -> Host.State.ON;
                     });
         }
     }

@@ -3,24 +3,17 @@ package io.roundpack.apply;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.roundpack.apply.HostClusterExecution.Phase;
 import io.roundpack.model.BadInputException;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.LinkedBlockingQueue;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Runs all clusters in one thread, in cycles: take the returns of the driver, read one inventory, let each cluster decide, sync the
@@ -28,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class EventLoop {
     private static final int MAX_INVENTORY_ATTEMPTS = 6;
+    private static final int MAX_STALE_READS = 3;
     /** Reading this many rows takes a few milliseconds, which is what one move may cost. */
     private static final int ROWS_PER_REUSE = 100;
 
@@ -42,18 +36,18 @@ final class EventLoop {
     private final OptionalInt maxMoves;
     private final Duration pollInterval;
 
-    /** What other threads leave for this one. */
-    private final BlockingQueue<Runnable> messages = new LinkedBlockingQueue<>();
+    private final Scheduler scheduler;
+    private final InventoryAge inventoryAge;
 
-    private final ExecutorService executor = Executors.newCachedThreadPool(
-            new ThreadFactoryBuilder().setDaemon(true).setNameFormat("apply-%d").build());
     private final Map<HostClusterExecution, Integer> inventoryFailureCounts = new HashMap<>();
     private final CountDownLatch cancellation = new CountDownLatch(1);
 
-    /** How many further moves may start on the last inventory, and until which {@link System#nanoTime}. */
+    /** How many further moves may start on the last inventory, and until when. */
     private int reuseCount;
 
-    private long reuseEndNanos;
+    private Instant reuseEnd = Instant.MIN;
+    /** That of the last inventory. */
+    private InventoryAge.Validity validity = new InventoryAge.Validity(Instant.MAX, Instant.MIN);
 
     /** {@code maxMoves} limits the moves of all clusters and all their plans. */
     EventLoop(
@@ -61,18 +55,21 @@ final class EventLoop {
             Platform platform,
             Replanner replanner,
             OptionalInt maxMoves,
-            Duration pollInterval) {
+            ApplyOptions options,
+            Scheduler scheduler) {
         this.clusters = clusters;
         this.platform = platform;
         this.replanner = replanner;
         this.maxMoves = maxMoves;
-        this.pollInterval = pollInterval;
+        this.scheduler = scheduler;
+        pollInterval = options.pollInterval;
+        inventoryAge = new InventoryAge(options.selectTimeout(Duration.ZERO));
     }
 
     void cancel() {
         cancellation.countDown();
         replanner.cancel();
-        messages.add(() -> {});
+        scheduler.wakeLoop();
     }
 
     private boolean isCancelled() {
@@ -96,7 +93,7 @@ final class EventLoop {
             }
         } finally {
             replanner.cancel();
-            executor.shutdownNow();
+            scheduler.stopTasks();
         }
     }
 
@@ -109,7 +106,10 @@ final class EventLoop {
      * read, and at most doubles the age that an inventory has anyway.
      */
     private boolean reuseInventory() throws InterruptedException {
-        while (reuseCount > 0 && reuseEndNanos - System.nanoTime() > 0 && !isCancelled()) {
+        while (reuseCount > 0
+                && validity.contains(scheduler.instant())
+                && scheduler.instant().isBefore(reuseEnd)
+                && !isCancelled()) {
             int startedCount = clusters.stream()
                     .mapToInt(HostClusterExecution::startWaitingMoves)
                     .sum();
@@ -118,7 +118,7 @@ final class EventLoop {
                 return startedCount > 0;
             }
             // The return of a host's change frees no slot, and must not end the reuse.
-            runMessages(messages.poll(reuseEndNanos - System.nanoTime(), NANOSECONDS));
+            runMessages(Optional.of(Duration.between(scheduler.instant(), reuseEnd)));
         }
         return false;
     }
@@ -127,11 +127,10 @@ final class EventLoop {
         List<HostClusterExecution> activeClusters =
                 clusters.stream().filter(HostClusterExecution::needsInventory).toList();
         if (!activeClusters.isEmpty()) {
-            Instant time = Instant.now();
-            long startNanos = System.nanoTime();
             reuseCount = 0;
             try {
-                Platform.Inventory inventory = platform.readInventory();
+                Platform.Inventory inventory = readFreshInventory();
+                Instant time = validity.start();
                 for (HostClusterExecution cluster : activeClusters) {
                     try {
                         cluster.advance(inventory, time, isCancelled());
@@ -145,13 +144,27 @@ final class EventLoop {
                                     .mapToInt(workload -> workload.getVms().size())
                                     .sum()
                             / ROWS_PER_REUSE;
-                    reuseEndNanos = 2 * System.nanoTime() - startNanos;
+                    Instant now = scheduler.instant();
+                    reuseEnd = now.plus(Duration.between(time, now));
                 }
             } catch (IOException | BadInputException e) {
                 recordFailure(activeClusters, e, listener);
             }
         }
         clusters.forEach(HostClusterExecution::advanceWithoutInventory);
+    }
+
+    private Platform.Inventory readFreshInventory() throws IOException, InterruptedException {
+        for (int readCount = 0; readCount < MAX_STALE_READS; readCount++) {
+            Instant start = scheduler.instant();
+            InventoryAge.Validity newValidity = inventoryAge.createValidity(start);
+            Platform.Inventory inventory = platform.readInventory();
+            if (inventoryAge.acceptRead(Duration.between(start, scheduler.instant()))) {
+                validity = newValidity;
+                return inventory;
+            }
+        }
+        throw new IOException(MAX_STALE_READS + " inventories in a row were out of date once they were read.");
     }
 
     /** A refusal of the first inventory is due to the setup. A later one may be due to a state that passes. */
@@ -185,21 +198,22 @@ final class EventLoop {
                     || clusters.stream().anyMatch(other -> other.getPhase() == Phase.PLANNING)) {
                 continue;
             }
-            int committedCount = clusters.stream()
-                    .mapToInt(HostClusterExecution::countCommittedMoves)
-                    .sum();
-            OptionalInt remainingMoves = maxMoves.stream()
-                    .map(limit -> Math.max(0, limit - committedCount))
-                    .findFirst();
+            int committedCount = cluster.countSpentMoves()
+                    + clusters.stream()
+                            .filter(other -> !other.equals(cluster))
+                            .mapToInt(HostClusterExecution::countCommittedMoves)
+                            .sum();
+            int remainingMoves = Math.max(
+                    0, Math.min(cluster.countRemainingMoves(), maxMoves.orElse(Integer.MAX_VALUE) - committedCount));
             Optional<Duration> remainingTime = cluster.getRemainingTime();
             cluster.createReplanInput()
-                    .ifPresent(workload -> executor.execute(() -> {
+                    .ifPresent(workload -> scheduler.submitTask(() -> {
                         try {
                             Replanner.NumberedResult result =
                                     replanner.solveWorkload(workload, cluster.bound, remainingMoves, remainingTime);
-                            messages.add(() -> cluster.adoptPlan(result, isCancelled()));
+                            return () -> cluster.adoptPlan(result, isCancelled());
                         } catch (IOException | InterruptedException | RuntimeException | Error e) {
-                            messages.add(() -> cluster.rejectPlan(e));
+                            return () -> cluster.rejectPlan(e);
                         }
                     }));
         }
@@ -229,12 +243,20 @@ final class EventLoop {
     }
 
     private void startAttempt(HostClusterExecution cluster, Attempt attempt) {
-        executor.execute(() -> {
+        InventoryAge.Validity callValidity = validity;
+        scheduler.submitTask(() -> {
+            if (attempt.needsInventory() && !callValidity.contains(scheduler.instant())) {
+                return () -> {
+                    reuseCount = 0;
+                    inventoryAge.adaptLimit(Duration.between(callValidity.start(), scheduler.instant()));
+                    cluster.withdrawAttempt(attempt);
+                };
+            }
             try {
                 platform.performAction(attempt.action, attempt.timeout);
-                messages.add(() -> cluster.recordReturn(attempt, null));
+                return () -> cluster.recordReturn(attempt, null);
             } catch (IOException | InterruptedException | RuntimeException | Error e) {
-                messages.add(() -> cluster.recordReturn(attempt, e));
+                return () -> cluster.recordReturn(attempt, e);
             }
         });
     }
@@ -247,17 +269,13 @@ final class EventLoop {
         }
         runMessages(
                 failureCount > 0
-                        ? messages.poll()
+                        ? Optional.of(Duration.ZERO)
                         : clusters.stream().anyMatch(HostClusterExecution::needsPolling)
-                                ? messages.poll(pollInterval.toNanos(), NANOSECONDS)
-                                : messages.take());
+                                ? Optional.of(pollInterval)
+                                : Optional.empty());
     }
 
-    /** Runs {@code first} and all further messages that have arrived. */
-    private void runMessages(@Nullable Runnable first) {
-        List<Runnable> received = new ArrayList<>();
-        Optional.ofNullable(first).ifPresent(received::add);
-        messages.drainTo(received);
-        received.forEach(Runnable::run);
+    private void runMessages(Optional<Duration> timeout) throws InterruptedException {
+        scheduler.awaitMessages(timeout).forEach(Runnable::run);
     }
 }

@@ -1,6 +1,9 @@
 package io.roundpack.apply;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import io.roundpack.drivers.Action;
 import io.roundpack.drivers.Action.HostChange;
@@ -12,17 +15,21 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
-/** What the events of one cluster say, across all its plans. Only {@link #addEvent} changes it. */
+/** What the events of one cluster say, across all its plans. Only {@link #addEvent} and {@link #allowEnables} change it. */
 final class History {
     private static final int MAX_FAILURE_COUNT = 2;
     /** A host on which VMs keep arriving before it is disabled stays on. */
     private static final int MAX_DISABLE_COUNT = 3;
 
     private static final int MAX_REPAIR_COUNT = 3;
+    private static final Duration MIN_ENABLE_INTERVAL = Duration.ofMinutes(15);
+    /** A driver may show a host as off, and take it for booted, while it is still shutting down. */
+    private static final Duration MAX_SHUTDOWN_TIME = Duration.ofMinutes(15);
 
     /** The event that started each action which has not ended. */
     final Map<Action, ApplyEvent> startedActions = new LinkedHashMap<>();
@@ -41,7 +48,7 @@ final class History {
     /** The hosts that may be disabled because of this journal. Each is enabled before the end, unless it is powered off. */
     final Set<String> hostsToEnable = new LinkedHashSet<>();
     /** Those of {@link #hostsToEnable} that it has disabled, and not enabled since for all it knows. */
-    final Set<String> disabledHosts = new HashSet<>();
+    final Set<String> disabledHosts = new LinkedHashSet<>();
 
     final Set<String> poweredOffHosts = new LinkedHashSet<>();
     final Set<String> poweredOnHosts = new LinkedHashSet<>();
@@ -49,7 +56,7 @@ final class History {
     /** The hosts whose last power change is a power-off that is complete or has an unknown outcome. */
     final Set<String> stoppedHosts = new HashSet<>();
 
-    /** The changes that may still take effect. None is repeated. */
+    /** The changes that may still take effect. Their hosts get no other change, and only a later apply repeats an enable. */
     final Set<HostChange> unknownChanges = new LinkedHashSet<>();
 
     Optional<String> resultId = Optional.empty();
@@ -57,7 +64,13 @@ final class History {
     Optional<Instant> windowEnd = Optional.empty();
     boolean isCompared;
     boolean isComplete;
+    /** Whether the current plan is a further one that was made for the present window and the present failures. */
+    boolean hasRecentPlan;
+
     int completedMoveCount;
+    /** The completed moves to a planned target, less the returns of repairs. */
+    int netMoveCount;
+
     int failedMoveCount;
     int replanCount;
 
@@ -66,10 +79,14 @@ final class History {
     /** The consecutive further plans of which no action was started. */
     int idlePlanCount;
 
+    /** Whether a VM has left the platform during a move, which may have completed before. */
+    private boolean hasObsoleteStart;
+
     private final Multiset<String> failedVms = HashMultiset.create();
     private final Multiset<String> repairCounts = HashMultiset.create();
-    private final Multiset<HostChange> failedChanges = HashMultiset.create();
+    private final Multiset<HostChange> failedChanges = LinkedHashMultiset.create();
     private final Multiset<String> disableCounts = HashMultiset.create();
+    private final Map<String, Instant> powerOffTimes = new HashMap<>();
     private final Map<Object, String> lastErrors = new HashMap<>();
 
     void addEvent(ApplyEvent event) {
@@ -81,8 +98,8 @@ final class History {
         if (event.kind() == ApplyEvent.Kind.STARTED) {
             startedActions.put(action, event);
             idlePlanCount = 0;
-        } else {
-            startedActions.remove(action);
+        } else if (startedActions.remove(action) != null) {
+            hasObsoleteStart |= event.kind() == ApplyEvent.Kind.OBSOLETE;
         }
         if (event.kind() == ApplyEvent.Kind.UNKNOWN) {
             unknownActions.put(action, event);
@@ -95,7 +112,7 @@ final class History {
         if (action instanceof Migration move) {
             addMoveEvent(event.kind(), move, event.index() == ApplyEvent.NO_INDEX);
         } else {
-            addHostEvent(event.kind(), (HostChange) action);
+            addHostEvent(event.kind(), (HostChange) action, event.time());
         }
     }
 
@@ -104,22 +121,26 @@ final class History {
             case BOUND -> resultId = Optional.of(event.detail());
             case WINDOW_SET -> {
                 windowEnd = Optional.of(Instant.parse(event.detail()));
+                hasRecentPlan = false;
                 window = windowEnd.map(end -> Duration.between(event.time(), end));
             }
             case COMPARED -> isCompared = true;
             case PLANNED -> {
                 repairTargets.clear();
+                hasRecentPlan = true;
                 replanCount++;
                 recentReplanCount++;
                 idlePlanCount++;
             }
             case ENDED -> {
                 isComplete = event.detail().equals(Status.ALL.formatName());
+                hasRecentPlan = false;
                 recentReplanCount = 0;
                 idlePlanCount = 0;
                 failedVms.clear();
                 repairCounts.clear();
                 failedChanges.clear();
+                unknownChanges.removeIf(change -> change.kind() == HostChange.Kind.ENABLE);
                 disableCounts.clear();
             }
             default -> {}
@@ -139,6 +160,7 @@ final class History {
             case RESET -> repairCounts.remove(move.vmId(), isRepair ? 1 : 0);
             case COMPLETED -> {
                 completedMoveCount++;
+                netMoveCount += move.toHost().equals(plannedTargets.get(move.vmId())) ? 1 : -1;
                 movedVms.add(move.vmId());
                 unknownMoves.remove(move.vmId());
                 failedVms.setCount(move.vmId(), 0);
@@ -147,6 +169,7 @@ final class History {
                 failedMoveCount += unknownMoves.remove(move.vmId()) == null ? 1 : 0;
                 failedVms.add(move.vmId());
             }
+            case OBSOLETE -> unknownMoves.remove(move.vmId());
             case UNKNOWN -> {
                 failedMoveCount++;
                 unknownMoves.put(move.vmId(), move);
@@ -155,7 +178,7 @@ final class History {
         }
     }
 
-    private void addHostEvent(ApplyEvent.Kind kind, HostChange change) {
+    private void addHostEvent(ApplyEvent.Kind kind, HostChange change, Instant time) {
         String host = change.host();
         boolean wasUnknown = unknownChanges.remove(change);
         switch (kind) {
@@ -164,9 +187,10 @@ final class History {
                     disabledHosts.remove(host);
                 }
             }
-            case COMPLETED -> completeChange(change);
+            case COMPLETED -> completeChange(change, time);
             case FAILED -> {
                 failedChanges.add(change);
+                // Only the journals of release 0.8.0 have this sequence.
                 if (wasUnknown && change.kind() == HostChange.Kind.DISABLE) {
                     hostsToEnable.remove(host);
                 }
@@ -188,7 +212,7 @@ final class History {
         }
     }
 
-    private void completeChange(HostChange change) {
+    private void completeChange(HostChange change, Instant time) {
         String host = change.host();
         switch (change.kind()) {
             case DISABLE -> {
@@ -205,6 +229,7 @@ final class History {
                 if (!poweredOnHosts.remove(host)) {
                     poweredOffHosts.add(host);
                 }
+                powerOffTimes.put(host, time);
                 stoppedHosts.add(host);
             }
             case POWER_ON -> {
@@ -216,6 +241,16 @@ final class History {
                 stoppedHosts.remove(host);
             }
         }
+    }
+
+    /** Lets a new process enable the hosts that an earlier one has failed to, because nothing else returns them to service. */
+    void allowEnables(Instant now) {
+        failedChanges.removeIf(change -> change.kind() == HostChange.Kind.ENABLE);
+        unknownChanges.removeIf(change -> change.kind() == HostChange.Kind.ENABLE
+                && requireNonNull(unknownActions.get(change))
+                        .time()
+                        .plus(MIN_ENABLE_INTERVAL)
+                        .isBefore(now));
     }
 
     private void forgetDisabledHost(String host) {
@@ -233,12 +268,27 @@ final class History {
         return stoppedHosts.contains(host) || leftDisabledHosts.contains(host);
     }
 
+    /** Returns whether a power-off of {@code host} may still end a VM that moves there, or cancel a power-on. */
+    boolean mayBeShuttingDown(String host, Instant now) {
+        Instant time = powerOffTimes.get(host);
+        return unknownChanges.contains(new HostChange(HostChange.Kind.POWER_OFF, host))
+                || (time != null && now.isBefore(time.plus(MAX_SHUTDOWN_TIME)));
+    }
+
     boolean isAbandoned(String vmId) {
         return failedVms.count(vmId) >= MAX_FAILURE_COUNT || unknownMoves.containsKey(vmId);
     }
 
     boolean allowsRepair(Migration move) {
         return repairCounts.count(move.vmId()) < MAX_REPAIR_COUNT;
+    }
+
+    boolean hasUnknownChange(String host) {
+        return unknownChanges.stream().anyMatch(change -> change.host().equals(host));
+    }
+
+    boolean allowsChange(HostChange change) {
+        return !isAbandoned(change) && !hasUnknownChange(change.host());
     }
 
     boolean isAbandoned(HostChange change) {
@@ -248,11 +298,19 @@ final class History {
                         && disableCounts.count(change.host()) >= MAX_DISABLE_COUNT);
     }
 
-    /** Returns the VMs for which {@link #isAbandoned} holds. */
-    Set<String> listAbandonedVms() {
-        Set<String> vmIds = new LinkedHashSet<>(unknownMoves.keySet());
-        failedVms.elementSet().stream().filter(this::isAbandoned).sorted().forEach(vmIds::add);
-        return vmIds;
+    /** Returns the VMs that are abandoned because their moves have failed. */
+    List<String> listFailedVms() {
+        return failedVms.elementSet().stream()
+                .filter(vmId -> isAbandoned(vmId) && !unknownMoves.containsKey(vmId))
+                .sorted()
+                .toList();
+    }
+
+    /** Returns the changes that are abandoned because they have failed. */
+    List<HostChange> listFailedChanges() {
+        return failedChanges.elementSet().stream()
+                .filter(change -> failedChanges.count(change) >= MAX_FAILURE_COUNT)
+                .toList();
     }
 
     String getLastError(String vmId) {
@@ -265,6 +323,8 @@ final class History {
 
     boolean mayHaveChangedPlatform() {
         return completedMoveCount > 0
+                || hasObsoleteStart
+                || !hostsToEnable.isEmpty()
                 || !startedActions.isEmpty()
                 || !unknownActions.isEmpty()
                 || !poweredOnHosts.isEmpty()

@@ -1,9 +1,11 @@
 package io.roundpack.apply;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Strings;
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Sets;
 import io.roundpack.apply.ApplyEvent.Kind;
 import io.roundpack.drivers.Action;
 import io.roundpack.drivers.Action.HostChange;
@@ -37,8 +39,8 @@ final class HostClusterExecution {
     private static final int MAX_IDLE_PLAN_COUNT = 2;
     /** How long an idle cluster awaits the migrations that block the repair of an affinity group. */
     private static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(15);
-    /** With the default poll interval, five minutes. */
-    private static final int POLLS_PER_POWER_CHANGE = 300;
+    /** How long the effect of an inherited action is awaited. With the default poll interval, five minutes. */
+    private static final int EVIDENCE_POLL_COUNT = 300;
 
     enum Phase {
         EXECUTING,
@@ -65,7 +67,7 @@ final class HostClusterExecution {
     /** By VM, the longest estimate of its planned moves, which a repair uses. */
     private final Map<String, Duration> estimatesByVm = new HashMap<>();
 
-    private final int plannedMoveCount;
+    private final PlanGoals goals;
     private final boolean startsAfterWindow;
 
     private Plan plan;
@@ -91,12 +93,14 @@ final class HostClusterExecution {
         name = getClusterName(bound);
         merger = new InventoryMerger(plan, context.usesIds);
         queue = createQueue(plan);
-        plannedMoveCount = queue.countMoves();
+        goals = new PlanGoals(
+                plan, queue.listUndoneMoves().stream().map(PlannedMove::action).toList(), context.usesIds);
         events.forEach(history::addEvent);
         if (!history.resultId.orElse(bound.id()).equals(bound.id())) {
             throw new BadInputException("apply has begun the result " + history.resultId.get()
                     + ", which another command has replaced. Solve a new inventory.");
         }
+        history.allowEnables(context.clock.instant());
         restoreQueue(events, replanner);
         history.startedActions.values().forEach(start -> addAttempt(start, /* isInherited= */ true));
         if (history.resultId.isEmpty()) {
@@ -117,6 +121,7 @@ final class HostClusterExecution {
 
     private void startWindow(Duration window) {
         Instant time = context.clock.instant();
+        queue.reopenMoves();
         addEvent(new ApplyEvent(
                 time,
                 name,
@@ -143,7 +148,12 @@ final class HostClusterExecution {
             plan = result.result().plan();
             queue = createQueue(plan);
         }
-        events.subList(planIndex + 1, events.size()).forEach(queue::addEvent);
+        for (ApplyEvent event : events.subList(planIndex + 1, events.size())) {
+            queue.addEvent(event);
+            if (event.kind() == Kind.WINDOW_SET || (event.kind() == Kind.ENDED && !history.isComplete)) {
+                queue.reopenMoves();
+            }
+        }
     }
 
     private MoveQueue createQueue(Plan newPlan) {
@@ -169,11 +179,22 @@ final class HostClusterExecution {
         return history.windowEnd.map(end -> Duration.between(context.clock.instant(), end));
     }
 
-    /** Returns the moves that count against --max-moves: those that may have happened, and those that still will. */
+    /** Returns the moves that may have happened. */
+    int countSpentMoves() {
+        return history.completedMoveCount + history.unknownMoves.size();
+    }
+
+    /** Adds to {@link #countSpentMoves} those of the current plan that this apply or a later one may still start. */
     int countCommittedMoves() {
-        return history.completedMoveCount
-                + history.unknownMoves.size()
-                + (phase == Phase.EXECUTING ? queue.countMoves() - queue.countEndedMoves() : 0);
+        return countSpentMoves()
+                + (int) queue.listUndoneMoves().stream()
+                        .filter(move -> queue.getState(move) != MoveQueue.State.UNKNOWN)
+                        .count();
+    }
+
+    /** Returns how many moves the approved plan leaves to a further one. */
+    int countRemainingMoves() {
+        return goals.getMaxMoveCount() - Math.max(0, history.netMoveCount) - history.unknownMoves.size();
     }
 
     /** Returns whether only another inventory can bring progress. */
@@ -209,6 +230,11 @@ final class HostClusterExecution {
         attempt.judgeReturn().ifPresent(verdict -> endAttempt(attempt, verdict));
     }
 
+    /** Ends an attempt for which the driver was not called. */
+    void withdrawAttempt(Attempt attempt) {
+        endAttempt(attempt, new Attempt.Verdict(Kind.RESET, "Its inventory was out of date before it was sent."));
+    }
+
     /**
      * Confirms actions and starts the next ones.
      *
@@ -225,8 +251,8 @@ final class HostClusterExecution {
                 stop(mismatch.get());
                 return;
             }
-            forgetEnabledHosts(newState);
         }
+        forgetEnabledHosts(newState);
         state = newState;
         phase = Phase.EXECUTING;
         if (!history.isCompared) {
@@ -249,7 +275,7 @@ final class HostClusterExecution {
             moves = new MoveDispatcher(newState, history, queue, getLimits(), this::addActionEvent);
             moves.dispatchMoves(isStopping, context.clock.instant());
             hosts = new HostDispatcher(newState, history, queue, plan, context.controlsPower, this::addActionEvent);
-            hosts.dispatchChanges(isStopping);
+            hosts.dispatchChanges(isStopping, context.clock.instant());
             isIdle = attempts.isEmpty();
         } while (isIdle && (newEvents.size() > eventCount || moves.skipBlockedMoves()));
         dispatcher = isIdle ? null : moves;
@@ -259,16 +285,30 @@ final class HostClusterExecution {
             repairDeadline = time.plus(REPAIR_TIMEOUT);
         }
         if (isIdle && (repairDeadline == null || time.isAfter(repairDeadline) || isCancelled)) {
-            problems = new ArrayList<>(review.listProblems());
-            problems.addAll(hosts.getProblems());
+            problems = listProblems(review, hosts);
             concludePlan(isCancelled);
         }
     }
 
-    /** Someone may have enabled a host since an earlier process disabled it. */
+    /** Returns what prevents the status all: the rest of the current plan, and the unmet goals of the approved one. */
+    private List<Problem> listProblems(StateReview review, HostDispatcher hosts) {
+        List<Problem> undone = new ArrayList<>(review.listProblems());
+        undone.addAll(hosts.getProblems());
+        Set<String> texts = undone.stream().map(Problem::text).collect(toSet());
+        goals.listUnmetGoals(review.state(), history, plan).stream()
+                .filter(text -> !texts.contains(text))
+                .forEach(text -> undone.add(new Problem(text, !history.hasRecentPlan)));
+        if (!undone.isEmpty()) {
+            undone.addAll(0, review.listCauses());
+        }
+        return undone;
+    }
+
+    /** Someone may have enabled a host since it was disabled. It is then disabled again before its power-off. */
     private void forgetEnabledHosts(HostClusterState newState) {
         for (String host : List.copyOf(history.disabledHosts)) {
-            if (newState.getHostState(host) == Host.State.ON && !isChanging(host)) {
+            if (newState.getHostState(host) == Host.State.ON
+                    && !attempts.containsKey(new HostChange(HostChange.Kind.ENABLE, host))) {
                 addActionEvent(
                         Kind.RESET,
                         ApplyEvent.NO_INDEX,
@@ -299,24 +339,25 @@ final class HostClusterExecution {
         }
         for (ApplyEvent event : List.copyOf(history.unknownActions.values())) {
             Action action = requireNonNull(event.action());
-            if (!inventory.isRunning(action)) {
-                // The index of a move refers to the plan that was current then.
-                int index = queue.isUnknown(event.index(), action) ? event.index() : ApplyEvent.NO_INDEX;
-                (action instanceof Migration move
-                                ? Attempt.judgeLateMove(move, newState, inventory.listsAllMigrations())
-                                : Attempt.judgeLateChange((HostChange) action, newState))
-                        .ifPresent(verdict -> addActionEvent(
-                                verdict.kind(),
-                                index,
-                                action,
-                                verdict.kind() == Kind.FAILED
-                                        ? event.detail() + " " + verdict.detail()
-                                        : verdict.detail()));
-            }
+            // The index of a move refers to the plan that was current then.
+            int index = queue.isUnknown(event.index(), action) ? event.index() : ApplyEvent.NO_INDEX;
+            Attempt.findEvidence(action, newState, inventory)
+                    .ifPresent(verdict -> addActionEvent(
+                            verdict.kind(),
+                            index,
+                            action,
+                            verdict.kind() == Kind.FAILED
+                                    ? event.detail() + " " + verdict.detail()
+                                    : verdict.detail()));
         }
         history.unknownMoves.values().forEach(newState::reserveHosts);
         attempts.keySet().forEach(newState::addRunningAction);
-        inventory.runningActions().forEach(newState::addRunningAction);
+        for (Action action : inventory.runningActions()) {
+            // A platform may list a move of this process before it shows the target that was requested.
+            if (!(action instanceof Migration move && move.toHost().isEmpty() && newState.isMigrating(move.vmId()))) {
+                newState.addRunningAction(action);
+            }
+        }
     }
 
     private void concludePlan(boolean isCancelled) {
@@ -356,7 +397,8 @@ final class HostClusterExecution {
                     history,
                     bound.result().plan().getWorkload(),
                     context.usesIds,
-                    context.controlsPower));
+                    context.controlsPower,
+                    context.clock.instant()));
         } catch (BadInputException e) {
             rejectPlan(e);
             return Optional.empty();
@@ -388,8 +430,8 @@ final class HostClusterExecution {
     }
 
     /**
-     * Enables the disabled hosts after a refused inventory, each only once. The reader takes them for hosts in maintenance, and so
-     * refuses a VM that has arrived there and cannot leave.
+     * Enables the disabled hosts after a refused inventory, each only once. They must not stay disabled during
+     * a long outage.
      */
     void undoDisabling() {
         for (String host : List.copyOf(history.hostsToEnable)) {
@@ -402,7 +444,7 @@ final class HostClusterExecution {
     private void enableHost(String host) {
         HostChange change = new HostChange(HostChange.Kind.ENABLE, host);
         // Until an inventory has matched the plan, this process may have the options of another platform.
-        if (state != null && !history.isAbandoned(change) && !isChanging(host)) {
+        if (state != null && history.allowsChange(change) && !isChanging(host)) {
             addActionEvent(Kind.STARTED, ApplyEvent.NO_INDEX, change, "");
         }
     }
@@ -457,13 +499,13 @@ final class HostClusterExecution {
                 name,
                 bound.id(),
                 getStatus(),
-                plannedMoveCount,
+                goals.moves().size(),
                 history.completedMoveCount,
                 history.failedMoveCount,
                 history.replanCount,
                 List.copyOf(history.poweredOffHosts),
                 List.copyOf(history.poweredOnHosts),
-                List.copyOf(history.leftDisabledHosts),
+                List.copyOf(Sets.union(history.leftDisabledHosts, history.disabledHosts)),
                 problems.stream().map(Problem::text).toList());
     }
 
@@ -479,7 +521,7 @@ final class HostClusterExecution {
         Attempt attempt = new Attempt(
                 start,
                 context.options.selectTimeout(estimate),
-                context.options.pollInterval.multipliedBy(POLLS_PER_POWER_CHANGE),
+                context.options.pollInterval.multipliedBy(EVIDENCE_POLL_COUNT),
                 isInherited,
                 startsHost);
         attempts.put(attempt.action, attempt);
@@ -487,11 +529,7 @@ final class HostClusterExecution {
 
     private void endAttempt(Attempt attempt, Attempt.Verdict verdict) {
         attempts.remove(attempt.action);
-        // The platform may have rejected the repetition of a move because the first one still runs.
-        boolean staysUnknown = (verdict.kind() == Kind.FAILED || verdict.kind() == Kind.RESET)
-                && attempt.action instanceof Migration move
-                && history.unknownMoves.containsKey(move.vmId());
-        addActionEvent(staysUnknown ? Kind.UNKNOWN : verdict.kind(), attempt.index, attempt.action, verdict.detail());
+        addActionEvent(verdict.kind(), attempt.index, attempt.action, verdict.detail());
     }
 
     private void addActionEvent(Kind kind, int index, Action action, String detail) {

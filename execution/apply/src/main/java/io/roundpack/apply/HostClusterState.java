@@ -109,6 +109,13 @@ final class HostClusterState {
         return rowsById.get(vmId).stream().anyMatch(row -> host.equals(row.host));
     }
 
+    /** Returns whether the VM of {@code move} is gone. An inventory may omit the VMs of an unavailable host. */
+    boolean hasLeftCluster(Migration move) {
+        return !rowsById.containsKey(move.vmId())
+                && getHostState(move.fromHost()) != Host.State.UNAVAILABLE
+                && getHostState(move.toHost()) != Host.State.UNAVAILABLE;
+    }
+
     Optional<Host> findHost(String name) {
         int index = workload.findHostIndex(name);
         return index == Workload.NO_HOST

@@ -10,6 +10,7 @@ import io.roundpack.model.Host;
 import io.roundpack.model.HostAction;
 import io.roundpack.model.Plan;
 import io.roundpack.model.UnplannedAction;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -79,10 +80,10 @@ final class HostDispatcher {
     }
 
     /** Starts the next change of each host. If {@code isStopping}, that can only be to enable it again. */
-    void dispatchChanges(boolean isStopping) {
+    void dispatchChanges(boolean isStopping, Instant now) {
         Set<String> retiringHosts = new HashSet<>();
         if (!isStopping) {
-            powerOnHosts();
+            powerOnHosts(now);
             // Each host that is disabled already is missing from the counts.
             surplusHosts.stream()
                     .sorted((first, second) -> Boolean.compare(isUsable(first), isUsable(second)))
@@ -104,12 +105,17 @@ final class HostDispatcher {
         return problems;
     }
 
-    private void powerOnHosts() {
+    private void powerOnHosts(Instant now) {
         for (HostAction action : plan.listHostActions()) {
             String host = action.hostName();
             boolean isNeeded = action.kind() == HostAction.Kind.POWER_ON
                     || (action.kind() == HostAction.Kind.TEMPORARY && queue.hasOpenMoves(host));
-            if (isNeeded && state.getHostState(host) == Host.State.OFF && !history.hostsToEnable.contains(host)) {
+            if (isNeeded && history.mayBeShuttingDown(host, now)) {
+                problems.add(
+                        new Problem("Host " + quoteText(host) + " is needed, but may still be shutting down.", true));
+            } else if (isNeeded
+                    && state.getHostState(host) == Host.State.OFF
+                    && !history.hostsToEnable.contains(host)) {
                 startChange(controlsPower ? Kind.POWER_ON : Kind.ENABLE, host);
                 problems.add(new Problem("Host " + quoteText(host) + " is needed, but is off.", true));
             } else if (isNeeded && !isUsable(host)) {
@@ -123,9 +129,7 @@ final class HostDispatcher {
         if (history.isRetired(host) || isOff(host)) {
             return false;
         }
-        if (state.isChanging(host)
-                || queue.hasOpenMoves(host)
-                || history.unknownChanges.contains(new HostChange(Kind.ENABLE, host))) {
+        if (state.isChanging(host) || queue.hasOpenMoves(host) || history.hasUnknownChange(host)) {
             return false;
         }
         Optional<Problem> obstacle = findObstacle(host);
@@ -186,7 +190,7 @@ final class HostDispatcher {
 
     private void startChange(Kind kind, String host) {
         HostChange change = new HostChange(kind, host);
-        if (!state.isChanging(host) && !history.isAbandoned(change)) {
+        if (!state.isChanging(host) && history.allowsChange(change)) {
             events.addEvent(ApplyEvent.Kind.STARTED, ApplyEvent.NO_INDEX, change, "");
             state.addRunningAction(change);
         }

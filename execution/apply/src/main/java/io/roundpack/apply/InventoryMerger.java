@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
+import com.google.common.collect.Streams;
 import io.roundpack.formats.hosts.HostLabelKeys;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Host;
@@ -33,6 +34,8 @@ final class InventoryMerger {
     private final boolean usesIds;
     private final Set<String> hostNames = new HashSet<>();
     private final ListMultimap<String, VmRow> storedRows;
+    /** The label keys that any inventory has shown on a host or a VM. The run adds only labels of other keys. */
+    private final Set<String> platformLabelKeys = new HashSet<>();
 
     InventoryMerger(Plan plan, boolean usesIds) {
         stored = plan.getWorkload();
@@ -55,6 +58,7 @@ final class InventoryMerger {
             throw new BadInputException("The run identifies its VMs by the column id, which the inventory lacks.");
         }
         List<Integer> storedDimensions = matchDimensions(stored, fresh);
+        workloads.forEach(this::recordLabelKeys);
         List<Host> hosts = fresh.getHosts().stream()
                 .filter(this::isInScope)
                 .map(host -> mergeHost(host, fresh, storedDimensions))
@@ -66,6 +70,7 @@ final class InventoryMerger {
         rows.stream()
                 .filter(row -> row.host != null && !names.contains(row.host) && row.isRunning())
                 .forEach(row -> externalGroups.addAll(listSpanningGroups(row)));
+        Set<String> foreignIds = listForeignIds(workloads, fresh, rows);
         List<Vm> vms = new ArrayList<>();
         List<UnplannedVm> unplannedVms = new ArrayList<>();
         for (VmRow row : rows) {
@@ -73,6 +78,7 @@ final class InventoryMerger {
                 VmBuilder builder = new VmBuilder(row);
                 storedRows.get(row.id).forEach(builder::addRules);
                 builder.retainAllowedHosts(names)
+                        .addPin(foreignIds.contains(row.id))
                         .addPin(!externalGroups.isEmpty()
                                 && !Collections.disjoint(externalGroups, listSpanningGroups(row)))
                         .appendTo(vms, unplannedVms);
@@ -83,6 +89,29 @@ final class InventoryMerger {
                         && hosts.equals(fresh.getHosts())
                 ? fresh
                 : new Workload(fresh.getSource(), fresh.getResources(), vms, hosts, unplannedVms);
+    }
+
+    private void recordLabelKeys(Workload workload) {
+        Streams.concat(
+                        workload.getHosts().stream().map(Host::labels),
+                        workload.getVms().stream().map(Vm::requiredLabels),
+                        workload.getUnplannedVms().stream().map(UnplannedVm::requiredLabels))
+                .filter(labels -> !labels.isEmpty())
+                .distinct()
+                .flatMap(Set::stream)
+                .forEach(label -> platformLabelKeys.add(HostLabelKeys.getKey(label)));
+    }
+
+    /** Returns the names of the other clusters' VMs, if the driver gets a name for any of {@code rows}. It could move the wrong VM. */
+    private Set<String> listForeignIds(List<Workload> workloads, Workload fresh, List<VmRow> rows) {
+        if (rows.stream().noneMatch(row -> row.id.equals(row.name))) {
+            return Set.of();
+        }
+        return workloads.stream()
+                .filter(workload -> !workload.getCurrentHostNames().equals(fresh.getCurrentHostNames()))
+                .flatMap(workload -> VmRow.listRows(workload, usesIds).stream())
+                .map(row -> row.id)
+                .collect(toSet());
     }
 
     private static List<String> listSpanningGroups(VmRow row) {
@@ -150,11 +179,9 @@ final class InventoryMerger {
             return host;
         }
         Host own = stored.getHosts().get(index);
-        Set<String> labelKeys =
-                host.labels().stream().map(HostLabelKeys::getKey).collect(toSet());
         Set<String> labels = new HashSet<>(host.labels());
         own.labels().stream()
-                .filter(label -> !labelKeys.contains(HostLabelKeys.getKey(label)))
+                .filter(label -> !platformLabelKeys.contains(HostLabelKeys.getKey(label)))
                 .forEach(labels::add);
         Host merged = host.withKeepOn(host.keepOn() || own.keepOn())
                 .withLabels(labels)

@@ -7,6 +7,7 @@ import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Bytes;
 import io.roundpack.drivers.Action;
+import io.roundpack.formats.output.ApplyResult;
 import io.roundpack.output.Json;
 import io.roundpack.store.AtomicFiles;
 import java.io.Closeable;
@@ -37,6 +38,14 @@ final class Journal implements Closeable {
         file = new RandomAccessFile(path.toFile(), "rw");
         file.setLength(length);
         file.seek(length);
+    }
+
+    static Path getFile(Path outputDirectory) {
+        return outputDirectory.resolve(ApplyResult.DIRECTORY_NAME).resolve(FILE_NAME);
+    }
+
+    static boolean hasEvents(Path outputDirectory) throws IOException {
+        return !readEvents(getFile(outputDirectory)).isEmpty();
     }
 
     private static int findCompleteLength(byte[] content) {

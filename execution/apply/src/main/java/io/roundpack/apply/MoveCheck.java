@@ -63,10 +63,7 @@ record MoveCheck(HostClusterState state, History history, MoveQueue queue) {
         VmRow row = rows.get(0);
         if (!action.fromHost().equals(row.host)) {
             return Optional.of(name + " is on " + quoteText(String.valueOf(row.host)) + ".");
-        } else if (state.findMove(row.id)
-                .filter(other -> !(move.isRepair() && other.equals(action)))
-                .isPresent()) {
-            // A repair may repeat a move of unknown outcome, because both have the same effect.
+        } else if (state.findMove(row.id).isPresent()) {
             return Optional.of(name + " may be migrating already.");
         } else if (row.isPinned) {
             return Optional.of(name + " is pinned.");
@@ -80,8 +77,11 @@ record MoveCheck(HostClusterState state, History history, MoveQueue queue) {
 
     private Optional<String> checkHosts(Migration move) {
         String target = move.toHost();
+        Host.State sourceState = state.getHostState(move.fromHost());
         if (state.getHostState(target) != Host.State.ON || !history.allowsTarget(target) || state.isChanging(target)) {
             return Optional.of("Host " + quoteText(target) + " is not on and enabled.");
+        } else if (sourceState != Host.State.ON && sourceState != Host.State.MAINTENANCE) {
+            return Optional.of("Host " + quoteText(move.fromHost()) + " is off or disconnected.");
         } else if (state.hasUncertainLoad(target)) {
             return Optional.of("Host " + quoteText(target) + " has a migration of a VM that the inventory lacks.");
         }
@@ -148,13 +148,15 @@ record MoveCheck(HostClusterState state, History history, MoveQueue queue) {
                 .anyMatch(dimension -> exceedsCapacity(rows, resources.get(dimension), dimension, /* isFinal= */ true));
     }
 
-    private static List<VmRow> listPlacedVms(HostClusterState state, String host) {
+    static List<VmRow> listPlacedVms(HostClusterState state, String host) {
         return state.getOccupants(host).stream().filter(VmRow::isPlaced).toList();
     }
 
     private static boolean exceedsCapacity(Iterable<VmRow> rows, Resource resource, int dimension, boolean isFinal) {
         BigDecimal limit = isFinal ? resource.computeUsableQuantity() : resource.computeLimitQuantity();
-        return sumDemands(rows, dimension).compareTo(limit.multiply(new BigDecimal(resource.scale()))) > 0;
+        return sumDemands(rows, dimension)
+                        .compareTo(limit.max(BigDecimal.ZERO).multiply(new BigDecimal(resource.scale())))
+                > 0;
     }
 
     private static BigDecimal sumDemands(Iterable<VmRow> rows, int dimension) {

@@ -87,7 +87,10 @@ final class MoveDispatcher {
         for (List<VmRow> members : repair.listAffectedGroups()) {
             if (members.stream().anyMatch(row -> state.isMigrating(row.id))) {
                 hasBlockedRepair = true;
-            } else if (state.isSplit(members.get(0)) && members.stream().noneMatch(this::hasOpenBatch)) {
+            } else if (state.isSplit(members.get(0))
+                    // While a member may still arrive, either host may be the wrong one.
+                    && members.stream()
+                            .noneMatch(row -> hasOpenBatch(row) || history.unknownMoves.containsKey(row.id))) {
                 List<PlannedMove> moves = repair.selectMoves(members);
                 if (!moves.isEmpty() && hasFreeSlots(moves)) {
                     moves.forEach(move -> startMove(move, "It joins its affinity_group."));
@@ -173,9 +176,7 @@ final class MoveDispatcher {
                         other.index() < move.index() && queue.getState(other).isOpen());
         Optional<Batch> brokenDependency =
                 batch.dependencies.stream().filter(brokenBatches::contains).findFirst();
-        if (isNextMove
-                && state.findMove(action.vmId()).isEmpty()
-                && state.listRows(action.vmId()).isEmpty()) {
+        if (isNextMove && state.findMove(action.vmId()).isEmpty() && state.hasLeftCluster(action)) {
             // An inventory can miss a VM that moves, so this waits for its other migrations.
             addEvent(Kind.OBSOLETE, move, "The VM has left the cluster.");
         } else if (isNextMove

@@ -24,7 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 
-/** The moves of one plan, their dependencies and their states. Only {@link #addEvent} changes a state. */
+/** The moves of one plan, their dependencies and their states. Only {@link #addEvent} and {@link #reopenMoves} change a state. */
 final class MoveQueue {
     /** The share of the plan's estimate. The rest allows for moves that end in another order than in the simulation. */
     private static final double MAX_FAST_SHARE = 0.95;
@@ -153,6 +153,17 @@ final class MoveQueue {
         endedCount += (states[event.index()].isOpen() ? 1 : 0) - (state.isOpen() ? 1 : 0);
         states[event.index()] = state;
         details.put(event.index(), event.detail());
+    }
+
+    /** Makes the skipped and the failed moves pending again. */
+    void reopenMoves() {
+        for (int index = 0; index < moveCount; index++) {
+            if (states[index] == State.SKIPPED || states[index] == State.FAILED) {
+                states[index] = State.PENDING;
+                details.remove(index);
+                endedCount--;
+            }
+        }
     }
 
     List<Batch> getBatches() {

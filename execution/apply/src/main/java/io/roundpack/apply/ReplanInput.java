@@ -14,6 +14,7 @@ import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -27,12 +28,15 @@ final class ReplanInput {
     private final History history;
     private final boolean controlsPower;
     private final boolean reservesDomains;
+    private final Instant now;
 
     private final List<Vm> vms = new ArrayList<>();
     private final List<UnplannedVm> unplannedVms = new ArrayList<>();
     private final Set<String> keptHosts = new HashSet<>();
 
-    private ReplanInput(HostClusterState state, History history, boolean controlsPower, boolean reservesDomains) {
+    private ReplanInput(
+            HostClusterState state, History history, boolean controlsPower, boolean reservesDomains, Instant now) {
+        this.now = now;
         this.reservesDomains = reservesDomains;
         this.state = state;
         this.history = history;
@@ -41,13 +45,18 @@ final class ReplanInput {
 
     /** Throws a BadInputException if the VMs that cannot move contradict a rule. */
     static Workload createWorkload(
-            HostClusterState state, History history, Workload stored, boolean usesIds, boolean controlsPower) {
+            HostClusterState state,
+            History history,
+            Workload stored,
+            boolean usesIds,
+            boolean controlsPower,
+            Instant now) {
         try {
-            return new ReplanInput(state, history, controlsPower, /* reservesDomains= */ true)
+            return new ReplanInput(state, history, controlsPower, /* reservesDomains= */ true, now)
                     .buildWorkload(stored, usesIds);
         } catch (BadInputException e) {
             // A spread group with a member in every domain has no second one for a VM that may still move.
-            return new ReplanInput(state, history, controlsPower, /* reservesDomains= */ false)
+            return new ReplanInput(state, history, controlsPower, /* reservesDomains= */ false, now)
                     .buildWorkload(stored, usesIds);
         }
     }
@@ -126,7 +135,12 @@ final class ReplanInput {
         if (row.affinityGroup == null || !row.isPlaced()) {
             return false;
         }
-        Set<String> fixedHosts = state.getAffinityGroup(row.affinityGroup).stream()
+        List<VmRow> members = state.getAffinityGroup(row.affinityGroup);
+        if (members.stream().anyMatch(member -> state.findMove(member.id).isPresent())) {
+            // The group may end on either host of that move.
+            return true;
+        }
+        Set<String> fixedHosts = members.stream()
                 .filter(member -> member.isPinned || isFixed(member))
                 .map(member -> requireNonNull(member.host))
                 .collect(toSet());
@@ -136,7 +150,9 @@ final class ReplanInput {
     /** Returns whether the VM runs outside the plan's placement, so that the search does not see its groups. */
     private boolean isImmovable(VmRow row) {
         return row.isPlaced()
-                ? row.host != null && (isFixed(row) || isGroupFixed(row)) && selectState(row.host) != Host.State.ON
+                ? row.host != null
+                        && (row.isPinned || isFixed(row) || isGroupFixed(row))
+                        && selectState(row.host) != Host.State.ON
                 : row.isRunning();
     }
 
@@ -219,8 +235,9 @@ final class ReplanInput {
         boolean isUsable = switch (hostState) {
             case ON -> history.allowsTarget(host);
             case OFF ->
-                !history.isAbandoned(
-                        new HostChange(controlsPower ? HostChange.Kind.POWER_ON : HostChange.Kind.ENABLE, host));
+                !history.mayBeShuttingDown(host, now)
+                        && !history.isAbandoned(new HostChange(
+                                controlsPower ? HostChange.Kind.POWER_ON : HostChange.Kind.ENABLE, host));
             case MAINTENANCE, UNAVAILABLE -> true;
         };
         return isUsable ? hostState : Host.State.UNAVAILABLE;

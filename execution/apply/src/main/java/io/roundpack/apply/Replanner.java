@@ -13,7 +13,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /** Solves one further plan at a time, each in an ordinary output directory of its own. */
@@ -39,11 +38,11 @@ final class Replanner {
     /**
      * Solves {@code workload} with the options of {@code bound}.
      *
-     * @param maxMoves what is left of the run's limit
+     * @param maxMoves what is left of the limits on the moves
      * @param remainingTime that of the window
      */
     NumberedResult solveWorkload(
-            Workload workload, VerifiedResult bound, OptionalInt maxMoves, Optional<Duration> remainingTime)
+            Workload workload, VerifiedResult bound, int maxMoves, Optional<Duration> remainingTime)
             throws IOException, InterruptedException {
         int number = 1;
         // A killed apply may have left a directory that its journal does not name.
@@ -59,7 +58,7 @@ final class Replanner {
         return new NumberedResult(number, readResult(number));
     }
 
-    private SolveOptions createOptions(VerifiedResult bound, OptionalInt maxMoves, Optional<Duration> remainingTime) {
+    private SolveOptions createOptions(VerifiedResult bound, int maxMoves, Optional<Duration> remainingTime) {
         RunResult result = bound.result();
         MoveLimits limits = result.moves().orElseThrow().limits();
         Duration deadline = remainingTime
@@ -76,7 +75,7 @@ final class Replanner {
                         schedule.window().flatMap(window -> remainingTime).map(time -> time.minus(deadline)),
                         schedule.maxTotalParallelMoves(),
                         schedule.linkSpeed()));
-        maxMoves.ifPresent(solveOptions::setMaxMoves);
+        solveOptions.setMaxMoves(maxMoves);
         Workload workload = result.plan().getWorkload();
         if (workload.getSource().clusterCount() == 1) {
             result.maxHosts().ifPresent(solveOptions::setMaxHosts);

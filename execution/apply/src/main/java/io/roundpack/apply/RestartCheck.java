@@ -35,7 +35,7 @@ record RestartCheck(HostClusterState state, Plan plan, Predicate<String> isOn) {
     }
 
     /** A host in maintenance that still has VMs may fail too, but takes no restart. So it is on only for its own failure. */
-    private boolean absorbsFailures() {
+    boolean absorbsFailures() {
         return (hasPlannedRestarts() || findsRestarts(host -> true))
                 && state.workload.getVms().stream()
                         .map(Vm::currentHost)

@@ -2,17 +2,16 @@ package io.roundpack.apply;
 
 import static io.roundpack.model.BadInputException.joinEntries;
 import static io.roundpack.model.BadInputException.quoteText;
-import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.ListMultimap;
+import io.roundpack.drivers.Action.Migration;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.HostAction;
 import io.roundpack.model.Plan;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
+import java.util.stream.Stream;
 
 /** Compares a cluster's state with its plan, before the first action and after the last. */
 record StateReview(HostClusterState state, History history, MoveQueue queue) {
@@ -59,15 +58,10 @@ record StateReview(HostClusterState state, History history, MoveQueue queue) {
     /** Returns the moves that are undone, and the groups that the moves have left violated. */
     List<Problem> listProblems() {
         List<Problem> problems = new ArrayList<>();
-        Set<String> abandonedVms = history.listAbandonedVms();
-        for (String vmId : abandonedVms) {
-            if (!state.listRows(vmId).isEmpty()) {
-                String text = history.unknownMoves.containsKey(vmId)
-                        ? "The outcome is unknown of: "
-                                + history.unknownMoves.get(vmId).formatText() + ". "
-                        : "VM " + quoteText(vmId) + " cannot be moved. ";
-                problems.add(new Problem(text + history.getLastError(vmId), false));
-            }
+        for (Migration move : history.unknownMoves.values()) {
+            problems.add(new Problem(
+                    "The outcome is unknown of: " + move.formatText() + ". " + history.getLastError(move.vmId()),
+                    false));
         }
         for (PlannedMove move : queue.listUndoneMoves()) {
             String detail = queue.getDetail(move);
@@ -75,7 +69,8 @@ record StateReview(HostClusterState state, History history, MoveQueue queue) {
                     ("Not done: " + move.action().formatText() + ". " + detail).strip(),
                     !detail.equals(MoveDispatcher.WINDOW_OBSTACLE)));
         }
-        listViolatedGroups().forEach(text -> problems.add(new Problem(text, true)));
+        RuleViolations.listGroups(state, row -> history.movedVms.contains(row.id))
+                .forEach(text -> problems.add(new Problem(text, true)));
         history.repairTargets.stream()
                 .filter(host -> MoveCheck.isOverloaded(state, host))
                 .forEach(host -> problems.add(new Problem(
@@ -83,28 +78,17 @@ record StateReview(HostClusterState state, History history, MoveQueue queue) {
         return problems;
     }
 
-    private Set<String> listViolatedGroups() {
-        Set<String> texts = new LinkedHashSet<>();
-        for (VmRow row : state.rows) {
-            if (!row.isPlaced() || row.host == null || !history.movedVms.contains(row.id)) {
-                continue;
-            }
-            if (row.affinityGroup != null && state.isSplit(row)) {
-                texts.add("The affinity_group " + quoteText(row.affinityGroup) + " is on several hosts.");
-            }
-            for (String group : row.spreadGroups) {
-                List<VmRow> members = state.getSpreadGroup(group).stream()
-                        .filter(VmRow::isPlaced)
-                        .toList();
-                if (members.stream()
-                                .map(other -> state.workload.getFailureDomain(String.valueOf(other.host)))
-                                .collect(toSet())
-                                .size()
-                        < members.size()) {
-                    texts.add("The spread_group " + quoteText(group) + " has several VMs in one failure_domain.");
-                }
-            }
-        }
-        return texts;
+    /** Returns the actions that are given up, which explain an unmet goal. */
+    List<Problem> listCauses() {
+        return Stream.concat(
+                        history.listFailedVms().stream()
+                                .filter(vmId -> !state.listRows(vmId).isEmpty())
+                                .map(vmId ->
+                                        "VM " + quoteText(vmId) + " cannot be moved. " + history.getLastError(vmId)),
+                        history.listFailedChanges().stream()
+                                .map(change ->
+                                        "Given up: " + change.formatText() + ". " + history.getLastError(change)))
+                .map(text -> new Problem(text, false))
+                .toList();
     }
 }

@@ -39,6 +39,8 @@ import org.junit.jupiter.api.io.TempDir;
 class ApplicationTest {
     private static final Migration WEB_MOVE = new Migration("web", "b", "a");
 
+    private static final String UNSAVED_HOST = "Less is saved than the approved plan saves. Still on: \"b\".";
+
     private final SimulatedPlatform platform = new SimulatedPlatform();
     private Path directory;
     private Path run;
@@ -95,7 +97,7 @@ class ApplicationTest {
 
     @Test
     void aVmThatOnlyHasTheNameOfAnAgentIsNotPoweredOffWithItsHost() throws IOException, InterruptedException {
-        platform.addVm("tenant", "b", 4).namePrefix = "vCLS-";
+        platform.addVm("tenant", "b", 4).name = "vCLS-tenant";
         solve();
 
         assertThat(apply().clusters().get(0).poweredOffHosts()).containsExactlyInAnyOrder("b", "c");
@@ -135,7 +137,7 @@ class ApplicationTest {
         ApplyResult result = apply();
 
         assertThat(result.getStatus()).isEqualTo(Status.PART);
-        assertThat(listProblems(result)).containsExactly("VM \"web\" cannot be moved. Injected failure.");
+        assertThat(listProblems(result)).containsExactly("VM \"web\" cannot be moved. Injected failure.", UNSAVED_HOST);
         assertThat(platform.calls).filteredOn(WEB_MOVE::equals).hasSize(2);
         assertThat(platform.listHostsThatAreOff()).containsExactly("c");
     }
@@ -180,7 +182,7 @@ class ApplicationTest {
             }
         };
 
-        assertThat(listProblems(apply())).isEmpty();
+        assertThat(listProblems(apply())).containsExactly(UNSAVED_HOST);
         assertThat(platform.listHostsThatAreOff()).containsExactly("c");
         assertThat(platform.getHost("b").isEnabled).isTrue();
     }

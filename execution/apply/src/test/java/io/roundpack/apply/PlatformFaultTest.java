@@ -103,7 +103,7 @@ class PlatformFaultTest {
         platform.showsPins = true;
 
         // Only "d" has room for "web", so the further plan is complete without a move.
-        assertThat(applyAndJoinProblems()).isEmpty();
+        assertThat(applyAndJoinProblems()).isEqualTo("Less is saved than the approved plan saves. Still on: \"b\".");
         assertThat(platform.calls).isEmpty();
     }
 
@@ -156,13 +156,13 @@ class PlatformFaultTest {
         solveWithAffinityGroup();
         platform.fates = action -> action.equals(WEB_MOVE) ? Fate.HANG_AND_SUCCEED : Fate.SUCCEED;
         platform.durations = action -> action.equals(WEB_MOVE) ? 40 : 0;
-        // By then, the move has no attempt that could be awaited.
-        platform.beforeAction = action -> platform.showsRunningActions |= action.equals(CACHE_RETURN);
         options.setMaxReplans(0);
 
-        applyPlan((event, endedCount, moveCount) -> {});
+        // By then, the move has no attempt that could be awaited.
+        applyPlan((event, endedCount, moveCount) ->
+                platform.showsRunningActions |= event.kind() == ApplyEvent.Kind.UNKNOWN);
 
-        assertThat(platform.calls).contains(CACHE_RETURN);
+        assertThat(platform.calls).doesNotContain(CACHE_RETURN);
         assertGroupIsOnHost("a");
     }
 
@@ -194,15 +194,26 @@ class PlatformFaultTest {
     }
 
     @Test
-    void aMoveAndAReturnOfUnknownOutcomeDoNotSplitAnAffinityGroup() throws IOException, InterruptedException {
+    void aMoveThatOutlastsApplyDoesNotSplitItsAffinityGroup() throws IOException, InterruptedException {
         solveWithAffinityGroup();
+        platform.fates = action -> action.equals(WEB_MOVE) ? Fate.HANG_AND_SUCCEED : Fate.SUCCEED;
+        platform.durations = action -> action.equals(WEB_MOVE) ? 1_000_000 : 0;
+
+        assertThat(applyAndJoinProblems()).contains("The outcome is unknown of: " + WEB_MOVE.formatText());
+        assertGroupIsOnHost("a");
+    }
+
+    @Test
+    void aGroupIsJoinedOnceTheDriverShowsThatAMoveWasAborted() throws IOException, InterruptedException {
+        solveWithAffinityGroup();
+        platform.showsRunningActions = true;
+        platform.listsAllMigrations = true;
         platform.fates = action ->
                 List.of(WEB_MOVE, CACHE_RETURN).contains(action) && Collections.frequency(platform.calls, action) == 1
                         ? Fate.HANG
                         : Fate.SUCCEED;
 
-        assertThat(applyAndJoinProblems()).doesNotContain("several hosts");
-        assertThat(platform.calls).containsSubsequence(WEB_MOVE, CACHE_RETURN, WEB_MOVE);
+        assertThat(applyAndJoinProblems()).isEmpty();
         assertGroupIsOnHost("a");
     }
 
@@ -228,29 +239,29 @@ class PlatformFaultTest {
 
     @Test
     void aKillDuringAPowerOffDoesNotRepeatIt() throws IOException, InterruptedException {
+        platform.durations = action -> action.equals(POWER_OFF) ? Integer.MAX_VALUE : 0;
+        killDuringPowerOff();
+
+        assertThat(applyAndJoinProblems()).contains("The outcome is unknown of: " + POWER_OFF.formatText());
+        assertThat(platform.calls).containsOnlyOnce(POWER_OFF);
+    }
+
+    @Test
+    void aPowerOffThatOutlastsAKillIsAwaited() throws IOException, InterruptedException {
         // The host is still shutting down, and the first inventories show it as on.
         platform.durations = action -> action.equals(POWER_OFF) ? 3 : 0;
-        killDuringPowerOff(Fate.HANG_AND_SUCCEED);
+        killDuringPowerOff();
         options.setPollInterval(Duration.ofMillis(300));
 
         assertThat(applyAndJoinProblems()).isEmpty();
         assertThat(platform.calls).containsOnlyOnce(POWER_OFF);
     }
 
-    @Test
-    void aPowerOffThatAKillHasLostIsRepeated() throws IOException, InterruptedException {
-        killDuringPowerOff(Fate.HANG);
-        platform.fates = action -> Fate.SUCCEED;
-
-        assertThat(applyAndJoinProblems()).isEmpty();
-        assertThat(platform.listHostsThatAreOff()).containsExactly("b");
-    }
-
-    private void killDuringPowerOff(Fate fate) throws IOException, InterruptedException {
+    private void killDuringPowerOff() throws IOException, InterruptedException {
         platform.hosts.remove("c");
         solveNight(Nights.INPUT);
         platform.showsRunningActions = false;
-        platform.fates = action -> action.equals(POWER_OFF) ? fate : Fate.SUCCEED;
+        platform.fates = action -> action.equals(POWER_OFF) ? Fate.HANG_AND_SUCCEED : Fate.SUCCEED;
         CountDownLatch powerOffStart = new CountDownLatch(1);
         platform.beforeAction = action -> {
             if (action.equals(POWER_OFF)) {

@@ -9,7 +9,6 @@ import io.roundpack.api.SolveOptions;
 import io.roundpack.apply.SimulatedPlatform.Fate;
 import io.roundpack.apply.SimulatedPlatform.SimHost;
 import io.roundpack.apply.SimulatedPlatform.SimVm;
-import io.roundpack.drivers.Action;
 import io.roundpack.drivers.Action.HostChange;
 import io.roundpack.drivers.Action.Migration;
 import io.roundpack.formats.output.ApplyResult;
@@ -24,9 +23,12 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.atomic.AtomicInteger;
 
-/** One night in which 5% of the actions fail or hang, VMs arrive and leave, and apply is killed at random. */
+/**
+ * One night in which 5% of the actions fail or hang, VMs arrive and leave, and apply is killed at random. In a third of the nights
+ * each, the driver lists all migrations, lists the running actions without that guarantee, or hides them. The seed and the solver's
+ * plans determine every call.
+ */
 final class SeededNight {
     private static final int MEMORY_PERCENTAGE = 90;
     private static final int MAX_KILL_COUNT = 8;
@@ -39,15 +41,15 @@ final class SeededNight {
     private final Random random;
     private final SimulatedPlatform platform = new SimulatedPlatform();
     private final List<String> maintenanceHosts = new ArrayList<>();
-    /** The actions that the journal has started and the platform has not received yet. */
-    private final AtomicInteger pendingCallCount = new AtomicInteger();
 
     private int killCount;
+    private int repairCount;
     private int arrivalCount;
 
     SeededNight(long seed) {
         random = new Random(new Random(seed).nextLong());
-        platform.listsAllMigrations = seed % 2 == 0;
+        platform.listsAllMigrations = seed % 3 == 0;
+        platform.showsRunningActions = seed % 3 != 2;
     }
 
     /** Runs the night, asserts its safety and returns one line of figures. */
@@ -60,18 +62,30 @@ final class SeededNight {
                 .withSpareHosts(random.nextInt(4) == 0 ? 1 : 0)
                 .withToleratedFailures(random.nextInt(5) == 0 ? 1 : 0);
         var outcome = Nights.solveNight(platform, directory, input, new SolveOptions());
+        int approvedHostCount = countApprovedHosts(directory);
         injectFaults();
         ApplyResult result = applyPlan(directory);
+        if (result.getStatus() == ApplyResult.Status.ALL) {
+            checkGoals(approvedHostCount);
+        }
+        assertThat(result.clusters())
+                .allSatisfy(cluster -> assertThat(cluster.completedMoveCount())
+                        .isLessThanOrEqualTo(2 * cluster.plannedMoveCount() + 1 + 2 * repairCount));
         platform.finishActions();
+        if (!platform.listsAllMigrations && listProblems(result).toString().contains("unknown of: migrate")) {
+            // Only the platform can tell where such a VM ends, and so where the rest of its groups belongs.
+            platform.listsAllMigrations = true;
+            platform.showsRunningActions = true;
+            result = applyPlan(directory);
+            platform.finishActions();
+        }
 
         assertThat(platform.violations).isEmpty();
         assertThat(platform.hosts.values())
                 .filteredOn(host -> !host.isOn)
                 .allSatisfy(
                         host -> assertThat(platform.listOccupants(host.name)).isEmpty());
-        List<String> problems = result.clusters().stream()
-                .flatMap(cluster -> cluster.problems().stream())
-                .toList();
+        List<String> problems = listProblems(result);
         assertThat(listViolatedRules()).as("rules after %s", problems).isEmpty();
         platform.hosts.values().stream()
                 .filter(host -> host.isOn && !host.isEnabled && !maintenanceHosts.contains(host.name))
@@ -98,6 +112,30 @@ final class SeededNight {
                                 .sum(),
                 first.name(),
                 problems.toString());
+    }
+
+    List<String> listCalls() {
+        return platform.listCalls();
+    }
+
+    private static List<String> listProblems(ApplyResult result) {
+        return result.clusters().stream()
+                .flatMap(cluster -> cluster.problems().stream())
+                .toList();
+    }
+
+    private static int countApprovedHosts(Path directory) throws IOException {
+        return (int) Files.readAllLines(Nights.getRunDirectory(directory).resolve("hosts.csv")).stream()
+                .filter(line -> line.matches(".*,(keep|spare|power_on)(,.*)?"))
+                .count();
+    }
+
+    private void checkGoals(int approvedHostCount) {
+        assertThat(maintenanceHosts)
+                .allSatisfy(host -> assertThat(platform.listOccupants(host)).isEmpty());
+        assertThat(platform.hosts.values())
+                .filteredOn(host -> host.isOn && !maintenanceHosts.contains(host.name))
+                .hasSizeLessThanOrEqualTo(approvedHostCount);
     }
 
     private void addCluster(String cluster) {
@@ -177,7 +215,6 @@ final class SeededNight {
         };
         platform.durations = action -> random.nextInt(action instanceof Migration ? 30 : 5);
         platform.beforeAction = action -> {
-            pendingCallCount.decrementAndGet();
             // The last moment at which the platform's scheduler can select the host.
             if (action instanceof HostChange change
                     && change.kind() == HostChange.Kind.DISABLE
@@ -186,8 +223,7 @@ final class SeededNight {
             }
         };
         platform.beforeInventory = () -> {
-            // Between an inventory and the call that follows it, only the platform can refuse a move.
-            if (pendingCallCount.get() == 0 && random.nextInt(10) == 0) {
+            if (random.nextInt(10) == 0) {
                 addArrival(Iterables.get(platform.hosts.keySet(), random.nextInt(platform.hosts.size())));
             }
             if (random.nextInt(15) == 0) {
@@ -219,13 +255,15 @@ final class SeededNight {
         // A hung action then outlasts its timeout at once.
         ApplyOptions options = Nights.createOptions(directory)
                 .setActionTimeout(random.nextBoolean() ? Duration.ofMillis(1) : Duration.ofMinutes(1));
+        options.schedulerFactory = () -> new LockstepScheduler(platform, random::nextBoolean);
         while (true) {
             var driver = platform.connect();
-            pendingCallCount.set(0);
             try (Application application = Application.open(runDirectory, driver, options)) {
                 return application.execute((event, endedCount, moveCount) -> {
-                    Action action = event.action();
-                    pendingCallCount.addAndGet(action != null && event.kind() == ApplyEvent.Kind.STARTED ? 1 : 0);
+                    repairCount += event.kind() == ApplyEvent.Kind.STARTED
+                                    && event.detail().contains("joins")
+                            ? 1
+                            : 0;
                     if (event.kind() != ApplyEvent.Kind.ENDED) {
                         killAtRandom(50);
                     }

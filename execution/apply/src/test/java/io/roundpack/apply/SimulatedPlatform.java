@@ -12,10 +12,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,6 +29,7 @@ import java.util.function.ToIntFunction;
 /** A platform that does whatever it is told, and records each action that breaks a rule. It shares no code with apply. */
 final class SimulatedPlatform {
     static final int AGENT_MEMORY = 2;
+    private static final Instant START_TIME = Instant.parse("2040-01-01T00:00:00Z");
 
     /** How an action ends. Its time counts the inventories and the waits of the driver, so a busy machine changes nothing. */
     enum Fate {
@@ -65,7 +67,7 @@ final class SimulatedPlatform {
         int cpu = 1;
         int memory;
         int disk = 10;
-        String namePrefix = "name of ";
+        String name;
         boolean isStopped;
         String affinityGroup = "";
         String antiAffinityGroup = "";
@@ -76,12 +78,13 @@ final class SimulatedPlatform {
 
         SimVm(String id, String host, int memory) {
             this.id = id;
+            name = "name of " + id;
             this.host = host;
             this.memory = memory;
         }
     }
 
-    private record RunningAction(Fate fate, long endTick) {}
+    private record RunningAction(Fate fate, long endTick, int connection, Instant deadline) {}
 
     final Map<String, SimHost> hosts = new LinkedHashMap<>();
     final Map<String, SimVm> vms = new LinkedHashMap<>();
@@ -93,7 +96,15 @@ final class SimulatedPlatform {
     Predicate<Action> returnConditions = action -> true;
     Consumer<Action> beforeAction = action -> {};
     Runnable beforeInventory = () -> {};
+    Runnable afterInventory = () -> {};
+    /** What {@link #getTime} adds to the ticks, of which each is a millisecond. */
+    Duration pauseTime = Duration.ZERO;
+    /** Whether the driver awaits an action. Otherwise the caller does, with {@link #takeAwaitedAction}. */
+    boolean blocksCalls = true;
+
     boolean showsRunningActions = true;
+    boolean showsTargets = true;
+    boolean showsIds = true;
     boolean showsPins;
     boolean listsAllMigrations;
     boolean controlsPower = true;
@@ -103,6 +114,7 @@ final class SimulatedPlatform {
     private final Map<String, Action> lastHostChanges = new HashMap<>();
     private long tick;
     private int connectionCount;
+    private Optional<Action> awaitedAction = Optional.empty();
 
     @CanIgnoreReturnValue
     SimHost addHost(String name) {
@@ -130,8 +142,8 @@ final class SimulatedPlatform {
         for (SimVm vm : vms.values()) {
             appendRow(
                     text,
-                    vm.namePrefix + vm.id,
-                    vm.id,
+                    showsIds || !vm.name.endsWith(vm.id) ? vm.name : vm.id,
+                    showsIds ? vm.id : "",
                     vm.cpu,
                     vm.memory,
                     vm.disk,
@@ -214,17 +226,29 @@ final class SimulatedPlatform {
                     advanceTime();
                     beforeInventory.run();
                     writeTables(directory, showsPins);
-                    return showsRunningActions ? new HashSet<>(running.keySet()) : Set.of();
+                    Set<Action> actions = new LinkedHashSet<>();
+                    if (showsRunningActions) {
+                        running.keySet()
+                                .forEach(action -> actions.add(
+                                        !showsTargets && action instanceof Migration move
+                                                ? new Migration(move.vmId(), move.fromHost(), "")
+                                                : action));
+                    }
+                    afterInventory.run();
+                    return actions;
                 }
             }
 
             @Override
             public void performAction(Action action, Duration timeout) throws IOException, InterruptedException {
-                Fate fate = startAction(action, connection);
+                Fate fate = startAction(action, connection, timeout);
                 if (fate == Fate.HANG || fate == Fate.HANG_AND_SUCCEED) {
                     throw new IOException("Timeout.");
                 }
-                while (isRunningAfterTick(action)) {
+                if (!blocksCalls) {
+                    awaitedAction = Optional.of(action);
+                }
+                while (blocksCalls && isRunningAfterTick(action)) {
                     Thread.sleep(1);
                 }
                 if (fate == Fate.FAIL) {
@@ -234,7 +258,7 @@ final class SimulatedPlatform {
         };
     }
 
-    private synchronized Fate startAction(Action action, int connection) throws IOException {
+    private synchronized Fate startAction(Action action, int connection, Duration timeout) throws IOException {
         if (connection != connectionCount) {
             throw new IOException("The process is dead.");
         }
@@ -248,7 +272,13 @@ final class SimulatedPlatform {
                 : action instanceof Migration move ? checkMove(move) : checkChange((HostChange) action);
         violation.ifPresent(text -> violations.add(action.formatText() + ": " + text));
         Fate fate = fates.apply(action);
-        running.put(action, new RunningAction(fate, tick + durations.applyAsInt(action)));
+        running.put(
+                action,
+                new RunningAction(
+                        fate,
+                        tick + durations.applyAsInt(action),
+                        connection,
+                        getTime().plus(timeout)));
         return fate;
     }
 
@@ -263,7 +293,22 @@ final class SimulatedPlatform {
         }
     }
 
-    private void advanceTime() {
+    synchronized Instant getTime() {
+        return START_TIME.plus(pauseTime).plusMillis(tick);
+    }
+
+    synchronized boolean isRunning(Action action) {
+        return running.containsKey(action);
+    }
+
+    /** Returns and forgets the action whose end the last call of the driver has not awaited. */
+    synchronized Optional<Action> takeAwaitedAction() {
+        Optional<Action> action = awaitedAction;
+        awaitedAction = Optional.empty();
+        return action;
+    }
+
+    synchronized void advanceTime() {
         tick++;
         running.entrySet().removeIf(entry -> {
             boolean hasEnded = entry.getValue().endTick <= tick;
@@ -310,6 +355,8 @@ final class SimulatedPlatform {
         SimVm vm = getVm(move.vmId());
         if (!vm.host.equals(move.fromHost()) || isMoving(vm)) {
             return Optional.of("the VM has moved or is moving");
+        } else if (!getHost(vm.host).isConnected) {
+            return Optional.of("the source is disconnected");
         } else if (vm.isPinned) {
             return Optional.of("the VM is pinned");
         } else if (!getHost(vm.host).cluster.equals(getHost(move.toHost()).cluster)) {
@@ -317,7 +364,7 @@ final class SimulatedPlatform {
         }
         for (String host : List.of(move.fromHost(), move.toHost())) {
             List<SimVm> others = listMoves().stream()
-                    .filter(other -> requireNonNull(running.get(other)).fate.compareTo(Fate.FAIL) <= 0)
+                    .filter(other -> !isHung(requireNonNull(running.get(other))))
                     .filter(other ->
                             other.fromHost().equals(host) || other.toHost().equals(host))
                     .map(other -> getVm(other.vmId()))
@@ -331,6 +378,15 @@ final class SimulatedPlatform {
         return checkArrival(vm, move.toHost(), 100);
     }
 
+    /** A move counts against the limits until its driver gives up, or until its timeout if nothing shows it to a later process. */
+    private boolean isHung(RunningAction action) {
+        return action.fate == Fate.HANG
+                || action.fate == Fate.HANG_AND_SUCCEED
+                || (!showsRunningActions
+                        && action.connection != connectionCount
+                        && !getTime().isBefore(action.deadline));
+    }
+
     /** Returns why {@code vm} does not fit into that percentage of the host's memory. CPUs are overcommitted twice. */
     Optional<String> checkArrival(SimVm vm, String hostName, int memoryPercentage) {
         SimHost host = getHost(hostName);
@@ -341,6 +397,8 @@ final class SimulatedPlatform {
                         .anyMatch(action -> action instanceof HostChange change
                                 && change.host().equals(hostName))) {
             return Optional.of("the target is off or disabled");
+        } else if (!vm.requiredLabels.isEmpty() && !vm.requiredLabels.equals(host.labels)) {
+            return Optional.of("the target lacks its label");
         } else if (!vm.antiAffinityGroup.isEmpty()
                 && occupants.stream()
                         .anyMatch(other -> !other.isStopped && other.antiAffinityGroup.equals(vm.antiAffinityGroup))) {

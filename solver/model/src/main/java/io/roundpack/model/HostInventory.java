@@ -17,9 +17,11 @@ public final class HostInventory {
     /**
      * Returns the hosts in the order of {@link Workload#getHosts()}.
      *
-     * @throws BadInputException if a VM's host is unlisted or off, or a VM is pinned to a host that accepts none
+     * @throws BadInputException if a VM's host is unlisted or off, or, unless {@code isObservation}, a VM is pinned to a host that
+     *     accepts none
      */
-    public static List<Host> listHosts(List<Vm> vms, List<Host> inventory, List<UnplannedVm> unplannedVms) {
+    public static List<Host> listHosts(
+            List<Vm> vms, List<Host> inventory, List<UnplannedVm> unplannedVms, boolean isObservation) {
         Map<String, List<Vm>> vmsByHost = new LinkedHashMap<>();
         for (Vm vm : vms) {
             if (vm.currentHost() != null) {
@@ -60,7 +62,7 @@ public final class HostInventory {
                 problems.add(describeProblem(name, "is not listed in --hosts, but runs", hostVms));
             } else if (host.state() == Host.State.OFF) {
                 problems.add(describeProblem(name, "is off according to --hosts, but runs", hostVms));
-            } else if (!host.acceptsVms() && !pinnedVms.isEmpty()) {
+            } else if (!host.acceptsVms() && !pinnedVms.isEmpty() && !isObservation) {
                 String state = host.state() == Host.State.MAINTENANCE ? "in maintenance" : "filled by excluded rows";
                 problems.add(
                         describeProblem(name, "is " + state + " and must be evacuated, but has pinned", pinnedVms));

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param hostsFile the path of the host inventory
  * @param hostsIgnoredColumns the headers that are ignored in that file alone
  * @param schema the content of --schema, with the entries of the options that have no component here
- * @param isObservation whether the workload only describes a platform's state, and is not solved. Spread groups and restarts that
- *     no plan can provide then do not refuse it, nor do names like those of agents. Without {@code rvtools}, a name alone makes no
+ * @param isObservation whether the workload only describes a platform's state, and is not solved. Rules that no plan can meet then
+ *     do not refuse it, nor do names like those of agents or totals. Without {@code rvtools}, a name alone makes no
  *     agent. It has no command-line option, and is not stored.
  */
 public record ReadOptions(

@@ -2,6 +2,7 @@ package io.roundpack.model;
 
 import static io.roundpack.model.BadInputException.quoteText;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.primitives.ImmutableIntArray;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -45,10 +47,10 @@ public final class Workload {
     private final HostSizes sizes;
     private final List<BitSet> hostsByVm;
     private final List<BitSet> hostsByItem;
-    private final HostTypes types;
+    private final Supplier<HostTypes> types;
     private final ObjectiveUnit objectiveUnit;
     private final @Nullable String smallestSizeLimit;
-    private final Instance instance;
+    private final Supplier<Instance> instance;
     private final List<BigInteger> scaledTotals;
 
     /** Creates a workload in which exactly the current hosts of {@code vms} exist. */
@@ -102,7 +104,8 @@ public final class Workload {
         this.vms = List.copyOf(vms);
         this.unplannedVms = List.copyOf(unplannedVms);
         checkNames(vms);
-        List<Host> givenHosts = HostInventory.listHosts(vms, givenInventory, unplannedVms);
+        boolean isObservation = source.options().reading().isObservation();
+        List<Host> givenHosts = HostInventory.listHosts(vms, givenInventory, unplannedVms, isObservation);
         sizes = hasOneSize
                 ? HostSizes.computePlannedSizes(givenResources, givenHosts)
                 : HostSizes.computeSizes(givenResources, givenHosts, unplannedVms);
@@ -129,30 +132,37 @@ public final class Workload {
             allHosts.set(0, hosts.size());
             hostsByVm = Collections.nCopies(vms.size(), allHosts);
             hostsByItem = Collections.nCopies(vmsByItem.size(), allHosts);
-            types = new HostTypes(hosts);
+            types = Suppliers.ofInstance(new HostTypes(hosts));
             smallestSizeLimit = SmallestHostSize.describeLimit(resources, hosts, unplannedVms)
                     .orElse(null);
         } else {
             HostRestrictions restrictions = new HostRestrictions(hosts, sizes, listPhysicalDimensions());
             hostsByVm = vms.stream().map(restrictions::findHosts).toList();
             hostsByItem = vmsByItem.stream().map(restrictions::findCommonHosts).toList();
-            int[] pinnedHosts = computePinnedItemHosts();
-            new RuleConflicts(hosts, sizes, restrictions, vmsByItem, hostsByItem, pinnedHosts)
-                    .checkRules(
-                            unplannedVms,
-                            getMinHostCount(),
-                            toleratesFailure(),
-                            source.options().reading().isObservation());
-            types = new HostTypes(
-                    hosts, sizes, vms, hostsByVm, hostsByItem, pinnedHosts, getMinHostCount(), costs.costByHost());
+            types = Suppliers.memoize(() -> {
+                int[] pinnedHosts = computePinnedItemHosts();
+                new RuleConflicts(hosts, sizes, restrictions, vmsByItem, hostsByItem, pinnedHosts)
+                        .checkRules(unplannedVms, getMinHostCount(), toleratesFailure(), isObservation);
+                return new HostTypes(
+                        hosts, sizes, vms, hostsByVm, hostsByItem, pinnedHosts, getMinHostCount(), costs.costByHost());
+            });
             smallestSizeLimit = null;
         }
-        ItemMerger.Items items = ItemMerger.createItems(resources, vmsByItem, types.getSupply());
-        instance = toleratesFailure() || !items.spreadGroups().isEmpty()
+        instance = Suppliers.memoize(this::createInstance);
+        // An observation describes any state, also one whose rules no plan can meet.
+        if (!isObservation) {
+            var unused = instance.get();
+        }
+        scaledTotals = sumAllDemands(vms, resources.size());
+    }
+
+    private Instance createInstance() {
+        ItemMerger.Items items =
+                ItemMerger.createItems(resources, vmsByItem, types.get().getSupply());
+        return toleratesFailure() || !items.spreadGroups().isEmpty()
                 ? items.instance()
                         .withFailureRules(FailureRuleBuilder.buildRules(this, items.instance(), items.spreadGroups()))
                 : items.instance();
-        scaledTotals = sumAllDemands(vms, resources.size());
     }
 
     private Workload(Workload workload, InputSource source) {
@@ -214,8 +224,9 @@ public final class Workload {
                 || unplannedVms.stream().anyMatch(vm -> !vm.id().isEmpty());
     }
 
+    /** For an observation, this throws the {@link BadInputException} of rules that contradict each other. */
     public Instance getInstance() {
-        return instance;
+        return instance.get();
     }
 
     public int getItemOfVm(int vmIndex) {
@@ -293,17 +304,17 @@ public final class Workload {
 
     /** Returns whether the hosts that accept VMs are interchangeable, so that all have the unlimited type. */
     public boolean hasIdenticalHosts() {
-        return types.getSupply().getTypeCount() == 1;
+        return types.get().getSupply().getTypeCount() == 1;
     }
 
     /** Returns the type of a host in the instance's {@link HostSupply}, or {@link #NO_TYPE}. */
     public int getTypeOfHost(int host) {
-        return types.getType(host);
+        return types.get().getType(host);
     }
 
     /** Returns the indexes of the existing hosts of a type, in ascending order. */
     public ImmutableIntArray getHostsOfType(int type) {
-        return types.getHosts(type);
+        return types.get().getHosts(type);
     }
 
     /**
@@ -373,7 +384,7 @@ public final class Workload {
 
     /** Returns whether a failure must be tolerated, or a spread group has several VMs to place. */
     public boolean hasFailureRules() {
-        return instance.getFailureRules().isPresent();
+        return getInstance().getFailureRules().isPresent();
     }
 
     public FailureDomain getFailureDomain(String hostName) {

@@ -4,7 +4,6 @@ import io.roundpack.apply.Application;
 import io.roundpack.apply.ApplyOptions;
 import io.roundpack.cli.Console;
 import io.roundpack.cli.Signals;
-import io.roundpack.cli.StateHome;
 import io.roundpack.drivers.PlatformDriver;
 import io.roundpack.formats.output.ApplyResult;
 import java.io.IOException;
@@ -76,9 +75,7 @@ public final class ApplyCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        ApplyOptions options = new ApplyOptions()
-                .setDryRun(isDryRun)
-                .setLockDirectory(StateHome.getDirectory().resolve("platforms"));
+        ApplyOptions options = new ApplyOptions().setDryRun(isDryRun);
         Optional.ofNullable(window).ifPresent(options::setWindow);
         Optional.ofNullable(actionTimeout).ifPresent(options::setActionTimeout);
         Optional.ofNullable(maxReplanCount).ifPresent(options::setMaxReplans);

@@ -82,6 +82,10 @@ public final class SummaryRows {
      */
     public static List<RowException> removeSummaries(
             Table table, int nameColumn, List<Integer> columns, InputOptions options) {
+        // A platform lists no totals, and its tenants choose the names.
+        if (options.reading().isObservation()) {
+            return List.of();
+        }
         List<Row> ordinaryRows = new ArrayList<>();
         List<Candidate> candidates = new ArrayList<>();
         for (Row row : table.getRows()) {

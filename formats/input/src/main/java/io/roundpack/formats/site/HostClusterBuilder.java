@@ -59,7 +59,8 @@ final class HostClusterBuilder {
         vms = fixedMembers.restrictPartners(vms, inventory, vm -> roles.isExcluded(vm.row()));
         List<Resource> resources =
                 columns.stream().map(ResourceColumn::resource).toList();
-        List<Host> hosts = HostInventory.listHosts(vms, inventory, unplannedVms);
+        boolean isObservation = source.options().reading().isObservation();
+        List<Host> hosts = HostInventory.listHosts(vms, inventory, unplannedVms, isObservation);
         HostSizes sizes = HostSizes.computeSizes(resources, hosts, unplannedVms);
         for (int dimension = 0; dimension < columns.size(); dimension++) {
             ResourceColumn column = columns.get(dimension);
@@ -71,7 +72,9 @@ final class HostClusterBuilder {
         if (columns.stream().anyMatch(ResourceColumn::isRounded)) {
             vms.replaceAll(vm -> vm.withExactDemands(parseQuantities(vm)));
         }
-        checkDemands(hosts, sizes);
+        if (!isObservation) {
+            checkDemands(hosts, sizes);
+        }
         return new Workload(source, resources, vms, inventory, unplannedVms);
     }
 

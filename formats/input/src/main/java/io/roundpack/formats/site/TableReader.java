@@ -236,7 +236,7 @@ public final class TableReader {
             } else if (name.text().length() > SizeLimits.MAX_NAME_LENGTH) {
                 errors.addError(
                         name.createError("exceeds the limit of " + SizeLimits.MAX_NAME_LENGTH + " characters."));
-            } else if (reading.literalValues().contains(name.text())) {
+            } else if (reading.isObservation() || reading.literalValues().contains(name.text())) {
                 continue;
             } else if (totalRows.contains(name.row()) && !roles.isExcluded(name.row())) {
                 errors.addError(SummaryRows.createError(

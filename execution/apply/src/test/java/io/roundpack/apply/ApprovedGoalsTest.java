@@ -1,0 +1,197 @@
+package io.roundpack.apply;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.roundpack.api.SolveOptions;
+import io.roundpack.apply.SimulatedPlatform.Fate;
+import io.roundpack.drivers.Action.HostChange;
+import io.roundpack.drivers.Action.Migration;
+import io.roundpack.formats.output.ApplyResult;
+import io.roundpack.formats.output.ApplyResult.Status;
+import io.roundpack.model.BadInputException;
+import io.roundpack.model.ScheduleLimits;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The status refers to the approved plan, whatever the further plans and the later processes do. */
+class ApprovedGoalsTest extends NightTestBase {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theNextApplyRetriesAMoveThatHasFailedTwice(boolean isEvacuation) throws IOException, InterruptedException {
+        platform.getHost("b").isEnabled = !isEvacuation;
+        solveNight();
+        injectFault(WEB_MOVE, Fate.FAIL, 0);
+        assertThat(applyPlan().getStatus()).isEqualTo(Status.NONE);
+        assertThat(applyPlan().getStatus()).isEqualTo(Status.NONE);
+        assertThat(platform.calls).hasSize(4).containsOnly(WEB_MOVE);
+
+        injectFault(WEB_MOVE, Fate.SUCCEED, 0);
+        assertThat(applyPlan().getStatus()).isEqualTo(Status.ALL);
+        assertThat(platform.getVm("web").host).isEqualTo("a");
+    }
+
+    @Test
+    void aWindowThatAFurtherPlanCannotUseGivesNone() throws IOException, InterruptedException {
+        platform.getVm("web").memory = 40;
+        solveNight(
+                Nights.INPUT,
+                new SolveOptions()
+                        .setScheduleLimits(new ScheduleLimits(
+                                Optional.of(Duration.ofHours(3)), OptionalInt.empty(), OptionalLong.of(125_000_000))));
+        options.setWindow(Duration.ofMinutes(4));
+        ApplyResult result = applyPlan();
+        assertThat(result.clusters().get(0).replanCount()).isEqualTo(1);
+        assertThat(result.getStatus()).isEqualTo(Status.NONE);
+
+        options.setWindow(Duration.ofHours(4));
+        assertThat(applyPlan().getStatus()).isEqualTo(Status.ALL);
+        assertThat(platform.listHostsThatAreOff()).containsExactly("b");
+    }
+
+    @Test
+    void aNewWindowStartsTheSkippedMovesWithoutAFurtherPlan() throws IOException, InterruptedException {
+        platform.getHost("b").isEnabled = false;
+        solveNight();
+        options.setMaxReplans(0).setWindow(Duration.ofSeconds(10));
+        assertThat(applyPlan().getStatus()).isEqualTo(Status.NONE);
+
+        options.setWindow(Duration.ofHours(2));
+        assertThat(applyPlan().getStatus()).isEqualTo(Status.ALL);
+        assertThat(platform.calls).containsExactly(WEB_MOVE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theEvacuationOfADisconnectedHostIsNotDone(boolean listsItsVms) throws IOException, InterruptedException {
+        platform.getHost("b").isEnabled = false;
+        solveNight();
+        platform.getHost("b").isConnected = false;
+        if (!listsItsVms) {
+            platform.vms.remove("web");
+        }
+
+        ApplyResult result = applyPlan();
+
+        assertThat(result.getStatus()).isEqualTo(Status.NONE);
+        assertThat(joinProblems(result)).contains("Host \"b\" is disconnected", "\"web\"");
+    }
+
+    @Test
+    void anOverloadThatNoFurtherPlanSeesIsNotRepaired() throws IOException, InterruptedException {
+        platform.getHost("b").memory = 16;
+        platform.addVm("db", "b", 10).isPinned = true;
+        solveNight();
+        injectFault(WEB_MOVE, Fate.FAIL, 0);
+
+        assertThat(joinProblems(applyPlan())).contains("Host \"b\" is above its usable capacity.");
+    }
+
+    @Test
+    void aFurtherPlanMaySaveAnotherHost() throws IOException, InterruptedException {
+        platform.getVm("base").isPinned = false;
+        platform.addVm("db", "a", 4);
+        solveNight();
+        injectFault(WEB_MOVE, Fate.SUCCEED, 0);
+        platform.vms.remove("db");
+        platform.getVm("web").isPinned = true;
+        platform.showsPins = true;
+
+        assertThat(applyPlan().getStatus()).isEqualTo(Status.ALL);
+        assertThat(platform.listHostsThatAreOff()).containsExactly("a");
+    }
+
+    @Test
+    void furtherPlansAtMostDoubleTheApprovedMoves() throws IOException, InterruptedException {
+        platform.getVm("base").isPinned = false;
+        List.of("db", "mail", "cache").forEach(id -> platform.addVm(id, "a", 4));
+        solveNight();
+        injectFault(new HostChange(HostChange.Kind.POWER_OFF, "b"), Fate.FAIL, 0);
+
+        ApplyResult result = applyPlan();
+
+        assertThat(platform.calls).filteredOn(Migration.class::isInstance).containsExactly(WEB_MOVE);
+        assertThat(result.getStatus()).isEqualTo(Status.PART);
+        assertThat(joinProblems(result)).contains("Given up: power-off \"b\"");
+    }
+
+    @Test
+    void aHostThatIsLeftDisabledGivesPart() throws IOException, InterruptedException {
+        platform.vms.remove("web");
+        solveNight();
+        platform.fates =
+                action -> action.equals(new HostChange(HostChange.Kind.DISABLE, "b")) ? Fate.SUCCEED : Fate.FAIL;
+        options.setMaxReplans(0);
+
+        ApplyResult result = applyPlan();
+
+        assertThat(result.getStatus()).isEqualTo(Status.PART);
+        assertThat(result.clusters().get(0).disabledHosts()).containsExactly("b");
+    }
+
+    /** The hosts "a" and "b" become the cluster "first". The plan for "second" moves "mail" from "d" to "c". */
+    private void addSecondCluster() {
+        platform.hosts.values().forEach(host -> host.cluster = "first");
+        List.of("c", "d").forEach(name -> platform.addHost(name).cluster = "second");
+        List.of("db", "cache").forEach(id -> platform.addVm(id, "c", 4));
+        platform.addVm("mail", "d", 4);
+    }
+
+    @Test
+    void aStoppedClusterKeepsItsShareOfMaxMoves() throws IOException, InterruptedException {
+        addSecondCluster();
+        solveNight(Nights.INPUT, new SolveOptions().setMaxMoves(2));
+        platform.showsPins = true;
+        platform.getVm("mail").isPinned = true;
+        // A host that is off and runs a VM refuses the inventory of its cluster.
+        platform.getHost("b").isOn = false;
+        applyPlan();
+        platform.getHost("b").isOn = true;
+
+        applyPlan();
+
+        assertThat(platform.calls).filteredOn(Migration.class::isInstance).containsExactly(WEB_MOVE);
+    }
+
+    @Test
+    void aClusterThatTheWholeDirectoryHasBegunIsRefusedAlone() throws IOException, InterruptedException {
+        addSecondCluster();
+        solveNight();
+        applyPlan();
+
+        assertThatThrownBy(() -> applyPlan(run.resolve("clusters/1-first"), (event, endedCount, moveCount) -> {}))
+                .isInstanceOf(BadInputException.class)
+                .hasMessageContaining(run.toRealPath() + ". Pass that directory");
+    }
+
+    @Test
+    void theWholeDirectoryDoesNotRepeatAClusterThatWasAppliedAlone() throws IOException, InterruptedException {
+        addSecondCluster();
+        solveNight();
+        applyPlan(run.resolve("clusters/1-first"), (event, endedCount, moveCount) -> {});
+        platform.getHost("b").isOn = true;
+        platform.enableHost("b");
+        platform.getVm("web").host = "b";
+
+        assertThat(applyPlan().getStatus()).isEqualTo(Status.ALL);
+        assertThat(platform.listHostsThatAreOff()).containsExactly("d");
+    }
+
+    @Test
+    void aVmWithTheNameOfOneInAnotherClusterIsNotMoved() throws IOException, InterruptedException {
+        platform.showsIds = false;
+        addSecondCluster();
+        solveNight();
+        platform.addVm("namesake", "c", 4).name = "web";
+
+        assertThat(applyPlan().getStatus()).isEqualTo(Status.PART);
+        assertThat(platform.calls).doesNotContain(WEB_MOVE);
+    }
+}

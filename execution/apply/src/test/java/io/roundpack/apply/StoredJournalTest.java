@@ -1,0 +1,56 @@
+package io.roundpack.apply;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roundpack.formats.output.ApplyResult;
+import io.roundpack.formats.output.ApplyResult.Status;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Continues the journal of release-0.8.0/run.zip, whole and as a kill would have left it. */
+class StoredJournalTest extends NightTestBase {
+    private static final int LINE_COUNT_BEFORE_LAST_POWER_OFF = 12;
+
+    @BeforeEach
+    void restoreNight() throws IOException {
+        platform.getVm("web").host = "a";
+        List.of("c", "d").forEach(platform::addHost);
+        List.of("b", "c", "d").forEach(name -> platform.getHost(name).isEnabled = false);
+        platform.getHost("c").isOn = false;
+        platform.addVm("db", "d", 16);
+        try (FileSystem archive = FileSystems.newFileSystem(Path.of("src/test/resources/release-0.8.0/run.zip"));
+                Stream<Path> entries = Files.walk(archive.getPath("/"))) {
+            for (Path entry : entries.toList()) {
+                Files.copy(entry, Path.of(run + entry.toString()));
+            }
+        }
+    }
+
+    @Test
+    void aJournalThatEndedWithPartContinues() throws IOException, InterruptedException {
+        platform.getHost("b").isOn = false;
+
+        ApplyResult result = applyPlan();
+
+        assertThat(result.getStatus()).isEqualTo(Status.ALL);
+        assertThat(result.clusters().get(0).poweredOffHosts()).containsExactly("c", "b");
+        assertThat(platform.listCalls()).containsExactly("migrate db d a");
+    }
+
+    @Test
+    void aJournalOfAKilledApplyContinues() throws IOException, InterruptedException {
+        Path journal = Journal.getFile(run);
+        Files.write(journal, Files.readAllLines(journal).subList(0, LINE_COUNT_BEFORE_LAST_POWER_OFF));
+        Files.delete(ApplyResult.getFile(run));
+
+        assertThat(applyPlan().getStatus()).isEqualTo(Status.ALL);
+        assertThat(platform.listCalls()).containsExactly("power-off b", "migrate db d a");
+    }
+}

@@ -1,0 +1,101 @@
+package io.roundpack.apply;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roundpack.apply.SimulatedPlatform.Fate;
+import io.roundpack.drivers.Action;
+import io.roundpack.drivers.Action.HostChange;
+import io.roundpack.formats.output.ApplyResult;
+import io.roundpack.formats.output.ApplyResult.Status;
+import java.io.IOException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** An action that the platform hides ends only on evidence, and freezes what it touches until then. */
+class UnknownOutcomeTest extends NightTestBase {
+    private static final Action DISABLE = new HostChange(HostChange.Kind.DISABLE, "b");
+    private static final Action ENABLE = new HostChange(HostChange.Kind.ENABLE, "b");
+    private static final Action POWER_OFF = new HostChange(HostChange.Kind.POWER_OFF, "b");
+    private static final int LONG_TICK_COUNT = 100_000;
+
+    @BeforeEach
+    void hideActions() {
+        platform.showsRunningActions = false;
+    }
+
+    @Test
+    void aMoveThatOutlastsAKillIsNotRepeated() throws IOException, InterruptedException {
+        solveNight();
+        injectFault(WEB_MOVE, Fate.SUCCEED, LONG_TICK_COUNT);
+        killDuring(WEB_MOVE);
+
+        assertThat(joinProblems(applyPlan())).contains("The outcome is unknown of: " + WEB_MOVE.formatText());
+        assertThat(applyPlan().getStatus()).isEqualTo(Status.PART);
+        platform.finishActions();
+        assertThat(applyPlan().getStatus()).isEqualTo(Status.ALL);
+        assertThat(platform.calls).containsExactly(WEB_MOVE, DISABLE, POWER_OFF);
+    }
+
+    @Test
+    void aLostMoveIsRepeatedIfTheDriverListsAllMigrations() throws IOException, InterruptedException {
+        solveNight();
+        platform.showsRunningActions = true;
+        platform.listsAllMigrations = true;
+        injectFault(WEB_MOVE, Fate.HANG, 0);
+        killDuring(WEB_MOVE);
+        injectFault(WEB_MOVE, Fate.SUCCEED, 0);
+
+        assertThat(applyPlan().getStatus()).isEqualTo(Status.ALL);
+    }
+
+    @Test
+    void aDisconnectedHostIsNoEvidenceOfAPowerOff() throws IOException, InterruptedException {
+        solveNight();
+        injectFault(POWER_OFF, Fate.HANG, 0);
+        platform.beforeAction = action -> platform.getHost("b").isConnected = !action.equals(POWER_OFF);
+
+        ApplyResult result = applyPlan();
+
+        assertThat(result.getStatus()).isEqualTo(Status.PART);
+        assertThat(result.clusters().get(0).poweredOffHosts()).isEmpty();
+    }
+
+    @Test
+    void aLateDisableIsSentOnceAndReported() throws IOException, InterruptedException {
+        solveNight();
+        injectFault(DISABLE, Fate.HANG_AND_SUCCEED, LONG_TICK_COUNT);
+
+        assertThat(joinProblems(applyPlan())).contains("Host \"b\" may still be disabled.");
+        assertThat(applyPlan().getStatus()).isEqualTo(Status.PART);
+        assertThat(platform.calls).containsExactly(WEB_MOVE, DISABLE);
+
+        platform.finishActions();
+        injectFault(DISABLE, Fate.SUCCEED, 0);
+        assertThat(applyPlan().getStatus()).isEqualTo(Status.ALL);
+    }
+
+    @Test
+    void onlyTheNextApplyRepeatsAnEnableOfUnknownOutcome() throws IOException, InterruptedException {
+        solveNight();
+        platform.beforeAction = action -> platform.getHost("b").keepsOn |= action.equals(DISABLE);
+        injectFault(ENABLE, Fate.HANG, 0);
+        options.setMaxReplans(0);
+        assertThat(joinProblems(applyPlan())).contains("Host \"b\" may still be disabled.");
+        assertThat(platform.calls).containsOnlyOnce(ENABLE);
+
+        injectFault(ENABLE, Fate.SUCCEED, 0);
+        applyPlan();
+        assertThat(platform.getHost("b").isEnabled).isTrue();
+    }
+
+    @Test
+    void aHostThatWasEnabledSinceAKillDuringItsPowerOffStaysOn() throws IOException, InterruptedException {
+        solveNight();
+        injectFault(POWER_OFF, Fate.HANG, 0);
+        killDuring(POWER_OFF);
+        platform.enableHost("b");
+
+        assertThat(applyPlan().getStatus()).isEqualTo(Status.PART);
+        assertThat(platform.calls).containsOnlyOnce(POWER_OFF);
+    }
+}
