@@ -6,6 +6,7 @@ import io.roundpack.migration.instance.MigrationInstance;
 import io.roundpack.migration.limit.PlanTrimmer;
 import io.roundpack.migration.proto.MigrationResult;
 import io.roundpack.migration.proto.PlanRecord;
+import io.roundpack.migration.search.CurrentPlacement;
 import io.roundpack.migration.search.HeadroomBalancer;
 import io.roundpack.migration.search.HostMatcher;
 import io.roundpack.migration.search.HostSelection;
@@ -178,14 +179,18 @@ final class Findings {
         }
     }
 
-    /** Adds the current placement if it is feasible and better than the plan to deliver, of which there must be one. */
+    /** Adds the {@link CurrentPlacement} if it is feasible and may be delivered instead of the best plan, of which there must be one. */
     void offerCurrentPlacement(WorkBudget budget) {
-        int[] hostByItem = migrationInstance.copyOrigins();
-        if (migrationInstance.isFeasible(hostByItem)
-                && migrationInstance.countMovedVms(hostByItem) == 0
-                && plans.goal().isBetterThan(migrationInstance.getHosts().countHosts(hostByItem), plans.selectPlan())) {
-            orderMoves(hostByItem, budget);
+        if (!migrationInstance.getVms().isEmpty() && mayBeDelivered(migrationInstance.copyOrigins())) {
+            CurrentPlacement.completePlacement(migrationInstance, budget)
+                    .filter(this::mayBeDelivered)
+                    .ifPresent(hostByItem -> orderMoves(hostByItem, budget));
         }
+    }
+
+    private boolean mayBeDelivered(int[] hostByItem) {
+        return plans.mayDeliver(
+                migrationInstance.getHosts().countHosts(hostByItem), migrationInstance.countMovedVms(hostByItem));
     }
 
     /** Adds the plan for {@code hostByItem} as it is, if that is feasible. */

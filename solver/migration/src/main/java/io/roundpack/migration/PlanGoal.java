@@ -115,10 +115,11 @@ record PlanGoal(MigrationRecord record) {
         return record.hasMaxMoves() && record.getGoal().getSharesLimits();
     }
 
-    /** Returns whether a plan on {@code hostCount} hosts without a move or an obstacle would be delivered instead of {@code plan}. */
-    boolean isBetterThan(int hostCount, PlanRecord plan) {
-        Score score =
-                computeScore(PlanRecord.newBuilder().setHostCount(hostCount).build());
+    /** Returns whether a plan with these counts, without an obstacle and within the window, would be delivered instead of {@code plan}. */
+    boolean isBetterThan(int hostCount, int moveCount, PlanRecord plan) {
+        Score score = computeScore(
+                        PlanRecord.newBuilder().setHostCount(hostCount).build())
+                .addScore(new Score(0, 0, 0, 0, moveCount, moveCount, 0));
         return orderScores(Integer.MAX_VALUE).compare(score, computeScore(plan)) < 0;
     }
 

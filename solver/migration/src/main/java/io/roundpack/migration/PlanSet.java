@@ -83,6 +83,13 @@ record PlanSet(List<PlanRecord> plans, List<PlanRecord> alternatives, PlanGoal g
         return Ints.min(firstExecutableCount - 1, goal.getExistingHostLimit(), usefulCount);
     }
 
+    /** Returns whether this cluster or its site may prefer a plan with these counts and no obstacle to the known ones, of which there must be one. */
+    boolean mayDeliver(int hostCount, int moveCount) {
+        return goal.isBetterThan(hostCount, moveCount, selectPlan())
+                || (goal.needsAlternatives()
+                        && listAllPlans().stream().allMatch(plan -> plan.getMovesCount() > moveCount));
+    }
+
     boolean isWithinLimit(PlanRecord plan) {
         return goal.isWithinLimits(plan);
     }

@@ -151,6 +151,10 @@ final class ResultMerger {
             next.setShardSearch(
                     merged.restartSearch(findings.findPlacement(hostCount)).getRecord());
         }
+        // The deadline may make this pass the last one.
+        if (!goal.isWithinLimits(findings.getPlans().selectPlan())) {
+            findings.offerCurrentPlacement(new WorkBudget(ORDERING_BUDGET));
+        }
         return findings.getPlans()
                 .writePlans(next)
                 .clearCertificates()

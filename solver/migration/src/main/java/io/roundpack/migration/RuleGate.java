@@ -1,6 +1,7 @@
 package io.roundpack.migration;
 
 import com.google.common.primitives.Ints;
+import io.roundpack.migration.instance.HostTable;
 import io.roundpack.migration.instance.MigrationInstance;
 import io.roundpack.migration.order.MoveOrder;
 import io.roundpack.migration.proto.Obstacle;
@@ -15,9 +16,12 @@ import io.roundpack.packing.rules.GreedyCompletion;
 import io.roundpack.packing.rules.RuleModel;
 import io.roundpack.packing.rules.RuleRepair;
 import io.roundpack.search.WorkBudget;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** The only source of the plans of an instance with failure rules. Each has passed the exact check of its assignment. */
@@ -225,16 +229,47 @@ final class RuleGate {
         }
     }
 
-    /** Adds the current placement if it is valid, with the empty hosts that its restarts need. */
+    /** Adds the current placement if it is valid, with hosts for the items that have no origin and the empty hosts that the restarts need. */
     void offerCurrentPlacement(WorkBudget budget) {
         int[] origins = migrationInstance.copyOrigins();
-        if (migrationInstance.isFeasible(origins) && migrationInstance.countMovedVms(origins) == 0) {
-            HostAssignment completed = GreedyCompletion.completeAssignment(model, origins, random, budget);
-            if (Arrays.equals(completed.copyHosts(), origins)
-                    && plans.goal().isBetterThan(completed.computeObjective(model.getInstance()), plans.selectPlan())) {
+        int moveCount = migrationInstance.countMovedVms(origins);
+        int minObjective = migrationInstance.getHosts().countHosts(origins);
+        for (int[] standbyHosts : listStandbyChoices(origins)) {
+            if (migrationInstance.getVms().isEmpty() || !plans.mayDeliver(minObjective, moveCount)) {
+                return;
+            }
+            HostAssignment completed =
+                    GreedyCompletion.completeAssignment(model, origins, standbyHosts, random, budget);
+            if (migrationInstance.countMovedVms(completed.copyHosts()) > moveCount) {
+                return;
+            }
+            if (plans.mayDeliver(completed.computeObjective(model.getInstance()), moveCount)) {
                 orderMoves(completed, budget);
             }
+            if (budget.isExhausted()) {
+                return;
+            }
         }
+    }
+
+    /** An executed plan leaves its empty restart hosts on. So the choices are no host, all empty hosts that are on, and one of each type. */
+    private List<int[]> listStandbyChoices(int[] origins) {
+        HostTable hosts = migrationInstance.getHosts();
+        Set<Integer> activeHosts = Set.copyOf(Ints.asList(hosts.listActiveHosts(origins)));
+        int[] emptyHosts = IntStream.range(0, hosts.getListedCount())
+                .filter(host -> getRules().toleratesFailure() && hosts.isPoweredOn(host) && !activeHosts.contains(host))
+                .toArray();
+        List<int[]> choices = new ArrayList<>(List.of(new int[0]));
+        if (emptyHosts.length > 1) {
+            choices.add(emptyHosts);
+        }
+        Set<Integer> types = new HashSet<>();
+        for (int host : emptyHosts) {
+            if (types.add(hosts.getType(host))) {
+                choices.add(new int[] {host});
+            }
+        }
+        return choices;
     }
 
     /** The exchanges that leave stopped VMs their storage are kept only if the rules still hold after them. */

@@ -434,7 +434,7 @@ final class TaskSelector {
         int high = plans.isWithinLimit(selected) ? selected.getHostCount() - 1 : table.computeMaxUsefulHostCount();
         int low = plans.findPlan(high).orElseThrow().getHostCount();
         while (low <= high && bounds.computeBound(low) > plans.goal().getMaxMoves()) {
-            low += migrationInstance.getHosts().getHostStep();
+            low = table.advanceHostCount(low, high);
         }
         List<MigrationTask> tasks = new ArrayList<>();
         if (plans.isWithinLimit(selected) && round > LAST_LIMIT_AUCTION_ROUND && !hasSavedHosts()) {

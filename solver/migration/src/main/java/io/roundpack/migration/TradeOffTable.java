@@ -52,7 +52,7 @@ record TradeOffTable(MoveBounds bounds, int minHostCount) {
     /** Returns the distances of the first rows from the minimum, in hosts. They also cover the table of any lower minimum. */
     int[] listSteps() {
         if (isDecisive()) {
-            int range = computeMaxHostCount() / getHostStep();
+            int range = IntMath.divide(computeMaxHostCount(), getHostStep(), RoundingMode.CEILING);
             return IntStream.iterate(1, step -> step < 2 * range, step -> step + Math.max(1, step / STEP_DIVISOR))
                     .toArray();
         }
@@ -83,6 +83,11 @@ record TradeOffTable(MoveBounds bounds, int minHostCount) {
                 .toArray();
     }
 
+    /** Returns the host count one step above {@code hostCount}. With costs a step could skip {@code maxHostCount}, so it ends there. */
+    int advanceHostCount(int hostCount, int maxHostCount) {
+        return hostCount < maxHostCount ? hostCount + Math.min(getHostStep(), maxHostCount - hostCount) : hostCount + 1;
+    }
+
     private int computeMaxHostCount() {
         return Math.max(
                 hasLimit() ? computeMaxUsefulHostCount() : minHostCount,
@@ -94,7 +99,9 @@ record TradeOffTable(MoveBounds bounds, int minHostCount) {
         PlanRecord selected = plans.selectPlan();
         int maxHostCount = isDecisive() ? computeMaxHostCount() : 0;
         return IntStream.iterate(
-                        minHostCount, hostCount -> hostCount <= maxHostCount, hostCount -> hostCount + getHostStep())
+                        minHostCount,
+                        hostCount -> hostCount <= maxHostCount,
+                        hostCount -> advanceHostCount(hostCount, maxHostCount))
                 .filter(hostCount -> {
                     int bound = bounds.computeBound(hostCount);
                     if (getGoal().getSharesLimits()) {

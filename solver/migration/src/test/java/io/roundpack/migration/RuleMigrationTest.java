@@ -34,6 +34,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the migration phase with spread groups and restarts on the assignment of round 0. */
 class RuleMigrationTest {
@@ -197,5 +198,39 @@ class RuleMigrationTest {
                 MigrationPhase.fromRecord(record).computeFallback(incumbent, ByteString.EMPTY, 0, () -> true);
 
         assertThat(checkPlans(record, incumbent, content).getMovesCount()).isPositive();
+    }
+
+    /** Returns the plan of a merge without results, which has no search but the completion of the current placement. */
+    private static PlanRecord mergeWithoutTasks(ProblemRecord record, Solution incumbent)
+            throws InvalidProtocolBufferException {
+        ByteString content = MigrationPhase.fromRecord(record)
+                .mergeResults(new SearchState(incumbent, 0, ByteString.EMPTY), List.of())
+                .content();
+        return new PlanSet(MigrationState.parseFrom(content), MigrationRecord.parseFrom(record.getMigration()))
+                .selectPlan();
+    }
+
+    /** A restart capacity of -1 removes the failure rules. */
+    @ParameterizedTest
+    @ValueSource(longs = {-1, 0, CAPACITY})
+    void currentPlacementIsCompletedWithNewVms(long restartCapacity) throws Exception {
+        ProblemRecord plain = createInstance(25, Math.max(0, restartCapacity));
+        MigrationRecord.Builder migration =
+                MigrationRecord.parseFrom(plain.getMigration()).toBuilder().setMaxMoves(0);
+        ProblemRecord.Builder builder = plain.toBuilder();
+        for (int vm = plain.getItemsCount() - 1; vm >= plain.getItemsCount() - 10; vm--) {
+            migration.removeVms(vm);
+            builder.setCurrentHosts(vm, Workload.NO_HOST);
+        }
+        if (restartCapacity < 0) {
+            builder.clearFailureRules();
+        }
+        ProblemRecord record =
+                builder.setMigration(migration.build().toByteString()).build();
+
+        PlanRecord plan = mergeWithoutTasks(record, createIncumbent(record));
+
+        assertThat(plan.getMovesCount()).isZero();
+        assertThat(plan.getHostCount()).isEqualTo(25);
     }
 }

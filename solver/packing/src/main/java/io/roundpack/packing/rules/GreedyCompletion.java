@@ -2,6 +2,7 @@ package io.roundpack.packing.rules;
 
 import static io.roundpack.packing.rules.RuleModel.NO_HOST;
 
+import com.google.common.primitives.Ints;
 import io.roundpack.model.HostAssignment;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
@@ -44,7 +45,13 @@ public final class GreedyCompletion {
     /** Returns a valid assignment. It keeps the hosts of {@code hostByItem} if they meet the capacities and the groups. */
     public static HostAssignment completeAssignment(
             RuleModel model, int[] hostByItem, SeededRandom random, WorkBudget budget) {
-        Layout layout = new Layout(model, hostByItem, hostByItem);
+        return completeAssignment(model, hostByItem, new int[0], random, budget);
+    }
+
+    /** As {@link #completeAssignment(RuleModel, int[], SeededRandom, WorkBudget)}, but uses {@code standbyHosts} before any other empty host. */
+    public static HostAssignment completeAssignment(
+            RuleModel model, int[] hostByItem, int[] standbyHosts, SeededRandom random, WorkBudget budget) {
+        Layout layout = new Layout(model, hostByItem, Ints.concat(standbyHosts, hostByItem));
         GreedyCompletion completion = new GreedyCompletion(layout, budget);
         completion.unassignViolators();
         for (int item : layout.listUnassignedItems()) {
