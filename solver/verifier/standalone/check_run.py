@@ -20,8 +20,12 @@ from pathlib import Path
 
 # The format_version of an instance.json in which every host is filled up to the same size, and accepts every VM.
 ONE_SIZE_VERSION = 1
+# The format_version of one in which the stopped VMs are placed and moved like the others.
+STOPPED_VMS_VERSION = 3
 # The actions of the hosts that are on after the plan.
 STAYING_ON = ("keep", "spare", "power_on", "add")
+# The outcomes whose plans may be executed, if only after their relocations.
+EXECUTED_OUTCOMES = ("executable", "clusters_refused", "relocation_required")
 
 
 def check_condition(condition, message):
@@ -138,6 +142,35 @@ class HostCosts:
         return f"At least {bound} hosts are needed"
 
 
+def list_stored_vms(instance: dict) -> list[dict]:
+    """Returns the stopped VMs that are not placed, and whose storage reduces the capacity of their hosts."""
+    placed_indexes = {vm["unplanned_index"] for vm in instance.get("stopped_vms", [])}
+    rows = instance["unplanned_vms"] if instance["format_version"] == STOPPED_VMS_VERSION else []
+    return [vm for index, vm in enumerate(rows) if vm["kind"] == "stopped" and index not in placed_indexes]
+
+
+def add_stopped_vms(directory: Path, instance: dict) -> list[list[str]]:
+    """Appends the placed stopped VMs to those of `instance`, and returns their names with their final hosts."""
+    rows, placement, rules = read_rows(directory / "unplanned.csv"), [], HostRules(instance)
+    for vm in instance.get("stopped_vms", []):
+        row, target = instance["unplanned_vms"][vm["unplanned_index"]], rows[vm["unplanned_index"]][4]
+        scaled = [math.ceil(demand * each["scale"]) for demand, each in zip(row["demands"], instance["resources"])]
+        is_equal = (row["kind"], row["host"], scaled) == ("stopped", vm["current_host"], vm["demands"])
+        is_equal &= compute_exact_loads(instance["resources"], [vm]) == row["demands"]
+        is_equal &= bool(vm.get("pinned")) or (list_groups(vm) == list_groups(row) and not row.get("pinned"))
+        check_condition(is_equal, f"the stopped VM {row['name']!r} differs from its row")
+        if target:
+            rules.check_accepted(row, target)
+        instance["vms"].append(dict(vm, kind="stopped", min_capacities=row.get("min_capacities", [])))
+        placement.append([vm["name"], target or row["host"]])
+    return placement
+
+
+def is_inactive(vms: list[dict]) -> bool:
+    """Returns whether the VMs of an item neither restart nor hinder a restart by their groups."""
+    return all("kind" in vm and not vm.get("pinned") for vm in vms)
+
+
 def list_real_resources(instance):
     """Returns the resources of each host, with its own capacities and agents. An added host has the instance's."""
     resources, states, open_hosts = instance["resources"], list_host_states(instance), list_open_hosts(instance)
@@ -146,12 +179,15 @@ def list_real_resources(instance):
     for vm in instance.get("unplanned_vms", []):
         if vm["kind"] == "agent":
             agent_demands[vm["host"]] = list(map(sum, zip(agent_demands[vm["host"]], vm["demands"])))
+    stored_demands = defaultdict(lambda: [0] * len(resources))
+    for vm in list_stored_vms(instance):
+        stored_demands[vm["host"]] = list(map(sum, zip(stored_demands[vm["host"]], vm["demands"])))
     largest_demands = list(map(max, zip(*(agent_demands[host] for host in open_hosts))))
     resources_by_host = defaultdict(lambda: resources)
     for host, state in states.items():
         capacities = capacities_by_host.get(host) or [resource["host_capacity"] for resource in resources]
         demands = largest_demands if state == "off" and host in open_hosts else agent_demands[host]
-        resources_by_host[host] = []
+        demands, resources_by_host[host] = list(map(operator.add, demands, stored_demands[host])), []
         for resource, capacity, demand in zip(resources, capacities, demands):
             if instance["format_version"] == ONE_SIZE_VERSION:
                 is_large_enough = capacity >= resource["host_capacity"]
@@ -261,7 +297,7 @@ def check_placement(instance, rows):
 
 def check_restarts(directory: Path, instance: dict, result: dict, rows: list) -> dict:
     """Checks restarts.csv, and returns the greatest loads that each restart host has after the failure of a host."""
-    path, vms = directory / "restarts.csv", instance["vms"]
+    path, vms = directory / "restarts.csv", [vm for vm in instance["vms"] if "kind" not in vm]
     if not get_policy_count(instance, "tolerate_failures"):
         has_claim = path.exists() or "tolerated_failures" in result
         check_condition(not has_claim, "the input tolerates no failure, but restarts.csv or result.json does")
@@ -269,12 +305,19 @@ def check_restarts(directory: Path, instance: dict, result: dict, rows: list) ->
     restarts, host_by_name, rules = read_rows(path), dict(rows), HostRules(instance)
     is_complete = [row[:2] for row in restarts] == [[vm["name"], host_by_name[vm["name"]]] for vm in vms]
     check_condition(is_complete, "restarts.csv must list each VM once, with its host")
-    pinned_groups = {vm.get("affinity_group") for vm in vms if vm.get("pinned")} - {None}
-    occupied = {(group, host_by_name[vm["name"]]) for vm in vms for group in vm["anti_affinity_groups"]}
-    closed_hosts, target_by_group = list_closed_hosts(instance), {}
-    vms_by_host, vms_by_route = defaultdict(list), defaultdict(list)
-    for vm, (name, host, target) in zip(vms, restarts):
+    exempt_count = sum(not row[2] for row in restarts)
+    pinned_groups = {vm.get("affinity_group") for vm in instance["vms"] if vm.get("pinned")} - {None}
+    target_by_group = {vm["affinity_group"]: row[2] for vm, row in zip(vms, restarts) if vm.get("affinity_group")}
+    vms_by_host, vms_by_route, closed_hosts = defaultdict(list), defaultdict(list), list_closed_hosts(instance)
+    for vm in instance["vms"]:
+        host, group = host_by_name[vm["name"]], vm.get("affinity_group")
         vms_by_host[host].append(vm)
+        # A stopped VM follows the running members of its affinity group.
+        if "kind" in vm and (vm.get("pinned") or group in pinned_groups or group in target_by_group):
+            vms.append(vm)
+            restarts.append([vm["name"], host, target_by_group.get(group, "")])
+    occupied = {(group, host_by_name[vm["name"]]) for vm in vms for group in vm["anti_affinity_groups"]}
+    for vm, (name, host, target) in zip(vms, restarts):
         group, restart = vm.get("affinity_group"), f"the restart of VM {name!r} on {target!r}"
         if vm.get("pinned") or group in pinned_groups:
             check_condition(not target, f"{restart} violates a pin")
@@ -296,7 +339,6 @@ def check_restarts(directory: Path, instance: dict, result: dict, rows: list) ->
         for load, resource in zip(loads, rules.resources_by_host[target]):
             message = f"the restarts on host {target!r} exceed capacity x overcommit for {get_label(resource)}"
             check_condition(load <= max(0, compute_limit_quantity(resource)), message)
-    exempt_count = sum(not row[2] for row in restarts)
     check_fields(result, {"tolerated_failures": 1, "exempt_vms": exempt_count})
     print(f"The VMs of any one host can restart on the others, apart from {exempt_count} that a pin exempts.")
     return peak_loads
@@ -365,12 +407,15 @@ def replay_moves(instance, result, moves, final_hosts):
     return headroom_move_count, peak_loads
 
 
-def check_dependencies(instance, moves, dependencies):
+def check_dependencies(instance, moves, dependencies, stored_vms):
     """Gives each host its arrivals in order, and removes only the VMs whose departures they depend on."""
     vms, vms_by_host = {vm["name"]: vm for vm in instance["vms"]}, defaultdict(dict)
     for name, vm in vms.items():
         vms_by_host[vm.get("current_host")][name] = vm
     awaited_by_host, last_moves, rules = defaultdict(set), {}, HostRules(instance)
+    for host, vm in stored_vms:
+        rules.resources_by_host[host] = [dict(resource, agent_demand=resource.get("agent_demand", 0) + demand)
+                                         for resource, demand in zip(rules.resources_by_host[host], vm["demands"])]
     for index, ((name, _, target, step, *_), awaited) in enumerate(zip(moves, dependencies)):
         departures = {other for other in awaited if moves[other][1] == target}
         is_complete = awaited_by_host[target] <= departures and (name not in last_moves or last_moves[name] in awaited)
@@ -382,12 +427,12 @@ def check_dependencies(instance, moves, dependencies):
         check_target(rules.resources_by_host[target], target, vms_by_host[target].values(), vms[name])
 
 
-def check_schedule(instance, result, moves, rows):
+def check_schedule(instance, result, moves, rows, stored_vms):
     """Checks the dependencies of schedule.csv, the sum of its durations and the limits on the steps."""
     expected_rows = [[str(number), move[0], move[3]] for number, move in enumerate(moves, start=1)]
     check_condition([row[:3] for row in rows] == expected_rows, "schedule.csv must list the rows of migrations.csv")
     dependencies = [{int(number) - 1 for number in row[5].split()} for row in rows]
-    check_dependencies(instance, moves, dependencies)
+    check_dependencies(instance, moves, dependencies, stored_vms)
     affinity_groups, seconds = {vm["name"]: vm.get("affinity_group") for vm in instance["vms"]}, 0
     for step, step_rows in groupby(rows, key=lambda row: row[2]):
         step_rows = list(step_rows)
@@ -457,20 +502,44 @@ def list_groups(vm):
     return groups + ([("affinity", vm["affinity_group"])] if vm.get("affinity_group") is not None else [])
 
 
+class GroupMembers:
+    """The hosts, or for a spread group the domains, in which the placed members of each group end."""
+
+    def __init__(self, instance: dict, host_by_name: dict) -> None:
+        self.rules, self.locations_by_group, self.violations = HostRules(instance), defaultdict(set), set()
+        for vm in instance["vms"]:
+            for group in list_groups(vm):
+                old = self.get_location(group, vm.get("current_host"))
+                new = self.get_location(group, host_by_name[vm["name"]])
+                self.locations_by_group[group].add(new)
+                if new != old:
+                    self.violations.add((group, old if group[0] == "affinity" else new))
+
+    def get_location(self, group: tuple, host):
+        return self.rules.get_domain(host) if group[0] == "spread" else host
+
+    def is_displaced(self, vm: dict) -> bool:
+        """The moves take a VM of its affinity group away, or bring one of an anti-affinity or spread group."""
+        return any((group, self.get_location(group, vm["host"])) in self.violations for group in list_groups(vm))
+
+
+def check_stopped_rows(instance: dict, host_by_name: dict, stopped_rows: list) -> None:
+    """Checks that a placed VM is relocated exactly if it has a to_host, and any other only if it must leave."""
+    members, stored_ids = GroupMembers(instance, host_by_name), set(map(id, list_stored_vms(instance)))
+    for (name, _, host, action, target), vm, is_emptied in stopped_rows:
+        if id(vm) in stored_ids:
+            must_leave = not vm.get("pinned") and (is_emptied or members.is_displaced(vm))
+            is_correct = not target and must_leave == (action == "relocate")
+        else:
+            is_correct = bool(target) == (action == "relocate")
+        check_condition(is_correct, f"unplanned.csv: the action or the to_host of {name!r} is wrong")
+
+
 def check_storage(instance, actions, host_by_name, peak_loads, stopped_rows, result):
-    """Checks the rows of stopped VMs, each with its VM and whether its host is emptied, against the plan."""
+    """Checks the rows of stopped VMs, each with its VM and whether its host is emptied, in a run up to 0.8.0."""
     rules, used_hosts = HostRules(instance), set(host_by_name.values())
-    locations_by_group, violations = defaultdict(set), set()
-
-    def get_location(group, host):
-        return rules.get_domain(host) if group[0] == "spread" else host
-
-    for vm in instance["vms"]:
-        old_host, host = vm.get("current_host"), host_by_name[vm["name"]]
-        for group in list_groups(vm):
-            locations_by_group[group].add(get_location(group, host))
-            if get_location(group, host) != get_location(group, old_host):
-                violations.add((group, get_location(group, old_host if group[0] == "affinity" else host)))
+    members = GroupMembers(instance, host_by_name)
+    locations_by_group, get_location = members.locations_by_group, members.get_location
     real_resources = rules.resources_by_host
     residuals = {host: list(map(compute_usable_quantity, real_resources[host])) for host in used_hosts}
     # Up to release 0.3.0, no spare was a target.
@@ -486,10 +555,10 @@ def check_storage(instance, actions, host_by_name, peak_loads, stopped_rows, res
             table[host] = [left - demand for demand, left in zip(demands, table[host])]
 
     def list_tables(entry, host, may_arrive_late=False):
-        """If a VM leaves for lack of storage, all relocations precede the first move."""
+        """The files give a relocation no earliest time, so it must also fit before the first move."""
         if host == entry[0][2]:
             return [residuals]
-        return [residuals, spare_residuals] + ([initial_residuals] if eviction_targets and not may_arrive_late else [])
+        return [residuals, spare_residuals] + ([] if may_arrive_late else [initial_residuals])
 
     def has_storage(entry, host, may_arrive_late=False):
         tables, demands = list_tables(entry, host, may_arrive_late), entry[1]["demands"]
@@ -501,10 +570,6 @@ def check_storage(instance, actions, host_by_name, peak_loads, stopped_rows, res
         return not is_barred and all(
             (get_location(group, host) in locations_by_group[group]) == (group[0] == "affinity") for group in groups
         )
-
-    def is_displaced(vm):
-        """The moves take a VM of its affinity group away, or bring one of an anti-affinity or spread group."""
-        return any((group, get_location(group, vm["host"])) in violations for group in list_groups(vm))
 
     def add_vm(entry, host):
         message = f"unplanned.csv: host {host!r} has no storage left for {entry[0][0]!r}"
@@ -524,7 +589,7 @@ def check_storage(instance, actions, host_by_name, peak_loads, stopped_rows, res
         subtract_demands(initial_residuals, vm.get("current_host"), demands)
     for row, vm, is_emptied in stopped_rows:
         subtract_demands(initial_residuals, row[2], vm["demands"])
-        is_violated = row[3] == "stay" and not is_emptied and is_displaced(vm)
+        is_violated = row[3] == "stay" and not is_emptied and members.is_displaced(vm)
         check_condition(not is_violated, f"unplanned.csv: the moves violate a group of {row[0]!r} if it stays")
     for host, loads in peak_loads.items():
         pairs = zip(real_resources[host], loads)
@@ -537,7 +602,7 @@ def check_storage(instance, actions, host_by_name, peak_loads, stopped_rows, res
     relocations = [entry for entry in stopped_rows if entry[0][3] == "relocate"]
     for entry in relocations:
         (name, _, host, _, _), vm, is_emptied = entry
-        must_leave = is_emptied or is_displaced(vm) or (host in residuals and not has_storage(entry, host))
+        must_leave = is_emptied or members.is_displaced(vm) or (host in residuals and not has_storage(entry, host))
         check_condition(must_leave, f"unplanned.csv relocates {name!r}, but its host has storage for it")
     for index, entry in enumerate(relocations):
         row, vm, is_emptied = entry
@@ -557,7 +622,7 @@ def check_storage(instance, actions, host_by_name, peak_loads, stopped_rows, res
             check_condition(is_full, f"unplanned.csv: {name!r} has no to_host, but a host has storage for it")
     outcome = result.get("outcome")
     # Releases up to 0.5.0 chose targets that the moves free, which does no harm in a plan that is not executed.
-    if outcome in ("executable", "clusters_refused", "relocation_required"):
+    if outcome in EXECUTED_OUTCOMES:
         check_condition(not storage_errors, "; ".join(storage_errors))
         check_condition(
             not eviction_targets or (outcome == "relocation_required" and "" not in eviction_targets),
@@ -566,7 +631,10 @@ def check_storage(instance, actions, host_by_name, peak_loads, stopped_rows, res
 
 
 def check_unplanned_vms(directory, instance, result, actions, host_by_name, peak_loads):
-    """Checks the action and the target of each unplanned VM by the rules of docs/hosts.md."""
+    """Checks the action and the target of each unplanned VM by the rules of docs/hosts.md.
+
+    For an executed plan up to 0.8.0, returns the row of each stopped VM with that VM, since the moves omit them.
+    """
     vms, rows, stopped_rows = instance["unplanned_vms"], read_rows(directory / "unplanned.csv"), []
     is_complete = [row[:3] for row in rows] == [[vm["name"], vm["kind"], vm["host"]] for vm in vms]
     check_condition(is_complete, "unplanned.csv must list each unplanned VM once")
@@ -580,12 +648,22 @@ def check_unplanned_vms(directory, instance, result, actions, host_by_name, peak
             action == expected or may_have_target, f"unplanned.csv: the action of {name!r} must be {expected}"
         )
         check_condition(may_have_target or not target, f"unplanned.csv: to_host of {name!r} must be empty")
+        check_condition(target != host, f"unplanned.csv: to_host of {name!r} is its own host")
         if kind == "stopped":
             stopped_rows.append((row, vm, is_emptied))
-    check_storage(instance, actions, host_by_name, peak_loads, stopped_rows, result)
+    is_placed = instance["format_version"] == STOPPED_VMS_VERSION
+    is_executed = result.get("outcome") in EXECUTED_OUTCOMES
+    if is_placed:
+        check_stopped_rows(instance, host_by_name, stopped_rows)
+    else:
+        check_storage(instance, actions, host_by_name, peak_loads, stopped_rows, result)
+    for (name, _, _, action, target), _, is_emptied in stopped_rows if is_executed else []:
+        lacks_target = action == "relocate" and not target and (is_placed or is_emptied)
+        check_condition(not lacks_target, f"unplanned.csv: {name!r} must leave, but has no to_host")
     relocation_count = sum(row[3] == "relocate" for row in rows)
     check_fields(result, {"vms_to_relocate": relocation_count})
     print(f"Of the {len(rows)} unplanned VMs, {relocation_count} must be relocated.")
+    return [(row, vm) for row, vm, _ in stopped_rows if is_executed and not is_placed]
 
 
 def check_plan(directory, instance, result, rows, restart_loads):
@@ -606,12 +684,18 @@ def check_plan(directory, instance, result, rows, restart_loads):
     host_rows = read_rows(directory / "hosts.csv")
     active_hosts = {*host_by_name.values(), *restart_loads}
     actions = check_host_actions(instance, result, host_rows, active_hosts, {move[2] for move in moves})
+    stopped_rows = []
     if "unplanned_vms" in instance:
         for host, loads in restart_loads.items():
             peak_loads[host] = list(map(max, loads, peak_loads.get(host, loads)))
-        check_unplanned_vms(directory, instance, result, actions, host_by_name, peak_loads)
+        stopped_rows = check_unplanned_vms(directory, instance, result, actions, host_by_name, peak_loads)
+    move_count = len(moves) + sum(bool(row[4]) for row, _ in stopped_rows)
+    is_allowed = result.get("outcome") not in EXECUTED_OUTCOMES or move_count <= result.get("max_moves", move_count)
+    check_condition(is_allowed, f"the moves and relocations ({move_count}) exceed max_moves")
     if "result_id" in result:
-        check_schedule(instance, result, moves, read_rows(directory / "schedule.csv"))
+        relocates_first = result["outcome"] == "relocation_required"
+        stored_vms = [(row[4] if relocates_first and row[4] else row[2], vm) for row, vm in stopped_rows]
+        check_schedule(instance, result, moves, read_rows(directory / "schedule.csv"), stored_vms)
     if not is_ordered:
         print("Not checked: the moves, which version 0.1.0 did not order.")
         return
@@ -782,7 +866,9 @@ class RuleRelaxation:
         self.tolerates_failure = get_policy_count(instance, "tolerate_failures") > 0
         self.pinned_hosts = [next((vm["current_host"] for vm in vms if vm.get("pinned")), None)
                              for vms in self.types.vms_by_item]
-        self.unpinned_items = [item for item, host in enumerate(self.pinned_hosts) if host is None]
+        self.stopped_items = {item for item, vms in enumerate(self.types.vms_by_item) if is_inactive(vms)}
+        self.unpinned_items = [item for item, host in enumerate(self.pinned_hosts)
+                               if host is None and item not in self.stopped_items]
         divisors = [reduce(math.gcd, column) for column in zip(*self.types.demands)]
 
         def list_loads(host, compute_quantity):
@@ -798,7 +884,8 @@ class RuleRelaxation:
 
     def count_restart_hosts(self, accepting_types: frozenset) -> int:
         """Returns the hosts of these types that must be on, so that the largest one may fail."""
-        items = [item for item, types in enumerate(self.types.types_by_item) if types <= accepting_types]
+        items = [item for item, types in enumerate(self.types.types_by_item)
+                 if types <= accepting_types and item not in self.stopped_items]
         hosts = [host for host in self.open_hosts if self.types.type_by_host[host] in accepting_types]
         max_count = 2 if any(self.pinned_hosts[item] is None for item in items) else 0
         for dimension, added_limit in enumerate(self.limits[None]):
@@ -814,10 +901,12 @@ class RuleRelaxation:
         return max_count if self.tolerates_failure else 0
 
     def count_group_hosts(self) -> int:
-        """The restart of a member of an anti-affinity group needs a host without a member."""
+        """The restart of a member of an anti-affinity group needs a host without a running member."""
         members = [(group, host is None) for vms, host in zip(self.types.vms_by_item, self.pinned_hosts)
                    for vm in vms for group in vm["anti_affinity_groups"]]
         restarting_groups = {group for group, restarts in members if restarts and self.tolerates_failure}
+        restarting_groups -= {group for item in self.stopped_items for vm in self.types.vms_by_item[item]
+                              for group in vm["anti_affinity_groups"]}
         sizes = Counter(group for group, _ in members) + Counter(restarting_groups)
         return max([0, *sizes.values(), *count_spread_members(self.instance).values()])
 
@@ -828,6 +917,10 @@ class RuleRelaxation:
         return (
             not (any(self.headrooms) or entry["restriction"] or len(set(self.types.costs.cost_by_host.values())) > 1)
             and len(required_hosts) + marker_count < restart_count
+            # The stopped items of that host stay beside the item.
+            and not any(self.instance["items"][item].get("restriction") for item in self.stopped_items)
+            and not any(demand and (has_types or reserved) for item in self.stopped_items
+                        for demand, reserved in zip(self.types.demands[item], entry["demands"]))
             and any(all(map(operator.le, entry["demands"], self.capacities[host]))
                     for host in (self.open_hosts - pinned_hosts if has_types else [None]))
         )
@@ -860,6 +953,9 @@ class RuleRelaxation:
             items = items_by_restriction[entry["restriction"]]
             if entry in sized_entries:
                 is_standby = ignores_spread and self.is_standby(entry, sum(markers.values()), restart_count)
+                if is_standby:
+                    vms = [dict(vm, anti_affinity_groups=[]) if item in self.stopped_items else vm
+                           for vm, item in zip(vms, instance["vm_items"])] + vms[len(instance["vm_items"]):]
                 items = [] if is_standby else [item for item in items if self.is_reservation(entry, item)]
                 is_single = self.tolerates_failure and len(sized_entries) == 1 and not entry["conflict_groups"]
                 check_condition(is_single and (is_standby or items), f"no restart leaves room for {entry['demands']}")
@@ -1021,9 +1117,11 @@ def check_caveat(result, is_required):
 
 def check_run(directory):
     instance, result = read_json(directory / "instance.json"), read_json(directory / "result.json")
-    check_condition(instance["format_version"] in (1, 2), "instance.json: format_version must be 1 or 2")
+    check_condition(instance["format_version"] in (1, 2, 3), "instance.json: format_version must be from 1 to 3")
     instance["rule_host_count"] = 0
     rows, certificate = read_rows(directory / "placement.csv"), read_json(directory / "root-prices.json")
+    if instance["format_version"] == STOPPED_VMS_VERSION:
+        rows += add_stopped_vms(directory, instance)
     check_placement(instance, rows)
     restart_loads = check_restarts(directory, instance, result, rows)
     active_hosts = {*dict(rows).values(), *restart_loads}

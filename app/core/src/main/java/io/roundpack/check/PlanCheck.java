@@ -54,6 +54,9 @@ public final class PlanCheck {
                     plan.getWorkload().toleratesFailure()
                             ? Optional.of(PlanCsv.formatRestarts(plan))
                             : Optional.empty(),
+                    plan.getWorkload().placesStoppedVms()
+                            ? Optional.of(PlanCsv.formatUnplannedVms(plan))
+                            : Optional.empty(),
                     plan.getWorkload());
             ParallelSteps.runSteps(
                     plan.getWorkload(),

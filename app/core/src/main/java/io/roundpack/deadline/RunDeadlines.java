@@ -143,7 +143,7 @@ public record RunDeadlines(Deadline search, Deadline cutoff, Deadline result, Du
 
     private static long estimateTargetTestCount(Workload workload) {
         List<UnplannedVm> stoppedVms = workload.getUnplannedVms().stream()
-                .filter(vm -> vm.kind() == UnplannedVm.Kind.STOPPED)
+                .filter(vm -> vm.kind() == UnplannedVm.Kind.STOPPED && !workload.placesStoppedVms())
                 .toList();
         double minHostCount = 0;
         double storageHostCount = 0;

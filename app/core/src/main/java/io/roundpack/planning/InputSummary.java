@@ -3,6 +3,9 @@ package io.roundpack.planning;
 import static io.roundpack.model.BadInputException.joinEntries;
 import static io.roundpack.model.BadInputException.quoteText;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.partitioningBy;
+import static java.util.stream.Collectors.toList;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Multiset;
@@ -16,14 +19,17 @@ import io.roundpack.model.Resource;
 import io.roundpack.model.ResourceSamples;
 import io.roundpack.model.UnplannedAction;
 import io.roundpack.model.UnplannedVm;
+import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
 import io.roundpack.model.schema.ColumnSchema;
 import io.roundpack.model.schema.InputSchema;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The lines of a command's summary that show how the input was read, and what of it the plan leaves alone. */
 public final class InputSummary {
@@ -174,9 +180,23 @@ public final class InputSummary {
                     + joinEntries(unavailableHosts)
                     + ". They stay as they are, and neither they nor the VMs left on them are counted.");
         }
-        List<String> vms = plan.listVmsToRelocate().stream()
-                .map(vm -> quoteText(vm.name()) + " on " + quoteText(vm.host()))
-                .toList();
+        if (workload.getHosts().stream().anyMatch(host -> host.state() == Host.State.OFF)
+                && workload.getUnplannedVms().stream().anyMatch(vm -> vm.kind() == UnplannedVm.Kind.AGENT)) {
+            warnings.add(
+                    "The plan and its bounds assume that a host that is off starts agents with the largest demand of any host.");
+        }
+        Map<Boolean, List<String>> vmsByIsMove = plan.listUnplannedActions().stream()
+                .filter(action -> action.kind() == UnplannedAction.Kind.RELOCATE)
+                .collect(partitioningBy(
+                        action -> workload.placesStoppedVms() && action.targetHost() != null,
+                        mapping(action -> describeRow(action.vm()), toList())));
+        List<String> movedVms = vmsByIsMove.getOrDefault(true, List.of());
+        if (!movedVms.isEmpty()) {
+            warnings.add("Stopped VMs and templates that the plan relocates: " + movedVms.size() + " ("
+                    + joinEntries(movedVms) + "). Each is a row of " + PlanCsv.MIGRATIONS_FILE_NAME
+                    + ", so relocate it only after the moves that precede it, and without a live migration.");
+        }
+        List<String> vms = vmsByIsMove.getOrDefault(false, List.of());
         if (!vms.isEmpty()) {
             warnings.add(
                     "Stopped VMs, templates and other unplanned VMs that must leave a host which is emptied, or where the plan"
@@ -186,7 +206,31 @@ public final class InputSummary {
                             + " lists them with the action relocate and, where one has room, a target host."
                             + describeStorage(plan));
         }
+        List<String> fixedVms = listFixedStoppedVms(workload);
+        if (!fixedVms.isEmpty()) {
+            warnings.add("Stopped VMs that stay and keep their hosts on, because no placement meets their groups or has"
+                    + " their storage: " + fixedVms.size() + " (" + joinEntries(fixedVms) + ").");
+        }
         return warnings;
+    }
+
+    private static String describeRow(UnplannedVm vm) {
+        return quoteText(vm.name()) + " on " + quoteText(vm.host());
+    }
+
+    private static List<String> listFixedStoppedVms(Workload workload) {
+        return Stream.concat(
+                        workload.getVms().stream().filter(Vm::pinned).flatMap(vm -> Stream.ofNullable(vm.stoppedRow())),
+                        workload.getUnplacedRows().stream())
+                .filter(vm -> workload.placesStoppedVms()
+                        && vm.kind() == UnplannedVm.Kind.STOPPED
+                        && !vm.pinned()
+                        && workload.getHosts()
+                                        .get(workload.findHostIndex(vm.host()))
+                                        .state()
+                                == Host.State.ON)
+                .map(InputSummary::describeRow)
+                .toList();
     }
 
     /** Names the resources that count as storage if the plan lacks some, because the declared kind of one may be wrong. */

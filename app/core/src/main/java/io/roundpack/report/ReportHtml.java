@@ -74,7 +74,7 @@ public final class ReportHtml {
                         report.outcome(), report.caveats().size(), List.of(plan), plan.getObjective() == lowerBound),
                 Savings.sumPlans(List.of(plan), report.moves()),
                 InputSummary.listIgnoredContent(plan.getWorkload().getSource()),
-                plan.getWorkload().getVms().size(),
+                plan.getWorkload().getInputVms().size(),
                 ArithmeticBound.convertToHosts(plan.getWorkload(), lowerBound),
                 plan.getObjective() - lowerBound,
                 unit.isCost()

@@ -118,7 +118,7 @@ public final class SiteReport {
         List<Plan> plans = results.stream().map(RunResult::plan).toList();
         boolean hasMoves = plans.get(0).getWorkload().hasCurrentHosts();
         return new Totals(
-                sumCounts(plans, plan -> plan.getWorkload().getVms().size()),
+                sumCounts(plans, plan -> plan.getWorkload().getInputVms().size()),
                 sumCounts(results, RunResult::getHostCount),
                 sumCounts(results, RunResult::getLowerBound),
                 sumCounts(results, RunResult::getGap),

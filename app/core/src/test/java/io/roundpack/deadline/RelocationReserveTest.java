@@ -3,6 +3,7 @@ package io.roundpack.deadline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roundpack.model.InputOptions;
+import io.roundpack.model.Workload;
 import io.roundpack.model.input.WorkloadReader;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -33,7 +34,14 @@ class RelocationReserveTest {
                             index, 1 + index % 7, 1 + index % 11, index / 5, index % 5 == 0 ? "running" : "stopped"));
         }
         Path file = Files.writeString(directory.resolve("vms.csv"), rows);
-        return RunDeadlines.estimateOutputMillis(
-                WorkloadReader.readWorkload(file, InputOptions.forHost(Map.of("cpu", "10", "disk", hostDisk))));
+        Workload workload =
+                WorkloadReader.readWorkload(file, InputOptions.forHost(Map.of("cpu", "10", "disk", hostDisk)));
+        // Only a stored run relocates its stopped VMs after the search.
+        return RunDeadlines.estimateOutputMillis(Workload.restoreWithUnplacedStoppedVms(
+                workload.getSource(),
+                workload.getResources(),
+                workload.getInputVms(),
+                workload.getInventory(),
+                workload.getUnplannedVms()));
     }
 }

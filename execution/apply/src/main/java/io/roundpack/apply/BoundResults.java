@@ -109,8 +109,11 @@ record BoundResults(
     }
 
     private static int countMoves(RunResult result) {
-        return result.plan().listMigrations().size()
-                + result.plan().listVmsToRelocate().size();
+        Plan plan = result.plan();
+        return plan.listMigrations().size()
+                + (plan.getWorkload().placesStoppedVms()
+                        ? 0
+                        : plan.listVmsToRelocate().size());
     }
 
     /** Returns the part of a cluster that apply has begun from its own directory, whose journal alone can continue it. */
@@ -168,7 +171,7 @@ record BoundResults(
 
     private static Optional<String> checkIds(Plan plan, boolean usesIds, Multiset<String> idCounts) {
         List<String> ambiguousIds = Stream.concat(
-                        plan.listMovingVms().stream().map(vm -> VmRow.selectId(vm.id(), vm.name(), usesIds)),
+                        plan.listMovingVms().stream().map(vm -> VmRow.selectId(vm.id(), vm.getInputName(), usesIds)),
                         plan.listVmsToRelocate().stream().map(vm -> VmRow.selectId(vm.id(), vm.name(), usesIds)))
                 .distinct()
                 .filter(id -> idCounts.count(id) > 1)

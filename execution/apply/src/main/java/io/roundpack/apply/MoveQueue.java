@@ -52,11 +52,16 @@ final class MoveQueue {
         final List<PlannedMove> moves = new ArrayList<>();
         /** All precede this batch in the queue. */
         final Set<Batch> dependencies = new LinkedHashSet<>();
-        /** That of the plan. The relocations of stopped VMs have {@link Integer#MAX_VALUE}. */
+        /** That of the plan. A relocation that is no move of the plan has {@link Integer#MAX_VALUE}. */
         final int step;
 
         private Batch(int step) {
             this.step = step;
+        }
+
+        /** Returns false for a relocation of a run of a release up to 0.8.0. */
+        boolean isScheduled() {
+            return step != Integer.MAX_VALUE;
         }
     }
 
@@ -91,11 +96,15 @@ final class MoveQueue {
             addMove(
                     batch,
                     new Migration(
-                            VmRow.selectId(vm.id(), vm.name(), usesIds), migration.fromHost(), migration.toHost()),
+                            VmRow.selectId(vm.id(), vm.getInputName(), usesIds),
+                            migration.fromHost(),
+                            migration.toHost()),
                     move.durationSeconds(),
-                    /* isStopped= */ false);
+                    vm.isStopped());
         }
-        plan.listUnplannedActions().forEach(action -> addRelocation(action, usesIds));
+        if (!plan.getWorkload().placesStoppedVms()) {
+            plan.listUnplannedActions().forEach(action -> addRelocation(action, usesIds));
+        }
         startOrder = limits.window().isPresent() ? StartOrder.sortBatches(batches, plan, usesIds) : batches;
         copies = Suppliers.memoize(() -> MoveSchedule.listCopies(plan, limits));
         hasFastStartOrder = Suppliers.memoize(() -> new StartOrderSimulation(this, moveLimits)
@@ -105,7 +114,7 @@ final class MoveQueue {
         Arrays.fill(states, State.PENDING);
     }
 
-    /** The plan leaves a stopped VM its storage and its groups once the running VMs of both hosts have moved. */
+    /** A plan of a release up to 0.8.0 leaves a stopped VM its storage and its groups once the running VMs of both hosts have moved. */
     private void addRelocation(UnplannedAction action, boolean usesIds) {
         if (action.targetHost() == null) {
             return;
@@ -180,7 +189,7 @@ final class MoveQueue {
         return hasFastStartOrder.get();
     }
 
-    /** {@code move} must be that of a running VM. */
+    /** {@code move} must be of a batch that {@linkplain Batch#isScheduled is scheduled}. */
     MoveDurations.Copy<String> getCopy(PlannedMove move) {
         return copies.get().get(move.index());
     }

@@ -47,7 +47,7 @@ record RestartCheck(HostClusterState state, Plan plan, Predicate<String> isOn) {
 
     private boolean hasPlannedRestarts() {
         Map<String, Integer> indexes = new HashMap<>();
-        List<Vm> plannedVms = plan.getWorkload().getVms();
+        List<Vm> plannedVms = plan.getWorkload().getInputVms();
         for (int index = 0; index < plannedVms.size(); index++) {
             indexes.put(plannedVms.get(index).name(), index);
         }
@@ -90,7 +90,7 @@ record RestartCheck(HostClusterState state, Plan plan, Predicate<String> isOn) {
     private Workload createWorkload(List<Vm> vms, int toleratedFailureCount) {
         Workload workload = state.workload;
         InputSource source = workload.getSource();
-        return new Workload(
+        return Workload.restoreWithUnplacedStoppedVms(
                 new InputSource(
                         source.sha256(),
                         source.options()

@@ -41,9 +41,7 @@ final class StartOrderSimulation {
     StartOrderSimulation(MoveQueue queue, MoveLimits limits) {
         this.queue = queue;
         this.limits = limits;
-        queue.getStartOrder().stream()
-                .filter(batch -> !batch.moves.get(0).isStopped())
-                .forEach(pendingBatches::add);
+        queue.getStartOrder().stream().filter(Batch::isScheduled).forEach(pendingBatches::add);
     }
 
     /** Returns whether the last move ends within {@code maxSeconds}. Call it once. */

@@ -51,7 +51,7 @@ final class StepGate {
         long maxMoveSeconds = 0;
         for (Batch batch : queue.getBatches()) {
             for (PlannedMove move : batch.moves) {
-                if (queue.getState(move).isOpen() && !move.isStopped()) {
+                if (queue.getState(move).isOpen() && batch.isScheduled()) {
                     ApplyEvent start =
                             queue.getState(move) == State.RUNNING ? history.startedActions.get(move.action()) : null;
                     Duration remainingTime = start == null

@@ -64,7 +64,7 @@ final class VmRow {
     /** Returns the VMs of {@code workload}, and then its unplanned ones. {@code usesIds} is false for a run without ids. */
     static List<VmRow> listRows(Workload workload, boolean usesIds) {
         List<VmRow> rows = new ArrayList<>();
-        workload.getVms().forEach(vm -> rows.add(new VmRow(workload, rows.size(), vm, usesIds)));
+        workload.getInputVms().forEach(vm -> rows.add(new VmRow(workload, rows.size(), vm, usesIds)));
         int placedCount = rows.size();
         workload.getUnplannedVms().forEach(vm -> rows.add(new VmRow(workload, rows.size() - placedCount, vm, usesIds)));
         return rows;

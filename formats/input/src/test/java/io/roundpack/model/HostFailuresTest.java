@@ -1,5 +1,6 @@
 package io.roundpack.model;
 
+import static io.roundpack.model.WorkloadFixture.unplaceStoppedVms;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
@@ -115,7 +116,7 @@ class HostFailuresTest {
         Workload workload = WorkloadFixture.readCsv(
                 "name,cpu,disk,state,current_host\n" + rows.replace('/', '\n'),
                 InputOptions.forHost(Map.of("cpu", "100", "disk", "100")).withSpareHosts(spareCount));
-        return new Plan(workload, List.of(hostByVm)).getHostFailures();
+        return new Plan(unplaceStoppedVms(workload), List.of(hostByVm)).getHostFailures();
     }
 
     @ParameterizedTest

@@ -30,7 +30,17 @@ public final class WorkloadFixture {
     }
 
     public static List<String> listVmNames(Workload workload) {
-        return workload.getVms().stream().map(Vm::name).toList();
+        return workload.getInputVms().stream().map(Vm::name).toList();
+    }
+
+    /** Returns the workload as a run of a release up to 0.8.0 stores it, whose plans relocate the stopped VMs after the search. */
+    public static Workload unplaceStoppedVms(Workload workload) {
+        return Workload.restoreWithUnplacedStoppedVms(
+                workload.getSource(),
+                workload.getResources(),
+                workload.getInputVms(),
+                workload.getInventory(),
+                workload.getUnplannedVms());
     }
 
     public static Workload readCsv(String text, String host) {

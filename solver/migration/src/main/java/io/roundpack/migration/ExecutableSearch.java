@@ -1,6 +1,5 @@
 package io.roundpack.migration;
 
-import io.roundpack.migration.instance.HostTable;
 import io.roundpack.migration.instance.MigrationInstance;
 import io.roundpack.migration.order.MoveSearch;
 import io.roundpack.migration.proto.Obstacle;
@@ -37,7 +36,7 @@ record ExecutableSearch(Findings findings, int minHostCount) {
     private static final double MOVE_SEARCH_SHARE = 0.5;
 
     void searchPlans(WorkBudget budget) {
-        MigrationInstance migrationInstance = findings.migrationInstance.reserveStoppedStorage();
+        MigrationInstance migrationInstance = findings.migrationInstance;
         // The order of the incumbent's moves may take the whole budget, so it comes second.
         boolean isFirst = !findings.hasPlan(minHostCount);
         if (isFirst) {
@@ -61,15 +60,13 @@ record ExecutableSearch(Findings findings, int minHostCount) {
                 sliceBudget(placementBudget, findFirstExecutablePlan().isPresent() ? REPAIR_SHARE : 1));
         extendPlans(placementBudget);
         if (searchesMoves) {
-            searchMoves(migrationInstance.getHosts(), budget);
+            searchMoves(migrationInstance, budget);
         }
     }
 
-    private void searchMoves(HostTable finalHosts, WorkBudget budget) {
-        MigrationInstance migrationInstance = StoppedStorage.limitLoads(findings.migrationInstance);
+    private void searchMoves(MigrationInstance migrationInstance, WorkBudget budget) {
         for (int hostCount = findLastBlockedHostCount(); hostCount >= minHostCount && !budget.isExhausted(); ) {
-            Optional<PlanRecord> plan =
-                    new MoveSearch(migrationInstance, finalHosts, hostCount, findings.random).findPlan(budget);
+            Optional<PlanRecord> plan = new MoveSearch(migrationInstance, hostCount, findings.random).findPlan(budget);
             if (plan.isEmpty()) {
                 return;
             }

@@ -1,8 +1,5 @@
 package io.roundpack.migration;
 
-import com.google.common.collect.Iterables;
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Multimaps;
 import com.google.common.primitives.Ints;
 import io.roundpack.migration.instance.HostTable;
 import io.roundpack.migration.proto.GoalRecord;
@@ -18,13 +15,11 @@ import io.roundpack.model.MemoryResource;
 import io.roundpack.model.PackingRecords;
 import io.roundpack.model.Resource;
 import io.roundpack.model.ScheduleLimits;
-import io.roundpack.model.UnplannedVm;
 import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
 import io.roundpack.records.packing.ProblemRecord;
 import java.math.BigDecimal;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -156,23 +151,12 @@ public final class MigrationRecords {
         record.setSchedule(createSchedule(workload, limits.schedule()));
         ToIntFunction<Vm> sizes = MemoryResource.findSizeFunction(workload).orElse(vm -> 0);
         Map<String, Integer> hostIndexes = new HashMap<>();
-        ListMultimap<String, UnplannedVm> stoppedVms = Multimaps.index(
-                Iterables.filter(
-                        workload.getUnplannedVms(),
-                        vm -> vm.kind() == UnplannedVm.Kind.STOPPED
-                                && vm.demands().stream().anyMatch(demand -> demand.signum() > 0)),
-                UnplannedVm::host);
         for (Host host : workload.getHosts()) {
             if (host.mustBeOn()) {
                 record.addKeepOnHosts(hostIndexes.size());
             }
             if (host.acceptsVms() && !workload.getHostResources(host.name()).equals(workload.getResources())) {
                 record.addHostSizes(createSize(hostIndexes.size(), workload.getHostResources(host.name())));
-            }
-            if (stoppedVms.containsKey(host.name())) {
-                List<Resource> resources =
-                        subtractDemands(workload.getHostResources(host.name()), stoppedVms.get(host.name()));
-                record.addHostsWithStoppedVms(createSize(hostIndexes.size(), resources));
             }
             hostIndexes.put(host.name(), hostIndexes.size());
             record.addHosts(host.acceptsVms() ? HostState.valueOf(host.state().name()) : HostState.MAINTENANCE);
@@ -219,19 +203,6 @@ public final class MigrationRecords {
                         resources.stream().map(HostSizes::computeUsableCapacity).toList())
                 .addAllLoadLimits(listLoadLimits(resources))
                 .build();
-    }
-
-    /** Subtracts {@code vms} as if they were agents, but leaves no negative load limit. */
-    private static List<Resource> subtractDemands(List<Resource> resources, List<UnplannedVm> vms) {
-        List<Resource> remainders = new ArrayList<>();
-        for (Resource resource : resources) {
-            int dimension = remainders.size();
-            BigDecimal demand =
-                    vms.stream().map(vm -> vm.demands().get(dimension)).reduce(BigDecimal.ZERO, BigDecimal::add);
-            remainders.add(
-                    resource.withAgentDemand(resource.agentDemand().add(demand.min(resource.computeLimitQuantity()))));
-        }
-        return remainders;
     }
 
     private static List<Long> listLoadLimits(List<Resource> resources) {

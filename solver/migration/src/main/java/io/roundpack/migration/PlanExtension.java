@@ -30,11 +30,9 @@ record PlanExtension(MigrationInstance migrationInstance, SeededRandom random) {
                         moved, hostCount, new int[migrationInstance.getHosts().getTypeCount()], random.nextDouble())
                 .listHosts();
         return PlacementRepair.repairPlacement(
-                        moved.reserveStoppedStorage(), hosts, 0, random, budget.createSlice((long)
-                                (SEARCH_SHARE * budget.getRemaining())))
+                        moved, hosts, 0, random, budget.createSlice((long) (SEARCH_SHARE * budget.getRemaining())))
                 .filter(migrationInstance::isFeasible)
-                .map(placement -> StoppedStorage.createPlans(moved, placement, random, budget)
-                        .get(0))
+                .map(placement -> MoveOrder.createPlan(moved, placement, random, budget))
                 .filter(extension -> extension.getObstacle() == Obstacle.NO_OBSTACLE)
                 .map(extension -> concatenatePlans(plan, extension));
     }

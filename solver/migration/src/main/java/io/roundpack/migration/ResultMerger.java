@@ -151,8 +151,10 @@ final class ResultMerger {
             next.setShardSearch(
                     merged.restartSearch(findings.findPlacement(hostCount)).getRecord());
         }
-        // The deadline may make this pass the last one.
-        if (!goal.isWithinLimits(findings.getPlans().selectPlan())) {
+        // The deadline may make this pass the last one, and a site may need the plan with the fewest moves.
+        PlanRecord selected = findings.getPlans().selectPlan();
+        if (!goal.isWithinLimits(selected)
+                || (goal.needsAlternatives() && selected.getObstacle() == Obstacle.NO_OBSTACLE)) {
             findings.offerCurrentPlacement(new WorkBudget(ORDERING_BUDGET));
         }
         return findings.getPlans()

@@ -43,13 +43,6 @@ final class RuleGate {
     private static final double NEXT_PLAN_RATIO = 1.5;
     private static final int BLOCKED_ATTEMPT_COUNT = 6;
 
-    /** These repairs may exceed the caller's budget, because a plan that overfills a host is not executed. They are charged to it. */
-    private static final int MAX_STORAGE_REPAIR_COUNT = 3;
-
-    private static final int STORAGE_ATTEMPT_COUNT = 4;
-    private static final long MAX_STORAGE_ATTEMPT_WORK = WorkBudget.UNITS_PER_SECOND / 20;
-    private static final long STORAGE_ATTEMPT_WORK_PER_ITEM = 500_000;
-
     private final MigrationInstance migrationInstance;
     private final RuleModel model;
     private final ActiveHostSelection selection;
@@ -57,7 +50,6 @@ final class RuleGate {
     private final int incumbentObjective;
     private final SeededRandom random;
     private PlanSet plans;
-    private int storageRepairCount;
 
     /** @param migrationInstance that of the instance of {@code model} */
     RuleGate(
@@ -104,7 +96,7 @@ final class RuleGate {
                 hostByItem, migrationInstance.getHosts().listActiveHosts(hosts), objective, maxStalledCount, budget);
         repaired.ifPresent(assignment -> {
             if (Arrays.equals(assignment.copyHosts(), hostByItem)) {
-                addPlan(relaxed.toBuilder().clearHosts().addAllHosts(Ints.asList(hostByItem)), assignment, budget);
+                addPlan(relaxed.toBuilder().clearHosts().addAllHosts(Ints.asList(hostByItem)), assignment);
             } else {
                 orderMoves(assignment, budget);
             }
@@ -272,38 +264,15 @@ final class RuleGate {
         return choices;
     }
 
-    /** The exchanges that leave stopped VMs their storage are kept only if the rules still hold after them. */
     private void orderMoves(HostAssignment assignment, WorkBudget totalBudget) {
         int[] hostByItem = assignment.copyHosts();
         WorkBudget budget = new WorkBudget(Findings.ORDERING_WORK_PER_ITEM * hostByItem.length);
-        boolean hasPlan = false;
-        for (PlanRecord plan : StoppedStorage.createPlans(migrationInstance, hostByItem, random, budget)) {
-            int[] finalHosts = Ints.toArray(plan.getHostsList());
-            Optional<HostAssignment> valid = Arrays.equals(finalHosts, hostByItem)
-                    ? Optional.of(assignment)
-                    : RuleRepair.repairAssignment(
-                                    model,
-                                    new HostAssignment(finalHosts, assignment.copyRestartHosts()),
-                                    assignment.listActiveHosts(getRules()),
-                                    new RuleRepair.Weights(0, 1),
-                                    random,
-                                    new WorkBudget(0))
-                            .filter(repaired -> Arrays.equals(repaired.copyHosts(), finalHosts));
-            valid.ifPresent(present -> addPlan(plan.toBuilder(), present, totalBudget));
-            hasPlan |= valid.isPresent();
-        }
-        if (!hasPlan) {
-            addPlan(
-                    StoppedStorage.createPlanWithoutExchanges(migrationInstance, hostByItem, random, budget)
-                            .toBuilder(),
-                    assignment,
-                    totalBudget);
-        }
+        addPlan(MoveOrder.createPlan(migrationInstance, hostByItem, random, budget).toBuilder(), assignment);
         totalBudget.charge(budget.getUsed());
     }
 
     /** @param plan leads to the hosts of the valid {@code assignment}, but does not count those that only restarts need */
-    private void addPlan(PlanRecord.Builder plan, HostAssignment assignment, WorkBudget budget) {
+    private void addPlan(PlanRecord.Builder plan, HostAssignment assignment) {
         plan.clearRestartHosts()
                 .addAllRestartHosts(Ints.asList(assignment.copyRestartHosts()))
                 .setHostCount(assignment.computeObjective(model.getInstance()))
@@ -311,42 +280,7 @@ final class RuleGate {
         if (MoveOrder.needsMissingHost(migrationInstance, plan)) {
             plan.setObstacle(Obstacle.MISSING_HOST);
         }
-        int overfilledCount = StoppedRestarts.countOverfilledHosts(migrationInstance, model.getInstance(), assignment);
-        if (overfilledCount == 0) {
-            plans = plans.addPlans(List.of(plan.build()));
-            return;
-        }
-        plans = plans.addPlans(List.of(StoppedStorage.addOverfilledHosts(
-                plan.build(), Math.max(overfilledCount, plan.getOverfilledHostCount()))));
-        if (storageRepairCount++ < MAX_STORAGE_REPAIR_COUNT) {
-            repairStorage(assignment, plan.getHostCount(), budget);
-        }
-    }
-
-    /** Makes the restarts leave stopped VMs their storage: by other restart hosts, by further moves, or else with one more host. */
-    private void repairStorage(HostAssignment assignment, int objective, WorkBudget totalBudget) {
-        RuleModel limitedModel = StoppedRestarts.reserveStorage(migrationInstance, model);
-        int[] hostByItem = assignment.copyHosts();
-        int[] hosts = assignment.listActiveHosts(getRules());
-        int maxCost = model.getInstance().getHostSupply().getCost(HostSupply.UNLIMITED_TYPE);
-        for (int attempt = 0; attempt < STORAGE_ATTEMPT_COUNT; attempt++) {
-            WorkBudget budget = new WorkBudget(
-                    Math.min(MAX_STORAGE_ATTEMPT_WORK, STORAGE_ATTEMPT_WORK_PER_ITEM * hostByItem.length));
-            Optional<HostAssignment> repaired = RuleRepair.repairAssignment(
-                    limitedModel,
-                    assignment,
-                    attempt < STORAGE_ATTEMPT_COUNT / 2
-                            ? hosts
-                            : selection.selectHosts(hosts, hostByItem, objective + maxCost, 0, random, budget),
-                    RuleRepair.Weights.drawWeights(MOVE_WEIGHT, random),
-                    random,
-                    budget);
-            totalBudget.charge(budget.getUsed());
-            if (repaired.isPresent()) {
-                orderMoves(repaired.get(), totalBudget);
-                return;
-            }
-        }
+        plans = plans.addPlans(List.of(plan.build()));
     }
 
     private FailureRules getRules() {

@@ -1,8 +1,7 @@
 package io.roundpack.migration;
 
-import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Iterables;
 import io.roundpack.migration.instance.MigrationInstance;
+import io.roundpack.migration.order.MoveOrder;
 import io.roundpack.migration.order.PartialPlacements;
 import io.roundpack.migration.proto.PlanRecord;
 import io.roundpack.packing.node.SeededRandom;
@@ -14,34 +13,34 @@ final class WindowPlans {
     private WindowPlans() {}
 
     /**
-     * As {@link StoppedStorage#createPlans}. If the first plan exceeds the window, those of the longest part that was found
-     * to fit follow it, or else those of the shortest part.
+     * Returns the plan that leads to the feasible {@code placement}. If that exceeds the window, the plan of the longest part that was
+     * found to fit follows it, or else that of the shortest part.
      */
     static List<PlanRecord> createPlans(
             MigrationInstance migrationInstance, int[] placement, SeededRandom random, WorkBudget budget) {
         PlanGoal goal = new PlanGoal(migrationInstance.getRecord());
-        List<PlanRecord> plans = StoppedStorage.createPlans(migrationInstance, placement, random, budget);
-        if (goal.computeExcessSeconds(plans.get(0)) == 0) {
-            return plans;
+        PlanRecord plan = MoveOrder.createPlan(migrationInstance, placement, random, budget);
+        if (goal.computeExcessSeconds(plan) == 0) {
+            return List.of(plan);
         }
         PartialPlacements parts = new PartialPlacements(migrationInstance, placement, random, budget);
-        List<PlanRecord> best = List.of();
+        PlanRecord best = null;
         boolean isWithinWindow = false;
         for (int low = 0, high = parts.getCount() - 1; low <= high; ) {
             int middle = (low + high) >>> 1;
             int[] part = parts.createPlacement(middle);
-            List<PlanRecord> partPlans = migrationInstance.isFeasible(part)
-                    ? StoppedStorage.createPlans(migrationInstance, part, random, budget)
-                    : List.of();
-            if (!partPlans.isEmpty() && goal.computeExcessSeconds(partPlans.get(0)) == 0) {
-                best = partPlans;
+            PlanRecord partPlan = migrationInstance.isFeasible(part)
+                    ? MoveOrder.createPlan(migrationInstance, part, random, budget)
+                    : null;
+            if (partPlan != null && goal.computeExcessSeconds(partPlan) == 0) {
+                best = partPlan;
                 isWithinWindow = true;
                 low = middle + 1;
             } else {
-                best = isWithinWindow || partPlans.isEmpty() ? best : partPlans;
+                best = isWithinWindow || partPlan == null ? best : partPlan;
                 high = middle - 1;
             }
         }
-        return ImmutableList.copyOf(Iterables.concat(plans, best));
+        return best == null ? List.of(plan) : List.of(plan, best);
     }
 }

@@ -27,7 +27,7 @@ record WindowSearch(Findings findings, int minHostCount) {
         if (!schedule.hasWindowSeconds()) {
             return;
         }
-        MigrationInstance migrationInstance = findings.migrationInstance.reserveStoppedStorage();
+        MigrationInstance migrationInstance = findings.migrationInstance;
         for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT && canImprove() && !budget.isExhausted(); attempt++) {
             double share = attempt < FULL_ATTEMPT_COUNT
                     ? 1

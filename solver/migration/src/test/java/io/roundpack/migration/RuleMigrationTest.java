@@ -19,7 +19,6 @@ import io.roundpack.model.PackingRecords;
 import io.roundpack.model.Workload;
 import io.roundpack.packing.PackingProblem;
 import io.roundpack.packing.node.SeededRandom;
-import io.roundpack.packing.rules.RuleModel;
 import io.roundpack.records.packing.FailureRulesRecord;
 import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.search.HeuristicTask;
@@ -112,46 +111,6 @@ class RuleMigrationTest {
         }
     }
 
-    /** Unreported work makes tasks seem slow, so every round is shortened for the deadline and repeated. */
-    @Test
-    void repairsForTheStorageOfStoppedVmsAreCharged() throws InvalidProtocolBufferException {
-        ProblemRecord plain = createInstance(DOMAIN_COUNT, 2 * CAPACITY);
-        MigrationRecord.Builder migration = MigrationRecord.parseFrom(plain.getMigration()).toBuilder();
-        List<Long> limits = Collections.nCopies(DIMENSION_COUNT, CAPACITY);
-        IntStream.range(0, DOMAIN_COUNT)
-                .forEach(host -> migration
-                        .addHostsWithStoppedVmsBuilder()
-                        .setHost(host)
-                        .addAllUsableCapacities(limits)
-                        .addAllLoadLimits(limits));
-        ProblemRecord record =
-                plain.toBuilder().setMigration(migration.build().toByteString()).build();
-        HostAssignment incumbent = PackingRecords.toPlacement(
-                        createIncumbent(record).content())
-                .getAssignment()
-                .orElseThrow();
-        MigrationInstance migrationInstance = new MigrationInstance(record);
-        WorkBudget orderingBudget = new WorkBudget(Findings.ORDERING_WORK_PER_ITEM * migrationInstance.getItemCount());
-        var unused = StoppedStorage.createPlans(
-                migrationInstance, incumbent.copyHosts(), new SeededRandom(0), orderingBudget);
-        RuleGate gate = new RuleGate(
-                migrationInstance,
-                new RuleModel(
-                        PackingRecords.toInstance(record),
-                        migrationInstance.copyOrigins(),
-                        IntStream.range(0, migrationInstance.getItemCount())
-                                .map(migrationInstance::getMoveCost)
-                                .toArray()),
-                incumbent,
-                new PlanSet(MigrationState.getDefaultInstance(), migration.build()),
-                new SeededRandom(0));
-        WorkBudget budget = new WorkBudget(0);
-
-        gate.ensurePlan(budget);
-
-        assertThat(budget.getUsed()).isGreaterThan(orderingBudget.getUsed());
-    }
-
     /** Checks every plan, and returns the one on the fewest hosts. */
     private static PlanRecord checkPlans(ProblemRecord record, Solution incumbent, ByteString content)
             throws InvalidProtocolBufferException {
@@ -200,12 +159,10 @@ class RuleMigrationTest {
         assertThat(checkPlans(record, incumbent, content).getMovesCount()).isPositive();
     }
 
-    /** Returns the plan of a merge without results, which has no search but the completion of the current placement. */
-    private static PlanRecord mergeWithoutTasks(ProblemRecord record, Solution incumbent)
+    private static PlanRecord selectFallbackPlan(ProblemRecord record, Solution incumbent)
             throws InvalidProtocolBufferException {
-        ByteString content = MigrationPhase.fromRecord(record)
-                .mergeResults(new SearchState(incumbent, 0, ByteString.EMPTY), List.of())
-                .content();
+        ByteString content =
+                MigrationPhase.fromRecord(record).computeFallback(incumbent, ByteString.EMPTY, 0, () -> true);
         return new PlanSet(MigrationState.parseFrom(content), MigrationRecord.parseFrom(record.getMigration()))
                 .selectPlan();
     }
@@ -228,7 +185,7 @@ class RuleMigrationTest {
         ProblemRecord record =
                 builder.setMigration(migration.build().toByteString()).build();
 
-        PlanRecord plan = mergeWithoutTasks(record, createIncumbent(record));
+        PlanRecord plan = selectFallbackPlan(record, createIncumbent(record));
 
         assertThat(plan.getMovesCount()).isZero();
         assertThat(plan.getHostCount()).isEqualTo(25);

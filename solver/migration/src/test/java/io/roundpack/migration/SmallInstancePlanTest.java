@@ -166,10 +166,7 @@ class SmallInstancePlanTest {
             MigrationInstance migrationInstance = new MigrationInstance(small.record);
 
             Optional<PlanRecord> plan = new MoveSearch(
-                            migrationInstance,
-                            migrationInstance.getHosts(),
-                            small.countExistingHosts(),
-                            new SeededRandom(seed))
+                            migrationInstance, small.countExistingHosts(), new SeededRandom(seed))
                     .findPlan(new WorkBudget(10 * TASK_BUDGET));
 
             boolean hasDirectPlan = hasDirectPlan(small, migrationInstance, new int[ITEM_COUNT], 0);

@@ -40,7 +40,7 @@ final class AssignmentCheck {
                 return Optional.of(new MisassignedItem(item));
             }
             int target = assignment.getRestartHost(item);
-            boolean isTargetValid = isPinned || !rules.toleratesFailure()
+            boolean isTargetValid = !rules.needsRestart(item) || !rules.toleratesFailure()
                     ? target == Workload.NO_HOST
                     : target != host
                             && isOpenHost(target)
@@ -76,7 +76,9 @@ final class AssignmentCheck {
             }
             for (int index = 0; index < groups.getSize(group) && !isSpread; index++) {
                 int target = assignment.getRestartHost(groups.getItem(group, index));
-                if (target != Workload.NO_HOST && lastGroupByKey[target] == group) {
+                if (target != Workload.NO_HOST
+                        && lastGroupByKey[target] == group
+                        && !rules.isStopped(lastItemByKey[target])) {
                     return Optional.of(new FailedRestart(groups.getItem(group, index)));
                 }
             }

@@ -63,7 +63,9 @@ final class FailureRuleBuilder {
                 hosts,
                 computeRestartCapacities(Workload.NO_HOST),
                 spreadGroups,
-                ImmutableIntArray.copyOf(workload.computePinnedItemHosts()));
+                ImmutableIntArray.copyOf(workload.computePinnedItemHosts()),
+                ImmutableIntArray.copyOf(
+                        IntStream.range(0, instance.getItemCount()).filter(workload::isStoppedItem)));
     }
 
     /** Hosts of one size have equal capacities in the instance, whatever their types. */

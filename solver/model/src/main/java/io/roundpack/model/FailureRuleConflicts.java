@@ -103,6 +103,7 @@ final class FailureRuleConflicts {
             String domain = domainByHost.getOrDefault(vm.host(), "");
             for (String group : vm.kind() == UnplannedVm.Kind.STOPPED ? Set.<String>of() : vm.spreadGroups()) {
                 itemsByGroup.get(group).stream()
+                        .filter(item -> !listSpreadMembers(item, group).stream().allMatch(Vm::isStopped))
                         .filter(item -> domain.isEmpty()
                                 || conflicts.listCandidates(item).stream()
                                         .anyMatch(host ->
@@ -157,7 +158,7 @@ final class FailureRuleConflicts {
         List<String> problems = new ArrayList<>();
         SetMultimap<String, Integer> itemsByGroup = LinkedHashMultimap.create();
         for (int item = 0; item < vmsByItem.size(); item++) {
-            if (!conflicts.isRestricted(item)) {
+            if (!conflicts.isRestricted(item) || Workload.isStoppedItem(vmsByItem.get(item))) {
                 continue;
             }
             BitSet candidates = conflicts.listCandidates(item);

@@ -3,6 +3,7 @@ package io.roundpack.model;
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.primitives.ImmutableIntArray;
 import com.google.common.primitives.ImmutableLongArray;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 
@@ -19,6 +20,7 @@ public final class FailureRules {
     private final ImmutableLongArray addedRestartCapacities;
     private final ImmutableSortedSet<Integer> spreadGroups;
     private final ImmutableIntArray pinnedHosts;
+    private final BitSet stoppedItems = new BitSet();
     private final int domainCount;
     private final int existingHostCount;
 
@@ -37,12 +39,15 @@ public final class FailureRules {
      * @param addedRestartCapacities those of an added host; empty unless a failure must be tolerated
      * @param spreadGroups the ids of the conflict groups whose items need distinct domains, and which a restart ignores
      * @param pinnedHosts for each item its pinned host, or {@link Workload#NO_HOST}
+     * @param stoppedItems the unpinned items that do not run
      */
     public FailureRules(
             List<ListedHost> hosts,
             ImmutableLongArray addedRestartCapacities,
             Set<Integer> spreadGroups,
-            ImmutableIntArray pinnedHosts) {
+            ImmutableIntArray pinnedHosts,
+            ImmutableIntArray stoppedItems) {
+        stoppedItems.forEach(this.stoppedItems::set);
         this.hosts = List.copyOf(hosts);
         this.addedRestartCapacities = addedRestartCapacities;
         this.spreadGroups = ImmutableSortedSet.copyOf(spreadGroups);
@@ -169,5 +174,15 @@ public final class FailureRules {
     /** Returns the host on which {@code item} must be, or {@link Workload#NO_HOST}. A pinned item needs no restart. */
     public int getPinnedHost(int item) {
         return pinnedHosts.get(item);
+    }
+
+    /** Returns whether {@code item} only holds storage. It needs no restart, and its conflict groups hinder none. */
+    public boolean isStopped(int item) {
+        return stoppedItems.get(item);
+    }
+
+    /** Returns whether {@code item} needs a restart host if a failure must be tolerated. */
+    public boolean needsRestart(int item) {
+        return getPinnedHost(item) == Workload.NO_HOST && !isStopped(item);
     }
 }

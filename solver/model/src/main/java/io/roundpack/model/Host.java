@@ -98,4 +98,9 @@ public record Host(
     boolean meetsRules(Set<String> requiredLabels, Set<String> allowedHosts) {
         return labels.containsAll(requiredLabels) && (allowedHosts.isEmpty() || allowedHosts.contains(name));
     }
+
+    /** A host without a failure domain shares its domain with no other. */
+    FailureDomain getDomain() {
+        return new FailureDomain(failureDomain.isEmpty() ? name : failureDomain, failureDomain.isEmpty());
+    }
 }

@@ -73,6 +73,15 @@ final class HostRestrictions {
     /** Returns the physical capacities that {@code vm} needs, where an existing or an added host has less. */
     List<MinCapacity> listMinCapacities(Vm vm) {
         List<MinCapacity> minCapacities = new ArrayList<>();
+        if (vm.stoppedRow() != null) {
+            List<BigDecimal> quantities = vm.stoppedRow().minCapacities();
+            for (int dimension = 0; dimension < quantities.size(); dimension++) {
+                if (quantities.get(dimension).signum() > 0) {
+                    minCapacities.add(new MinCapacity(dimension, quantities.get(dimension)));
+                }
+            }
+            return minCapacities;
+        }
         for (MinCapacity smallest : smallestCapacities) {
             int dimension = smallest.dimension();
             BigDecimal quantity = ExactDemands.sumQuantities(

@@ -1,5 +1,8 @@
 package io.roundpack.model;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.Streams;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -31,6 +34,13 @@ public final class HostSizes {
      * @param defaults the policy, and the size of a host without capacities
      */
     public static HostSizes computeSizes(List<Resource> defaults, List<Host> hosts, List<UnplannedVm> unplannedVms) {
+        return computeSizes(defaults, hosts, unplannedVms, List.of());
+    }
+
+    /** As {@link #computeSizes(List, List, List)}, and reserves the storage of {@code storedVms} on their hosts like the demand of an agent. */
+    static HostSizes computeSizes(
+            List<Resource> defaults, List<Host> hosts, List<UnplannedVm> unplannedVms, List<UnplannedVm> storedVms) {
+        ListMultimap<String, UnplannedVm> storedVmsByHost = Multimaps.index(storedVms, UnplannedVm::host);
         List<Map<String, BigDecimal>> agentDemands = IntStream.range(0, defaults.size())
                 .mapToObj(dimension -> UnplannedVm.sumAgentDemands(unplannedVms, dimension))
                 .toList();
@@ -48,11 +58,17 @@ public final class HostSizes {
                     : agentDemands.stream()
                             .map(demands -> demands.getOrDefault(host.name(), BigDecimal.ZERO))
                             .toList();
+            List<BigDecimal> reservedDemands = storedVmsByHost.get(host.name()).stream()
+                    .map(UnplannedVm::demands)
+                    .reduce(
+                            ownDemands,
+                            (sum, next) -> Streams.zip(sum.stream(), next.stream(), BigDecimal::add)
+                                    .toList());
             resourcesByHost.add(resourcesBySize.computeIfAbsent(
-                    List.of(host.capacities(), ownDemands),
+                    List.of(host.capacities(), reservedDemands),
                     key -> IntStream.range(0, defaults.size())
                             .mapToObj(dimension -> applyCapacity(defaults.get(dimension), host, dimension)
-                                    .withAgentDemand(ownDemands.get(dimension)))
+                                    .withAgentDemand(reservedDemands.get(dimension)))
                             .toList()));
         }
         List<List<Resource>> usableSizes = IntStream.range(0, hosts.size())

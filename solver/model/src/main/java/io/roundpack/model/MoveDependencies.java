@@ -85,7 +85,7 @@ final class MoveDependencies {
         }
         for (UnplannedVm vm : workload.getUnplannedVms()) {
             long[] residual = residuals.get(vm.host());
-            if (residual != null && vm.kind() == UnplannedVm.Kind.STOPPED) {
+            if (residual != null && vm.kind() == UnplannedVm.Kind.STOPPED && !workload.placesStoppedVms()) {
                 for (int dimension = 0; dimension < residual.length; dimension++) {
                     BigDecimal scale = new BigDecimal(
                             workload.getResources().get(dimension).scale());

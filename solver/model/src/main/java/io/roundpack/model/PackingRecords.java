@@ -65,6 +65,7 @@ public final class PackingRecords {
                     .addAllRestartCapacities(host.restartCapacities().asList());
         }
         IntStream.range(0, itemCount).map(rules::getPinnedHost).forEach(record::addPinnedHosts);
+        IntStream.range(0, itemCount).filter(rules::isStopped).forEach(record::addStoppedItems);
         return record.build();
     }
 
@@ -79,7 +80,8 @@ public final class PackingRecords {
                         .toList(),
                 ImmutableLongArray.copyOf(record.getAddedRestartCapacitiesList()),
                 Set.copyOf(record.getSpreadGroupsList()),
-                ImmutableIntArray.copyOf(record.getPinnedHostsList()));
+                ImmutableIntArray.copyOf(record.getPinnedHostsList()),
+                ImmutableIntArray.copyOf(record.getStoppedItemsList()));
     }
 
     public static Instance toInstance(ProblemRecord record) {

@@ -301,7 +301,8 @@ public final class Plan {
     /** Returns the VMs that stay down with their hosts although a failure must be tolerated: the pinned ones and their affinity groups. */
     public List<Vm> listExemptVms() {
         return IntStream.range(0, restartHostByVm.size())
-                .filter(vmIndex -> restartHostByVm.get(vmIndex).isEmpty())
+                .filter(vmIndex -> restartHostByVm.get(vmIndex).isEmpty()
+                        && !workload.getVms().get(vmIndex).isStopped())
                 .mapToObj(workload.getVms()::get)
                 .toList();
     }
@@ -358,7 +359,7 @@ public final class Plan {
         return listMigrations().stream().mapToInt(Migration::step).max().orElse(0);
     }
 
-    /** Returns the moves in execution order, or else in file order. Starting a new VM is not a move. */
+    /** Returns the moves in execution order, or else in file order. They include those of placed stopped VMs. Starting a new VM is not a move. */
     public List<Migration> listMigrations() {
         if (orderedMigrations != null) {
             return orderedMigrations;
@@ -454,7 +455,7 @@ public final class Plan {
                 : Outcome.EXECUTABLE;
     }
 
-    /** Returns the unplanned VMs that the operator must move. */
+    /** Returns the unplanned VMs that leave their hosts, or should. */
     public List<UnplannedVm> listVmsToRelocate() {
         return listUnplannedActions().stream()
                 .filter(action -> action.kind() == UnplannedAction.Kind.RELOCATE)

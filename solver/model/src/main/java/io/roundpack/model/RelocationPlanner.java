@@ -13,20 +13,16 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the action of each unplanned VM, and the target of each stopped one that must leave its host.
- *
- * <p>Whether storage is missing is judged once, from the complete targets: the VMs that leave an emptied host without one
- * must fit together into what the targets leave. The strategies only propose targets.
+ * Chooses the action of each unplanned VM, and the target of each stopped one that must leave its host, for a resumed run of a
+ * release up to 0.8.0. Any other workload {@linkplain Workload#placesStoppedVms places its stopped VMs}.
  */
 final class RelocationPlanner {
     private final List<UnplannedVm> vms;
@@ -36,8 +32,8 @@ final class RelocationPlanner {
     private final FreeStorage storage;
     private final GroupMembers groups;
 
-    /** Whether a VM must leave before the first move. The rows do not say which, so then all relocations must fit at that time. */
-    private boolean movesFirst;
+    /** The rows do not say when a VM leaves, so all relocations must also fit before the first move. */
+    private final boolean movesFirst = true;
 
     private enum Strategy {
         ROUND_ROBIN,
@@ -71,13 +67,12 @@ final class RelocationPlanner {
         return bestActions;
     }
 
-    /** Returns {@link Long#MAX_VALUE} if one of them blocks the plan. */
+    /** One that blocks the plan outweighs all others. */
     private static long countMissingTargets(List<UnplannedAction> actions) {
-        return actions.stream().anyMatch(UnplannedAction::lacksTarget)
-                ? Long.MAX_VALUE
-                : actions.stream()
-                        .filter(action -> needsTarget(action) && action.targetHost() == null)
-                        .count();
+        return actions.stream()
+                .filter(action -> action.lacksTarget() || (needsTarget(action) && action.targetHost() == null))
+                .mapToLong(action -> action.lacksTarget() ? actions.size() + 1 : 1)
+                .sum();
     }
 
     private List<UnplannedAction> listActions(Strategy strategy) {
@@ -111,7 +106,7 @@ final class RelocationPlanner {
             }
         }
         spareHosts.forEach(host -> storage.addSpare(host, storedVms.get(host)));
-        movesFirst = actions.stream().anyMatch(UnplannedAction::precedesMoves);
+
         Map<UnplannedVm, String> targets = switch (strategy) {
             case ROUND_ROBIN -> Map.of();
             case SEARCH_FOR_ALL_VMS -> searchAllTargets(actions);
@@ -128,48 +123,13 @@ final class RelocationPlanner {
                                         relocationsByGroup.removeAll(action.vm().affinityGroup()),
                                         bounds))
                 : action);
-        Set<UnplannedVm> unstoredVms = findUnstoredVms(
-                actions.stream()
-                        .filter(action -> action.targetHost() == null && needsStorage(action))
-                        .map(UnplannedAction::vm)
-                        .toList(),
-                bounds);
-        actions.replaceAll(action -> unstoredVms.contains(action.vm()) ? action.withMissingStorage() : action);
+        actions.replaceAll(
+                action -> action.targetHost() == null && needsStorage(action) ? action.withMissingStorage() : action);
         return actions;
     }
 
-    /** A VM whose rules on hosts admit no target can only stay, as a pinned one does, so it needs no other storage. */
     private boolean needsStorage(UnplannedAction action) {
-        UnplannedVm vm = action.vm();
-        return needsTarget(action)
-                && isEmptied(vm.host())
-                && (!vm.hasHostRules() || listTargetHosts().stream().anyMatch(host -> groups.acceptsVm(vm, host)));
-    }
-
-    /** Returns none of {@code leavingVms} if all fit the free storage together, whatever their groups, and else some of them. */
-    private Set<UnplannedVm> findUnstoredVms(List<UnplannedVm> leavingVms, TargetBounds bounds) {
-        Deque<String> hosts = new ArrayDeque<>(listTargetHosts());
-        Map<UnplannedVm, String> hostByVm = new HashMap<>();
-        Set<UnplannedVm> unstoredVms = new HashSet<>();
-        for (UnplannedVm vm : leavingVms) {
-            if (!bounds.mayHaveStorage(vm)) {
-                unstoredVms.add(vm);
-                continue;
-            }
-            String host = findNextHost(
-                    hosts, name -> groups.acceptsVm(vm, name) && storage.reserveStorage(vm, name, movesFirst));
-            if (host == null) {
-                bounds.tightenBounds(vm);
-                unstoredVms.add(vm);
-            } else {
-                hostByVm.put(vm, host);
-            }
-        }
-        if (unstoredVms.isEmpty() || hostByVm.isEmpty()) {
-            return unstoredVms;
-        }
-        hostByVm.forEach((vm, host) -> storage.releaseStorage(vm, host, movesFirst));
-        return createSearch().reserveTargets(leavingVms, vm -> false).isPresent() ? Set.of() : unstoredVms;
+        return needsTarget(action) && isEmptied(action.vm().host());
     }
 
     private Map<UnplannedVm, String> searchTargets(List<UnplannedAction> actions) {
@@ -220,7 +180,10 @@ final class RelocationPlanner {
                 case AGENT, FINISHED -> Kind.STOP;
                 case STOPPED, IMMOVABLE -> vm.pinned() ? Kind.STAY : Kind.RELOCATE;
             };
-            return new UnplannedAction(vm, kind, null, false, false);
+            // Another VM may wait on this host.
+            boolean precedesMoves =
+                    vm.kind() == UnplannedVm.Kind.STOPPED && !storage.reserveStorage(vm, vm.host(), false);
+            return new UnplannedAction(vm, precedesMoves ? Kind.RELOCATE : kind, null, precedesMoves, precedesMoves);
         }
         if (vm.kind() == UnplannedVm.Kind.STOPPED) {
             if (!storage.reserveStorage(vm, vm.host(), false)) {

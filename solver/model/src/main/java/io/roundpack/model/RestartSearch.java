@@ -45,6 +45,7 @@ final class RestartSearch {
     private final FreeCapacityIndex freeCapacityIndex;
 
     private final int[] hostByItem;
+    private final BitSet stoppedItems = new BitSet();
     private final Set<Integer> spreadGroups;
     /** The hosts of each large conflict group. */
     private final Map<Integer, BitSet> hostsByGroup = new HashMap<>();
@@ -81,7 +82,8 @@ final class RestartSearch {
         for (int item = 0; item < instance.getItemCount(); item++) {
             int host = hostByItem[item];
             addDemands(item, host, -1);
-            if (pinnedHosts[item] == Workload.NO_HOST) {
+            stoppedItems.set(item, workload.isStoppedItem(item));
+            if (pinnedHosts[item] == Workload.NO_HOST && !stoppedItems.get(item)) {
                 unpinnedItemsByHost.get(host).add(item);
             }
         }
@@ -118,10 +120,12 @@ final class RestartSearch {
         }
     }
 
-    /** Returns the stopped VMs by the host that stores them after the plan. */
+    /** Returns the stopped VMs that the instance lacks, by the host that stores them after the plan. */
     private static ListMultimap<String, UnplannedVm> groupStoppedVms(Plan plan) {
         return plan.listUnplannedActions().stream()
-                .filter(action -> action.vm().kind() == UnplannedVm.Kind.STOPPED && !action.lacksTarget())
+                .filter(action -> action.vm().kind() == UnplannedVm.Kind.STOPPED
+                        && !action.lacksTarget()
+                        && !plan.getWorkload().placesStoppedVms())
                 .collect(toImmutableListMultimap(
                         action -> requireNonNullElse(
                                 action.targetHost(), action.vm().host()),
@@ -231,7 +235,10 @@ final class RestartSearch {
 
     private IntStream streamHosts(int group) {
         ConflictGroups groups = instance.getConflictGroups();
-        return IntStream.range(0, groups.getSize(group)).map(index -> hostByItem[groups.getItem(group, index)]);
+        return IntStream.range(0, groups.getSize(group))
+                .map(index -> groups.getItem(group, index))
+                .filter(item -> !stoppedItems.get(item))
+                .map(item -> hostByItem[item]);
     }
 
     private double computeSize(int item) {

@@ -83,6 +83,7 @@ public final class RuleRelaxation {
         Optional<VirtualItem> standby = optionalCount > 0
                         && !supply.hasCosts()
                         && Arrays.stream(headrooms).allMatch(room -> room == 0)
+                        && (supply.getTypeCount() == 1 || listStoppedItems().allMatch(this::fitsEveryHost))
                 ? createStandby()
                 : Optional.empty();
         if (standby.isPresent() && items.size() >= optionalCount) {
@@ -92,14 +93,25 @@ public final class RuleRelaxation {
         return createInstance(items, minHostCount, standby.isEmpty());
     }
 
+    private IntStream listStoppedItems() {
+        return IntStream.range(0, instance.getItemCount()).filter(rules::isStopped);
+    }
+
+    private boolean fitsEveryHost(int item) {
+        return supply.getRestriction(item) == HostSupply.UNRESTRICTED
+                && Arrays.stream(instance.copyDemands(item)).allMatch(demand -> demand == 0);
+    }
+
+    /** A relaxation without spread groups also lacks the groups of stopped items, because a restart ignores both. */
     private Instance createInstance(List<VirtualItem> virtualItems, int minHostCount, boolean keepsSpreadGroups) {
         List<long[]> demands = new ArrayList<>();
         List<int[]> groups = new ArrayList<>();
         ImmutableIntArray.Builder restrictionByItem = ImmutableIntArray.builder();
         for (int item = 0; item < instance.getItemCount(); item++) {
+            boolean isStopped = rules.isStopped(item);
             demands.add(instance.copyDemands(item));
             groups.add(Arrays.stream(instance.copyConflictGroups(item))
-                    .filter(id -> keepsSpreadGroups || !rules.isSpreadGroup(id))
+                    .filter(id -> keepsSpreadGroups || !(isStopped || rules.isSpreadGroup(id)))
                     .toArray());
             restrictionByItem.add(supply.getRestriction(item));
         }
@@ -118,22 +130,24 @@ public final class RuleRelaxation {
                 new HostSupply(supply.getExistingTypes(), restrictions, restrictionByItem.build(), minHostCount));
     }
 
-    /** A spread group adds a host for each domain that it lacks. Any other group needs a further host for a restart. */
+    /** A spread group adds a host for each domain that it lacks. Any other group needs a further host for a restart, unless that of a stopped member serves. */
     private int countGroupHosts() {
         ConflictGroups groups = instance.getConflictGroups();
         int maxCount = 0;
         for (int group = 0; group < groups.getGroupCount(); group++) {
             boolean isSpread = rules.isSpreadGroup(groups.getId(group));
             boolean restarts = false;
+            boolean hasStoppedMember = false;
             BitSet domains = new BitSet();
             for (int index = 0; index < groups.getSize(group); index++) {
                 int item = groups.getItem(group, index);
-                restarts |= !isSpread && rules.toleratesFailure() && !isPinned(item);
+                restarts |= !isSpread && rules.toleratesFailure() && rules.needsRestart(item);
+                hasStoppedMember |= rules.isStopped(item);
                 if (isSpread) {
                     domains.or(domainsByRestriction.computeIfAbsent(supply.getRestriction(item), this::findDomains));
                 }
             }
-            int count = groups.getSize(group) + (restarts ? 1 : 0);
+            int count = groups.getSize(group) + (restarts && !hasStoppedMember ? 1 : 0);
             int missingCount = isSpread ? count - domains.cardinality() : 0;
             maxCount = Math.max(maxCount, missingCount > 0 ? existingHosts.length + missingCount : count);
         }
@@ -153,12 +167,13 @@ public final class RuleRelaxation {
     }
 
     /**
-     * Returns the fewest of {@code hosts} that still hold the counted items without their largest. If all of them are too few, it
+     * Returns the fewest of {@code hosts} that still hold the counted running items without their largest. If all of them are too few, it
      * returns their number plus that of the added hosts.
      */
     private int countRestartHosts(IntPredicate isCounted, int[] hosts) {
-        int[] items =
-                IntStream.range(0, instance.getItemCount()).filter(isCounted).toArray();
+        int[] items = IntStream.range(0, instance.getItemCount())
+                .filter(item -> !rules.isStopped(item) && isCounted.test(item))
+                .toArray();
         int minCount = Arrays.stream(items).allMatch(this::isPinned) ? 0 : 2;
         return IntStream.range(0, dimensionCount)
                 .map(dimension -> countRestartHosts(sumSurvivingDemands(items, dimension), hosts, dimension))
@@ -209,7 +224,7 @@ public final class RuleRelaxation {
     private List<VirtualItem> createMarkers() {
         int[] itemCounts = new int[supply.getRestrictionCount()];
         IntStream.range(0, instance.getItemCount())
-                .filter(item -> !isPinned(item))
+                .filter(rules::needsRestart)
                 .forEach(item -> itemCounts[supply.getRestriction(item)]++);
         List<BitSet> allowedTypes = IntStream.range(0, itemCounts.length)
                 .mapToObj(supply::findAllowedTypes)
@@ -264,8 +279,10 @@ public final class RuleRelaxation {
                 .collect(BitSet::new, BitSet::set, BitSet::or);
     }
 
-    /** Returns an item that fills the most valuable host without a pin. */
+    /** Returns an item that fills the most valuable host without a pin, apart from the dimensions of stopped items, which stay there. */
     private Optional<VirtualItem> createStandby() {
+        long[] factors = toArray(dimension ->
+                listStoppedItems().anyMatch(item -> instance.getDemand(item, dimension) > 0) ? 0 : 1);
         BitSet pinnedHosts = findPinnedHosts();
         IntStream types = supply.getTypeCount() == 1
                 ? IntStream.of(HostSupply.UNLIMITED_TYPE)
@@ -273,15 +290,18 @@ public final class RuleRelaxation {
                         .filter(host -> !pinnedHosts.get(host))
                         .map(rules::getType)
                         .distinct();
-        return selectLargest(types.mapToObj(
-                        type -> new VirtualItem(computeEffectiveCapacities(type), new int[0], HostSupply.UNRESTRICTED))
+        return selectLargest(types.mapToObj(this::computeEffectiveCapacities)
+                .map(capacities -> new VirtualItem(
+                        toArray(dimension -> factors[dimension] * capacities[dimension]),
+                        new int[0],
+                        HostSupply.UNRESTRICTED))
                 .toList());
     }
 
     /** Returns an item for the usable capacity that the restart of the largest item takes. */
     private Optional<VirtualItem> createReservation(long[] headrooms) {
         return selectLargest(IntStream.range(0, instance.getItemCount())
-                .filter(item -> !isPinned(item))
+                .filter(rules::needsRestart)
                 .mapToObj(item -> new VirtualItem(
                         toArray(dimension -> Math.max(0, instance.getDemand(item, dimension) - headrooms[dimension])),
                         new int[0],

@@ -9,7 +9,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A row that names a host of the workload, but is not part of the placement.
+ * A row that names a host of the workload, but is not listed in placement.csv. A stopped one is usually placed too, as a {@link Vm}.
  *
  * @param demands what it takes from its host, in each resource's unit. Those of an immovable row are not counted.
  * @param pinned whether it is a stopped VM that may get no other host
@@ -154,6 +154,16 @@ public record UnplannedVm(
     /** Returns whether its required labels, allowed hosts or minimum capacities may exclude a host. */
     public boolean hasHostRules() {
         return !requiredLabels.isEmpty() || !allowedHosts.isEmpty() || !minCapacities.isEmpty();
+    }
+
+    /** Returns whether its required labels, allowed hosts and minimum capacities admit {@code target}, which has {@code resources}. */
+    boolean acceptsHost(Host target, List<Resource> resources) {
+        for (int dimension = 0; dimension < minCapacities.size(); dimension++) {
+            if (resources.get(dimension).hostCapacity().compareTo(minCapacities.get(dimension)) < 0) {
+                return false;
+            }
+        }
+        return target.meetsRules(requiredLabels, allowedHosts);
     }
 
     /** Returns the total demand of each host's agents for one resource. */

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param allowedHosts the names of the hosts on which it may be; empty for all
  * @param spreadGroups VMs with a value in common must end in different failure domains
  * @param id the platform's identifier; empty if the input has none
+ * @param stoppedRow the row from which {@link Workload} has derived a stopped VM; null for a VM of the input
  */
 public record Vm(
         String name,
@@ -35,7 +36,8 @@ public record Vm(
         Set<String> requiredLabels,
         Set<String> allowedHosts,
         Set<String> spreadGroups,
-        String id) {
+        String id,
+        @Nullable UnplannedVm stoppedRow) {
     public Vm {
         spreadGroups = ImmutableSortedSet.copyOf(spreadGroups);
         requiredLabels = ImmutableSortedSet.copyOf(requiredLabels);
@@ -53,6 +55,36 @@ public record Vm(
         if (pinned && currentHost == null) {
             throw BadInputException.forRow(row, "a pinned VM must have a current_host.");
         }
+    }
+
+    /** Creates a VM of the input. */
+    public Vm(
+            String name,
+            int row,
+            List<Long> demands,
+            @Nullable String affinityGroup,
+            List<String> antiAffinityGroups,
+            @Nullable String currentHost,
+            boolean pinned,
+            List<BigDecimal> exactDemands,
+            Set<String> requiredLabels,
+            Set<String> allowedHosts,
+            Set<String> spreadGroups,
+            String id) {
+        this(
+                name,
+                row,
+                demands,
+                affinityGroup,
+                antiAffinityGroups,
+                currentHost,
+                pinned,
+                exactDemands,
+                requiredLabels,
+                allowedHosts,
+                spreadGroups,
+                id,
+                null);
     }
 
     /** Creates a VM whose {@code demands} are exact. */
@@ -90,12 +122,21 @@ public record Vm(
         this(name, row, demands, affinityGroup, antiAffinityGroups, currentHost, false);
     }
 
+    public boolean isStopped() {
+        return stoppedRow != null;
+    }
+
+    /** Returns the name in the input. That of a stopped VM need not be unique, so {@link #name} may extend it. */
+    public String getInputName() {
+        return stoppedRow == null ? name : stoppedRow.name();
+    }
+
     /** Returns the quoted name and the row, for messages. */
     public String formatReference() {
         return BadInputException.quoteText(name) + " (row " + row + ")";
     }
 
-    Vm withDemand(int dimension, long demand) {
+    public Vm withDemand(int dimension, long demand) {
         List<Long> newDemands = new ArrayList<>(demands);
         newDemands.set(dimension, demand);
         return new Vm(
@@ -110,7 +151,8 @@ public record Vm(
                 requiredLabels,
                 allowedHosts,
                 spreadGroups,
-                id);
+                id,
+                stoppedRow);
     }
 
     public Vm withHostRules(Set<String> newRequiredLabels, Set<String> newAllowedHosts) {
@@ -126,7 +168,8 @@ public record Vm(
                 newRequiredLabels,
                 newAllowedHosts,
                 spreadGroups,
-                id);
+                id,
+                stoppedRow);
     }
 
     public Vm withSpreadGroups(Set<String> groups) {
@@ -142,7 +185,8 @@ public record Vm(
                 requiredLabels,
                 allowedHosts,
                 groups,
-                id);
+                id,
+                stoppedRow);
     }
 
     public Vm withPin() {
@@ -158,7 +202,8 @@ public record Vm(
                 requiredLabels,
                 allowedHosts,
                 spreadGroups,
-                id);
+                id,
+                stoppedRow);
     }
 
     public Vm withExactDemands(List<BigDecimal> quantities) {
@@ -174,7 +219,8 @@ public record Vm(
                 requiredLabels,
                 allowedHosts,
                 spreadGroups,
-                id);
+                id,
+                stoppedRow);
     }
 
     public Vm withId(String newId) {
@@ -190,6 +236,7 @@ public record Vm(
                 requiredLabels,
                 allowedHosts,
                 spreadGroups,
-                newId);
+                newId,
+                stoppedRow);
     }
 }

@@ -1,10 +1,12 @@
 package io.roundpack.model;
 
 import static io.roundpack.model.BadInputException.quoteText;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
 import com.google.common.primitives.ImmutableIntArray;
 import io.roundpack.model.schema.InputSchema;
 import io.roundpack.model.schema.ResourceKind;
@@ -20,9 +22,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,9 +40,21 @@ public final class Workload {
     /** The type of a host that accepts no VMs. */
     public static final int NO_TYPE = -1;
 
+    /** How the rows reduce to the instance. Stored runs keep the model of their release. */
+    private enum Model {
+        ONE_SIZE,
+        UNPLACED_STOPPED_VMS,
+        PLACED_STOPPED_VMS
+    }
+
     private final InputSource source;
     private final List<Resource> resources;
+    private final List<Vm> inputVms;
+    /** Those of the input, then the stopped ones. */
     private final List<Vm> vms;
+
+    private final boolean placesStoppedVms;
+    private final List<UnplannedVm> unplacedRows;
     private final int[] itemByVm;
     private final List<List<Vm>> vmsByItem = new ArrayList<>();
     private final List<Host> inventory;
@@ -77,7 +93,54 @@ public final class Workload {
             List<Vm> vms,
             List<Host> inventory,
             List<UnplannedVm> unplannedVms) {
-        this(source, resources, vms, inventory, unplannedVms, /* hasOneSize= */ false);
+        this(createWorkload(source, resources, vms, inventory, unplannedVms), source);
+    }
+
+    /** If the rules of the stopped VMs admit no placement, more of them stay where they are, and at last all. */
+    private static Workload createWorkload(
+            InputSource source,
+            List<Resource> resources,
+            List<Vm> vms,
+            List<Host> inventory,
+            List<UnplannedVm> unplannedVms) {
+        if (source.options().reading().isObservation()
+                || unplannedVms.stream().noneMatch(vm -> vm.kind() == UnplannedVm.Kind.STOPPED)) {
+            return restoreWithUnplacedStoppedVms(source, resources, vms, inventory, unplannedVms);
+        }
+        checkNames(vms);
+        List<Host> hosts = HostInventory.listHosts(vms, inventory, unplannedVms, /* isObservation= */ false);
+        // The reader has restricted the partners of the running rows.
+        FixedPartners partners = new FixedPartners(
+                hosts,
+                unplannedVms.stream()
+                        .filter(vm -> vm.kind() == UnplannedVm.Kind.STOPPED)
+                        .toList());
+        List<Vm> restrictedVms = vms.stream().map(partners::restrictVm).toList();
+        for (List<Vm> inputVms : restrictedVms.equals(vms) ? List.of(vms) : List.of(restrictedVms, vms)) {
+            for (StoppedVms.ViolationPolicy policy : StoppedVms.ViolationPolicy.values()) {
+                List<Vm> stoppedVms = StoppedVms.createVms(source, resources, inputVms, hosts, unplannedVms, policy);
+                try {
+                    return new Workload(
+                            source, resources, inputVms, inventory, unplannedVms, Model.PLACED_STOPPED_VMS, stoppedVms);
+                } catch (BadInputException e) {
+                    // The last attempt reports the errors that remain.
+                }
+            }
+        }
+        return new Workload(source, resources, vms, inventory, unplannedVms, Model.PLACED_STOPPED_VMS, List.of());
+    }
+
+    /**
+     * Restores a workload whose stopped VMs are no items, so that a plan relocates them after its search. Releases up to 0.8.0
+     * stored no other, and their ledgers refer to that instance.
+     */
+    public static Workload restoreWithUnplacedStoppedVms(
+            InputSource source,
+            List<Resource> resources,
+            List<Vm> vms,
+            List<Host> inventory,
+            List<UnplannedVm> unplannedVms) {
+        return new Workload(source, resources, vms, inventory, unplannedVms, Model.UNPLACED_STOPPED_VMS, List.of());
     }
 
     /**
@@ -90,29 +153,47 @@ public final class Workload {
             List<Vm> vms,
             List<Host> inventory,
             List<UnplannedVm> unplannedVms) {
-        return new Workload(source, resources, vms, inventory, unplannedVms, /* hasOneSize= */ true);
+        return new Workload(source, resources, vms, inventory, unplannedVms, Model.ONE_SIZE, List.of());
     }
 
     private Workload(
             InputSource source,
             List<Resource> givenResources,
-            List<Vm> vms,
+            List<Vm> givenVms,
             List<Host> givenInventory,
             List<UnplannedVm> unplannedVms,
-            boolean hasOneSize) {
+            Model model,
+            List<Vm> stoppedVms) {
         this.source = source;
-        this.vms = List.copyOf(vms);
+        inputVms = List.copyOf(givenVms);
+        vms = stoppedVms.isEmpty()
+                ? inputVms
+                : Stream.concat(inputVms.stream(), stoppedVms.stream()).toList();
         this.unplannedVms = List.copyOf(unplannedVms);
+        boolean hasOneSize = model == Model.ONE_SIZE;
+        placesStoppedVms = model == Model.PLACED_STOPPED_VMS;
+        Set<UnplannedVm> placedRows = Sets.newIdentityHashSet();
+        stoppedVms.forEach(vm -> placedRows.add(vm.stoppedRow()));
+        unplacedRows =
+                unplannedVms.stream().filter(vm -> !placedRows.contains(vm)).toList();
+        List<UnplannedVm> storedVms = unplacedRows.stream()
+                .filter(vm -> placesStoppedVms && vm.kind() == UnplannedVm.Kind.STOPPED)
+                .toList();
+        Set<String> storingHosts = storedVms.stream().map(UnplannedVm::host).collect(toSet());
         checkNames(vms);
         boolean isObservation = source.options().reading().isObservation();
-        List<Host> givenHosts = HostInventory.listHosts(vms, givenInventory, unplannedVms, isObservation);
+        List<Host> givenHosts = HostInventory.listHosts(inputVms, givenInventory, unplannedVms, isObservation);
         sizes = hasOneSize
                 ? HostSizes.computePlannedSizes(givenResources, givenHosts)
-                : HostSizes.computeSizes(givenResources, givenHosts, unplannedVms);
+                : HostSizes.computeSizes(givenResources, givenHosts, unplannedVms, storedVms);
         resources = sizes.getAddedResources();
         UnaryOperator<Host> normalizer = host -> hasOneSize
                 ? host
-                : HostCosts.keepZeroCostHostOn(source.getObjective(), host)
+                : HostCosts.keepZeroCostHostOn(
+                                source.getObjective(),
+                                host.state() == Host.State.ON && storingHosts.contains(host.name())
+                                        ? host.withKeepOn(true)
+                                        : host)
                         .withCapacities(sizes.listCapacities(findHostIndex(host.name())));
         hosts = givenHosts.stream().map(normalizer).toList();
         inventory = givenInventory.stream().map(normalizer).toList();
@@ -142,7 +223,7 @@ public final class Workload {
             types = Suppliers.memoize(() -> {
                 int[] pinnedHosts = computePinnedItemHosts();
                 new RuleConflicts(hosts, sizes, restrictions, vmsByItem, hostsByItem, pinnedHosts)
-                        .checkRules(unplannedVms, getMinHostCount(), toleratesFailure(), isObservation);
+                        .checkRules(unplacedRows, getMinHostCount(), toleratesFailure(), isObservation);
                 return new HostTypes(
                         hosts, sizes, vms, hostsByVm, hostsByItem, pinnedHosts, getMinHostCount(), costs.costByHost());
             });
@@ -168,7 +249,10 @@ public final class Workload {
     private Workload(Workload workload, InputSource source) {
         this.source = source;
         resources = workload.resources;
+        inputVms = workload.inputVms;
         vms = workload.vms;
+        placesStoppedVms = workload.placesStoppedVms;
+        unplacedRows = workload.unplacedRows;
         itemByVm = workload.itemByVm;
         vmsByItem.addAll(workload.vmsByItem);
         inventory = workload.inventory;
@@ -213,9 +297,36 @@ public final class Workload {
         return resources;
     }
 
-    /** Returns the VMs in file order. */
+    /** Returns the VMs to place: {@link #getInputVms}, and then the {@linkplain Vm#isStopped stopped} ones in file order. */
     public List<Vm> getVms() {
         return vms;
+    }
+
+    /** Returns the VMs of placement.csv in file order. Their allowed hosts exclude those that a stopped partner on a host that is off or unavailable blocks. */
+    public List<Vm> getInputVms() {
+        return inputVms;
+    }
+
+    /**
+     * Returns whether there are stopped rows, and they constrain the instance. Each is then one of {@link #getVms}, or else
+     * its storage is reserved on its host, which is not powered off.
+     */
+    public boolean placesStoppedVms() {
+        return placesStoppedVms;
+    }
+
+    /** Returns those of {@link #getUnplannedVms} that are not the row of one of {@link #getVms}. */
+    public List<UnplannedVm> getUnplacedRows() {
+        return unplacedRows;
+    }
+
+    /** Returns whether no VM of {@code item} runs or is pinned. It then needs no restart, and hinders none by its groups. */
+    public boolean isStoppedItem(int item) {
+        return isStoppedItem(vmsByItem.get(item));
+    }
+
+    static boolean isStoppedItem(List<Vm> members) {
+        return members.stream().allMatch(vm -> vm.isStopped() && !vm.pinned());
     }
 
     /** Returns whether any row has an id. */
@@ -282,7 +393,7 @@ public final class Workload {
         return hosts;
     }
 
-    /** Returns the rows that name one of {@link #getHosts()} and are not placed, in file order. */
+    /** Returns the rows that name one of {@link #getHosts()} and are not among {@link #getInputVms}, in file order. */
     public List<UnplannedVm> getUnplannedVms() {
         return unplannedVms;
     }
@@ -332,19 +443,7 @@ public final class Workload {
 
     /** Returns whether the required labels, the allowed hosts and the minimum capacities of {@code vm} admit a host. */
     public boolean acceptsUnplannedVm(int host, UnplannedVm vm) {
-        if (host < 0 || host >= hosts.size()) {
-            return true;
-        }
-        for (int dimension = 0; dimension < vm.minCapacities().size(); dimension++) {
-            if (getHostResources(host)
-                            .get(dimension)
-                            .hostCapacity()
-                            .compareTo(vm.minCapacities().get(dimension))
-                    < 0) {
-                return false;
-            }
-        }
-        return hosts.get(host).meetsRules(vm.requiredLabels(), vm.allowedHosts());
+        return host < 0 || host >= hosts.size() || vm.acceptsHost(hosts.get(host), getHostResources(host));
     }
 
     private boolean containsHost(BitSet hostSet, int host) {
@@ -389,9 +488,9 @@ public final class Workload {
 
     public FailureDomain getFailureDomain(String hostName) {
         int host = findHostIndex(hostName);
-        return host == NO_HOST || hosts.get(host).failureDomain().isEmpty()
+        return host == NO_HOST
                 ? new FailureDomain(hostName, /* isSingleHost= */ true)
-                : new FailureDomain(hosts.get(host).failureDomain(), /* isSingleHost= */ false);
+                : hosts.get(host).getDomain();
     }
 
     /**
@@ -478,6 +577,7 @@ public final class Workload {
                 && source.equals(workload.source)
                 && resources.equals(workload.resources)
                 && vms.equals(workload.vms)
+                && placesStoppedVms == workload.placesStoppedVms
                 && inventory.equals(workload.inventory)
                 && unplannedVms.equals(workload.unplannedVms)
                 && Objects.equals(smallestSizeLimit, workload.smallestSizeLimit);

@@ -187,7 +187,7 @@ class HostRulesTest {
         Workload workload =
                 new Workload(base.getSource(), base.getResources(), base.getVms(), List.of(), List.of(stoppedVm));
 
-        assertThat(new Plan(workload, List.of("a")).listMissingHosts()).containsExactly("new-1");
+        assertThat(new Plan(workload, List.of("a", "a")).listMissingHosts()).containsExactly("new-1");
     }
 
     @Test

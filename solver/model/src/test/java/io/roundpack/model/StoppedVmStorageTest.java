@@ -38,7 +38,7 @@ class StoppedVmStorageTest {
         InputSource source = new InputSource("", InputOptions.NONE, List.of());
         Resource disk =
                 new Resource("disk", "", BigInteger.ONE, BigDecimal.valueOf(100), BigDecimal.ONE, BigDecimal.ZERO);
-        return new Plan(new Workload(source, List.of(disk), vms, hosts, stoppedVms), TARGETS);
+        return new Plan(Workload.restoreWithUnplacedStoppedVms(source, List.of(disk), vms, hosts, stoppedVms), TARGETS);
     }
 
     private static UnplannedVm createStoppedVm(String name, int size, List<String> groups, Set<String> labels) {
@@ -54,16 +54,19 @@ class StoppedVmStorageTest {
                 .withHostRules(labels, Set.of());
     }
 
-    /** Returns whether an assignment that keeps the given targets and the labels has storage for all. */
+    /** Returns whether an assignment that keeps the given targets, the labels and the group has storage for all. */
     private static boolean hasStorage(int[] freeStorage, List<UnplannedAction> actions) {
         return Lists.cartesianProduct(Collections.nCopies(actions.size(), List.of(0, 1, 2))).stream()
                 .anyMatch(hosts -> {
                     int[] residuals = freeStorage.clone();
+                    int[] memberCounts = {1, 0, 0};
                     for (int index = 0; index < actions.size(); index++) {
                         UnplannedAction action = actions.get(index);
                         int host = hosts.get(index);
                         residuals[host] -= action.vm().demands().get(0).intValue();
-                        if ((host == 2 && !action.vm().requiredLabels().isEmpty())
+                        memberCounts[host] += action.vm().antiAffinityGroups().size();
+                        if (memberCounts[host] > 1
+                                || (host == 2 && !action.vm().requiredLabels().isEmpty())
                                 || (action.targetHost() != null
                                         && !TARGETS.get(host).equals(action.targetHost()))) {
                             return false;
@@ -98,14 +101,14 @@ class StoppedVmStorageTest {
             assertThat(createPlan(freeStorage, Lists.reverse(vms)).getRelocationOutcome())
                     .isEqualTo(plan.getRelocationOutcome());
         }
-        assertThat(executableCount).isBetween(200, 800);
+        assertThat(executableCount).isBetween(100, 800);
     }
 
     @Test
-    void vmThatNoTargetAcceptsGetsNoneAndBlocksNoPlan() {
+    void vmThatNoTargetAcceptsBlocksThePlan() {
         Plan plan = createPlan(new int[] {50, 50, 50}, List.of(createStoppedVm("s", 5, List.of(), Set.of("gpu"))));
 
         assertThat(plan.listUnplannedActions().get(0).targetHost()).isNull();
-        assertThat(plan.getRelocationOutcome()).isEqualTo(Outcome.EXECUTABLE);
+        assertThat(plan.getRelocationOutcome()).isEqualTo(Outcome.STORAGE_MISSING);
     }
 }

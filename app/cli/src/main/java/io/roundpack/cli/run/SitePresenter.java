@@ -53,7 +53,7 @@ record SitePresenter(RunPresenter presenter, Path directory) {
 
     private static final List<Column> COLUMNS = List.of(
             Column.forCount(
-                    "VMs", result -> result.plan().getWorkload().getVms().size()),
+                    "VMs", result -> result.plan().getWorkload().getInputVms().size()),
             Column.forCount("Hosts", RunResult::getHostCount),
             Column.forCount("Lower bound", RunResult::getLowerBound),
             new Column(

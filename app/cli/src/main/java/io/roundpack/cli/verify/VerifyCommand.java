@@ -254,7 +254,7 @@ public final class VerifyCommand implements Callable<Integer> {
         Plan plan = output.plan();
         printFormatted(
                 "Checked the placement: %,d VMs on %,d hosts meet every usable capacity, group, pin, host rule and host state.",
-                plan.getWorkload().getVms().size(), plan.getHostCount());
+                plan.getWorkload().getInputVms().size(), plan.getHostCount());
         printFormatted(
                 "Checked the ledger of rounds 0 to %d: hashes, manifest chain, incumbents, coverage of each tree's root, bound arithmetic.",
                 run.manifests().size() - 1);

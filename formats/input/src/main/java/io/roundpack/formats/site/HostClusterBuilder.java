@@ -65,7 +65,10 @@ final class HostClusterBuilder {
         for (int dimension = 0; dimension < columns.size(); dimension++) {
             ResourceColumn column = columns.get(dimension);
             if (column.isRounded()) {
-                ExactDemands.fitFractions(vms, dimension, sizes.listUsableSizes(dimension), column::parseQuantity);
+                // The argument for lowered fractions does not cover the demands of stopped VMs.
+                if (!hasStoppedDemand(dimension)) {
+                    ExactDemands.fitFractions(vms, dimension, sizes.listUsableSizes(dimension), column::parseQuantity);
+                }
                 ExactDemands.fitItems(vms, dimension, sizes, column::parseQuantity);
             }
         }
@@ -76,6 +79,12 @@ final class HostClusterBuilder {
             checkDemands(hosts, sizes);
         }
         return new Workload(source, resources, vms, inventory, unplannedVms);
+    }
+
+    private boolean hasStoppedDemand(int dimension) {
+        return unplannedVms.stream()
+                .anyMatch(vm -> vm.kind() == UnplannedVm.Kind.STOPPED
+                        && vm.demands().get(dimension).signum() > 0);
     }
 
     /** Closes the hosts whose excluded rows alone exceed their size, and takes those rows out of the placement. */

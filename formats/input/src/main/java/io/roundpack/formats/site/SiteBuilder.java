@@ -158,7 +158,7 @@ public record SiteBuilder(
             List<Workload> workloads,
             List<SkippedCluster> skippedClusters) {
         int pinnedCount =
-                countExcludedRows(workloads.stream().map(Workload::getVms).toList());
+                countExcludedRows(workloads.stream().map(Workload::getInputVms).toList());
         return new InputSource(
                 source.sha256(),
                 source.options(),

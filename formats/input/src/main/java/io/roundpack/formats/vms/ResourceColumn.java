@@ -36,8 +36,14 @@ public record ResourceColumn(
 
     private static final BigDecimal MAX_DEMAND = BigDecimal.valueOf(Long.MAX_VALUE);
 
+    /** @param stoppedCells the storage of the stopped VMs, which only extends the scale. Their errors are reported elsewhere */
     static ResourceColumn parseColumn(
-            Resource unscaled, BoundColumn source, List<Cell> cells, DemandParser parser, InputErrors errors) {
+            Resource unscaled,
+            BoundColumn source,
+            List<Cell> cells,
+            List<Cell> stoppedCells,
+            DemandParser parser,
+            InputErrors errors) {
         // Sizes come from catalogs, so each distinct text is parsed once.
         Map<String, BigDecimal> textQuantities = new HashMap<>();
         Map<String, BigDecimal> numericQuantities = new HashMap<>();
@@ -48,7 +54,10 @@ public record ResourceColumn(
                 BigDecimal.ZERO);
         BigDecimal usableQuantity = unscaled.computeUsableQuantity();
         BigInteger scale = extendScale(BigInteger.ONE, unscaled.hostCapacity());
-        for (BigDecimal quantity : Iterables.concat(textQuantities.values(), numericQuantities.values())) {
+        List<BigDecimal> stoppedQuantities =
+                new InputErrors().parseCells(stoppedCells, parser::parseDemand, BigDecimal.ZERO);
+        for (BigDecimal quantity :
+                Iterables.concat(textQuantities.values(), numericQuantities.values(), stoppedQuantities)) {
             scale = extendScale(scale, quantity);
         }
         boolean isRounded =

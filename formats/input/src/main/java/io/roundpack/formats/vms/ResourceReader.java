@@ -85,7 +85,13 @@ public final class ResourceReader {
                         findDeclaredUnit(name, column)
                                 .orElse(Header.parseHeader(column.header()).unit()),
                         errors);
-                columns.add(readColumn(name, column, cells.get(columns.size()), numbers, lists));
+                columns.add(readColumn(
+                        name,
+                        column,
+                        cells.get(columns.size()),
+                        unplannedRows.readStorageCells(name, column),
+                        numbers,
+                        lists));
             }
         }
         if (assumesMark) {
@@ -174,7 +180,12 @@ public final class ResourceReader {
     }
 
     private ResourceColumn readColumn(
-            String name, BoundColumn column, List<Cell> cells, NumberParser numbers, ContainerLists lists) {
+            String name,
+            BoundColumn column,
+            List<Cell> cells,
+            List<Cell> stoppedCells,
+            NumberParser numbers,
+            ContainerLists lists) {
         CapacityPolicy.Capacity capacity = CapacityPolicy.parseCapacity(host, name);
         String headerText = column.header();
         Unit hostUnit = capacity.unit();
@@ -217,6 +228,6 @@ public final class ResourceReader {
                 .withSample(column.isSample() ? headerText : "");
         DemandParser parser = new DemandParser(resource, hostUnit, columnUnit, numbers, lists, options.reading());
         parser.checkPercentages(cells, errors);
-        return ResourceColumn.parseColumn(resource, column, cells, parser, errors);
+        return ResourceColumn.parseColumn(resource, column, cells, stoppedCells, parser, errors);
     }
 }

@@ -291,6 +291,16 @@ public final class UnplannedRows {
         };
     }
 
+    /** Returns the cells of the stopped VMs in {@code column} if its {@code resource} is storage. */
+    List<Cell> readStorageCells(String resource, BoundColumn column) {
+        return Declarations.isStorage(resource, options) ? column.readDemandCells(selectStoppedRows()) : List.of();
+    }
+
+    private Table selectStoppedRows() {
+        return allRows.selectRows(
+                row -> vms.containsKey(row) && requireNonNull(vms.get(row)).kind() == Kind.STOPPED);
+    }
+
     /** Returns the text of every row's host, also of those that are not planned. */
     public List<String> listNamedHosts() {
         return hostKeys;
@@ -303,8 +313,7 @@ public final class UnplannedRows {
 
     /** Returns what the stopped VMs need once they are started. Exports often lack those cells, so they need not be valid. */
     public StartDemands readStartDemands(List<ResourceColumn> columns) {
-        Table rows = allRows.selectRows(
-                row -> vms.containsKey(row) && requireNonNull(vms.get(row)).kind() == Kind.STOPPED);
+        Table rows = selectStoppedRows();
         Map<Integer, List<BigDecimal>> demandsByRow = new HashMap<>();
         for (ResourceColumn column : columns) {
             String name = column.resource().name();

@@ -4,6 +4,7 @@ import static io.roundpack.model.BadInputException.joinEntries;
 import static io.roundpack.model.BadInputException.quoteText;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Streams;
 import io.roundpack.formats.advice.Aliases;
 import io.roundpack.formats.binding.Declarations;
 import io.roundpack.formats.binding.VmFields;
@@ -19,11 +20,13 @@ import io.roundpack.model.BadInputException;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.InputSource;
 import io.roundpack.model.ReadOptions;
+import io.roundpack.model.Resource;
 import io.roundpack.model.UnplannedVm;
 import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
 import io.roundpack.model.schema.ColumnSchema;
 import io.roundpack.model.schema.InputSchema;
+import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -149,8 +152,8 @@ public final class WorkloadReader {
                 .anyMatch(other -> Objects.equals(other.getSource().cluster(), source.cluster())
                         && other.getSource().clusterCount() == source.clusterCount()
                         && other.getSource().roundedResources().equals(source.roundedResources())
-                        && other.getResources().equals(workload.getResources())
-                        && listComparableVms(other, workload).equals(workload.getVms())
+                        && listComparableResources(other, workload).equals(workload.getResources())
+                        && listComparableVms(other, workload).equals(workload.getInputVms())
                         && other.getInventory().equals(workload.getInventory())
                         && listRecordedVms(other, workload).equals(workload.getUnplannedVms())
                         && other.getSource().skippedClusters().equals(source.skippedClusters())
@@ -175,12 +178,40 @@ public final class WorkloadReader {
                                 reading.toBuilder().setSchema(schema.build()).build());
     }
 
+    /** Returns the resources of {@code workload} as {@code stored} would have them. Up to 0.8.0, no stopped VM extended a scale. */
+    private static List<Resource> listComparableResources(Workload workload, Workload stored) {
+        if (!workload.placesStoppedVms() || stored.placesStoppedVms()) {
+            return workload.getResources();
+        }
+        return Streams.zip(
+                        workload.getResources().stream(),
+                        stored.getResources().stream(),
+                        (resource, other) -> resource.withScale(other.scale()))
+                .toList();
+    }
+
+    /** Returns {@code vm} itself if a demand is no integer at the scale of {@code newResources}. */
+    private static Vm rescaleVm(Vm vm, List<Resource> resources, List<Resource> newResources) {
+        Vm rescaled = vm;
+        for (int dimension = 0; dimension < newResources.size() && !resources.equals(newResources); dimension++) {
+            BigInteger[] quotient = BigInteger.valueOf(vm.demands().get(dimension))
+                    .multiply(newResources.get(dimension).scale())
+                    .divideAndRemainder(resources.get(dimension).scale());
+            if (quotient[1].signum() != 0) {
+                return vm;
+            }
+            rescaled = rescaled.withDemand(dimension, quotient[0].longValue());
+        }
+        return rescaled;
+    }
+
     /** Returns the VMs of {@code workload} as {@code stored} would have them. Up to 0.3.0, none has exact demands, and up to 0.7.0 none an id. */
     private static List<Vm> listComparableVms(Workload workload, Workload stored) {
         boolean hasExactDemands =
                 stored.getVms().stream().anyMatch(vm -> !vm.exactDemands().isEmpty());
         boolean hasIds = stored.hasVmIds();
-        return workload.getVms().stream()
+        return workload.getInputVms().stream()
+                .map(vm -> rescaleVm(vm, workload.getResources(), listComparableResources(workload, stored)))
                 .map(vm -> hasIds ? vm : vm.withId(""))
                 .map(vm -> hasExactDemands ? vm : vm.withExactDemands(List.of()))
                 .toList();

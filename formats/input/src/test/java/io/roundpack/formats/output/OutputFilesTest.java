@@ -49,7 +49,7 @@ class OutputFilesTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            "format_version":1 | "format_version":3 | format_version (3) must be 1 or 2
+            "format_version":1 | "format_version":4 | format_version (4) must be from 1 to 3
             "format_version":1 | "format_version":2 | do not derive
             "capacities":[18]  | "capacities":[19]  | do not derive
             "demands":[16],"an | "demands":[15],"an | do not derive

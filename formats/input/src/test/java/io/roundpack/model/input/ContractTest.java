@@ -162,7 +162,7 @@ class ContractTest {
                         "vms: {licence: label}")
                 .get(0);
 
-        assertThat(workload.getVms())
+        assertThat(workload.getInputVms())
                 .extracting(Vm::requiredLabels, Vm::allowedHosts)
                 .containsExactly(
                         tuple(Set.of("disk=nvme", "licence=oracle"), Set.of()), tuple(Set.of(), Set.of("h1", "h2")));

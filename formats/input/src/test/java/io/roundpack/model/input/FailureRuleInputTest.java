@@ -41,7 +41,7 @@ class FailureRuleInputTest {
     @Test
     void mappedColumnsSurviveInstanceJsonAndNextHosts() throws IOException {
         String vms =
-                "name,cpu,current_host,state,Service,Tags / a,1,h1,,db;cache, / b,1,h3,,,spread=db / c,1,h2,stopped,cache,";
+                "name,cpu,current_host,state,Service,Tags / a,1,h1,,db;cache, / b,1,h3,,,spread=db / c,1,h3,stopped,cache,";
         String schema = "{vms: {Service: spread_group, Tags: {field: tags, values: {spread: spread_group}}},"
                 + " hosts: {Rack: failure_domain}}";
 

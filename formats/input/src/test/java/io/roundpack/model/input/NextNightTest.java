@@ -279,7 +279,7 @@ class NextNightTest {
         Path file = fixture.writeFile(
                 "vms.csv", "name,cpu,current_host,state,anti_affinity_group / a,4,h1,running, / s,4,h1,stopped,db");
         Workload workload = WorkloadReader.readWorkload(file, WorkloadFixture.createOptions("cpu=8"));
-        String json = new String(InstanceJson.formatWorkload(workload), UTF_8)
+        String json = new String(InstanceJson.formatWorkload(WorkloadFixture.unplaceStoppedVms(workload)), UTF_8)
                 .replace(",\"anti_affinity_groups\":[\"db\"]", "");
         String oldJson = json.replaceFirst(",\"host_records\":\\[.*?}]", "");
 

@@ -1,6 +1,7 @@
 package io.roundpack.model.input;
 
 import static io.roundpack.model.WorkloadFixture.createOptions;
+import static io.roundpack.model.WorkloadFixture.unplaceStoppedVms;
 import static io.roundpack.model.input.SiteFixture.listActions;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,7 +23,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Stopped VMs get targets if they fit, whatever the order of their rows, and only such as have storage when they move. */
+/** In a resumed run of a release up to 0.8.0, stopped VMs get targets if they fit, whatever the order of their rows, and only such as have storage when they move. */
 class RelocationTargetTest {
     private static final String HEADER = "name,cpu,disk,current_host,state,anti_affinity_group";
 
@@ -36,9 +37,9 @@ class RelocationTargetTest {
                 .map(MatchResult::group)
                 .distinct()
                 .collect(joining("/"));
-        return new SiteFixture(directory, createOptions("cpu=10,disk=100"))
+        return unplaceStoppedVms(new SiteFixture(directory, createOptions("cpu=10,disk=100"))
                 .withHosts("name/" + hosts)
-                .readRows(HEADER + rows);
+                .readRows(HEADER + rows));
     }
 
     @Test
@@ -134,10 +135,10 @@ class RelocationTargetTest {
     }
 
     @Test
-    void everyRelocationFitsBeforeTheFirstMoveIfOneMustPrecedeIt() {
+    void everyRelocationFitsBeforeTheFirstMove() {
         String rows = "/a,1,60,h1,running,/b,1,5,h1,running,/c,1,5,h2,running,/d,1,20,h3,running,/s,1,40,h4,stopped,";
 
-        assertThat(listActions(readRows(rows), "h2", "h1", "h2", "h3")).endsWith("s,stopped,h4,relocate,h1");
+        assertThat(listActions(readRows(rows), "h2", "h1", "h2", "h3")).endsWith("s,stopped,h4,relocate,h3");
         assertThat(listActions(readRows(rows + "/t,1,40,h2,stopped,"), "h2", "h1", "h2", "h3"))
                 .endsWith("s,stopped,h4,relocate,h3", "t,stopped,h2,relocate,h3");
     }
@@ -161,12 +162,12 @@ class RelocationTargetTest {
     }
 
     @Test
-    void vmThatOnlyItsGroupDeniesATargetBlocksNoPlan() {
+    void vmThatItsGroupDeniesATargetBlocksThePlan() {
         Workload workload = readRows("/a,6,50,h1,running,g/b,7,30,h2,running,/s,1,40,h3,stopped,g/t,1,40,h3,stopped,g"
                 + "/u,1,20,h3,stopped,/v,1,1,h3,stopped,");
 
         assertThat(new Plan(workload, List.of("h1", "h2")).getRelocationOutcome())
-                .isEqualTo(Outcome.EXECUTABLE);
+                .isEqualTo(Outcome.STORAGE_MISSING);
     }
 
     @Test
@@ -175,7 +176,7 @@ class RelocationTargetTest {
                 .withHosts("name,cpu,disk/h1,10,0/h2,10,100");
         String rows = HEADER + "/a,1,0,h1,running,/s,1,%d,h2,stopped,";
 
-        assertThat(new Plan(site.readRows(rows.formatted(40)), List.of("h1")).getRelocationOutcome())
+        assertThat(new Plan(unplaceStoppedVms(site.readRows(rows.formatted(40))), List.of("h1")).getRelocationOutcome())
                 .isEqualTo(Outcome.STORAGE_MISSING);
         assertThat(listActions(site.readRows(rows.formatted(0)), "h1")).endsWith("s,stopped,h2,relocate,h1");
     }

@@ -78,7 +78,7 @@ class RvToolsTest {
 
     /** Returns for each VM the digits of its allowed hosts, * for all, or ! for a pin. */
     private static String describeRules(Workload workload) {
-        return workload.getVms().stream()
+        return workload.getInputVms().stream()
                 .map(vm -> vm.pinned()
                         ? "!"
                         : vm.allowedHosts().isEmpty()

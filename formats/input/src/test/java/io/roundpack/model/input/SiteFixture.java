@@ -1,6 +1,7 @@
 package io.roundpack.model.input;
 
 import static io.roundpack.model.WorkloadFixture.createOptions;
+import static io.roundpack.model.WorkloadFixture.unplaceStoppedVms;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -45,9 +46,9 @@ record SiteFixture(Path directory, InputOptions options) {
         return workload;
     }
 
-    /** Returns the rows of hosts.csv and unplanned.csv for a placement. */
+    /** Returns the rows of hosts.csv and unplanned.csv for a placement that leaves the stopped VMs to the relocation planner. */
     static List<String> listActions(Workload workload, String... hostByVm) {
-        Plan plan = new Plan(workload, List.of(hostByVm));
+        Plan plan = new Plan(unplaceStoppedVms(workload), List.of(hostByVm));
         return Stream.of(PlanCsv.formatHosts(plan), PlanCsv.formatUnplannedVms(plan))
                 .flatMap(table -> new String(table, UTF_8).lines().skip(1))
                 .toList();

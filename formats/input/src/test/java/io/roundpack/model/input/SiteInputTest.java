@@ -61,7 +61,7 @@ class SiteInputTest {
                     .extracting(workload -> workload.getSource().cluster())
                     .containsExactly("Prod", "DMZ", "solo");
             Workload production = workloads.get(0);
-            assertThat(production.getVms())
+            assertThat(production.getInputVms())
                     .extracting(Vm::name, Vm::affinityGroup, Vm::antiAffinityGroups, Vm::currentHost)
                     .containsExactly(
                             tuple("vm-1/db", "cache", List.of("ha"), "p1"),
@@ -69,7 +69,8 @@ class SiteInputTest {
                             tuple("app", "cache", List.of(), "p1"),
                             tuple("redis", "cache", List.of(), "p1"));
             assertThat(production.computeTotalDemand(1)).isEqualByComparingTo("17");
-            assertThat(production.computeTotalDemand(2)).isEqualByComparingTo("0.00390625");
+            // It includes the storage of the stopped VM.
+            assertThat(production.computeTotalDemand(2)).isEqualByComparingTo("0.00390720367431640625");
             assertThat(production.getSource().excludedRowCount()).isEqualTo(2);
             assertThat(InstanceJson.parseWorkload(InstanceJson.formatWorkload(production)))
                     .isEqualTo(production);

@@ -4,6 +4,7 @@ import static io.roundpack.model.WorkloadFixture.addSchema;
 import static io.roundpack.model.WorkloadFixture.createOptions;
 import static io.roundpack.model.WorkloadFixture.listVmNames;
 import static io.roundpack.model.WorkloadFixture.readCsv;
+import static io.roundpack.model.WorkloadFixture.unplaceStoppedVms;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -43,9 +44,9 @@ class UnplannedRowsTest {
         return workload;
     }
 
-    /** Returns the rows of hosts.csv and unplanned.csv for a placement. */
+    /** Returns the rows of hosts.csv and unplanned.csv for a placement that leaves the stopped VMs to the relocation planner. */
     private static List<String> listActions(Workload workload, String... hostByVm) {
-        Plan plan = new Plan(workload, List.of(hostByVm));
+        Plan plan = new Plan(unplaceStoppedVms(workload), List.of(hostByVm));
         return List.of(PlanCsv.formatHosts(plan), PlanCsv.formatUnplannedVms(plan)).stream()
                 .flatMap(table -> new String(table, UTF_8).lines().skip(1))
                 .toList();
@@ -139,7 +140,7 @@ class UnplannedRowsTest {
         Workload workload = readRows(
                 V_INFO + "a,poweredOn,,,1,40,e1/b,poweredOn,,,1,40,e2/s,poweredOff,,,1,50,e1/c,poweredOn,,,1,1,e3",
                 RVTOOLS);
-        Plan swap = new Plan(workload, List.of("e2", "e1", "e3"));
+        Plan swap = new Plan(unplaceStoppedVms(workload), List.of("e2", "e1", "e3"));
 
         assertThat(swap.withMigrations(List.of(new Migration("a", "e1", "e2", 1), new Migration("b", "e2", "e1", 2)))
                         .listVmsToRelocate())

@@ -2,6 +2,7 @@ package io.roundpack.model.input;
 
 import static io.roundpack.model.WorkloadFixture.createOptions;
 import static io.roundpack.model.WorkloadFixture.listVmNames;
+import static io.roundpack.model.WorkloadFixture.unplaceStoppedVms;
 import static io.roundpack.model.input.SiteFixture.listActions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -113,15 +114,15 @@ class UnplannedRulesTest {
     @CsvSource({
         "h2, 1, h1, false, false",
         "h2, 95, h1, true, false",
-        "h3, 1, '', false, false",
+        "h3, 1, '', false, true",
         "h3, 95, '', false, true"
     })
-    void groupsOfAStoppedVmBlockNoPlanUnlessStorageIsShort(
+    void groupsOfAStoppedVmBlockOnlyAPlanThatEmptiesItsHost(
             String host, int disk, String expectedTarget, boolean precedesMoves, boolean lacksTarget) {
         Workload workload = createSite()
                 .readRows(HEADER + "anti_affinity_group/a,1," + disk + ",h3,running,g/b,1,1,h2,running,/c,1,1,"
                         + (host.equals("h2") ? "h1" : "h2") + ",running,/s,1,10," + host + ",stopped,g");
-        Plan plan = new Plan(workload, List.of("h2", "h2", host.equals("h2") ? "h1" : "h2"));
+        Plan plan = new Plan(unplaceStoppedVms(workload), List.of("h2", "h2", host.equals("h2") ? "h1" : "h2"));
 
         assertThat(plan.listUnplannedActions())
                 .containsExactly(new UnplannedAction(
@@ -163,7 +164,7 @@ class UnplannedRulesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"on, 40, h3", "off, 40, h3", "on, 60, ''", "on, 900, ''"})
+    @CsvSource({"on, 40, h3", "off, 40, h3", "on, 60, ''", "off, 900, ''"})
     void spareIsTheLastTargetOfAStoppedVm(String state, int spareLoad, String expectedTarget) {
         Workload workload = new SiteFixture(
                         directory, createOptions("cpu=10,disk=100").withSpareHosts(1))

@@ -35,7 +35,7 @@ class VmIdTest {
     void theRunStoresTheIdOfEachRow() {
         Workload stored = InstanceJson.parseWorkload(InstanceJson.formatWorkload(workload));
 
-        assertThat(stored.getVms()).extracting(Vm::id).containsExactly("vm-1", "vm-2", "");
+        assertThat(stored.getInputVms()).extracting(Vm::id).containsExactly("vm-1", "vm-2", "");
         assertThat(stored.getUnplannedVms()).extracting(UnplannedVm::id).containsExactly("vm-9");
         assertThat(WorkloadReader.yieldsWorkload(file, stored)).isTrue();
     }
@@ -45,7 +45,7 @@ class VmIdTest {
         Workload stored = new Workload(
                 workload.getSource(),
                 workload.getResources(),
-                workload.getVms().stream().map(vm -> vm.withId("")).toList(),
+                workload.getInputVms().stream().map(vm -> vm.withId("")).toList(),
                 workload.getInventory(),
                 workload.getUnplannedVms().stream().map(vm -> vm.withId("")).toList());
 

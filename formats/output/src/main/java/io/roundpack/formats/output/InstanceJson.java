@@ -18,7 +18,9 @@ import io.roundpack.model.Workload;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +39,9 @@ public final class InstanceJson {
     private static final int ONE_SIZE_VERSION = 1;
 
     private static final int HOST_TYPES_VERSION = 2;
+    /** The stopped VMs constrain the instance. */
+    private static final int STOPPED_VMS_VERSION = 3;
+
     private static final JSON CODEC =
             JSON.std.with(JSON.Feature.USE_BIG_DECIMAL_FOR_FLOATS).without(JSON.Feature.USE_DEFERRED_MAPS);
 
@@ -53,7 +58,9 @@ public final class InstanceJson {
                 workload.getResources().stream()
                         .map(InstanceJson::formatResource)
                         .toList());
-        fields.put("vms", workload.getVms().stream().map(InstanceJson::formatVm).toList());
+        fields.put(
+                "vms",
+                workload.getInputVms().stream().map(InstanceJson::formatVm).toList());
         putUnlessDefault(
                 fields,
                 "hosts",
@@ -65,6 +72,7 @@ public final class InstanceJson {
                         .map(InstanceJson::formatUnplannedVm)
                         .toList());
         // The remaining fields derive from those above. They spare an outside checker that derivation.
+        putUnlessDefault(fields, "stopped_vms", formatStoppedVms(workload));
         fields.put(
                 "vm_items",
                 IntStream.range(0, workload.getVms().size())
@@ -76,7 +84,7 @@ public final class InstanceJson {
                 IntStream.range(0, instance.getItemCount())
                         .mapToObj(item -> formatItem(instance, item))
                         .toList());
-        if (version == HOST_TYPES_VERSION) {
+        if (version != ONE_SIZE_VERSION) {
             putHostSupply(fields, workload);
         }
         try {
@@ -95,9 +103,9 @@ public final class InstanceJson {
         try {
             JsonFields document = new JsonFields(CODEC.mapFrom(content));
             int version = document.getNumber("format_version").intValueExact();
-            if (version != ONE_SIZE_VERSION && version != HOST_TYPES_VERSION) {
-                throw new BadInputException("format_version (" + version + ") must be " + ONE_SIZE_VERSION + " or "
-                        + HOST_TYPES_VERSION + ".");
+            if (version < ONE_SIZE_VERSION || version > STOPPED_VMS_VERSION) {
+                throw new BadInputException("format_version (" + version + ") must be from " + ONE_SIZE_VERSION + " to "
+                        + STOPPED_VMS_VERSION + ".");
             }
             InputSource source = SourceJson.parseSource(document.getObject("source"));
             List<Resource> resources = document.getObjects("resources").stream()
@@ -112,9 +120,12 @@ public final class InstanceJson {
             List<UnplannedVm> unplannedVms = document.findObjects("unplanned_vms").stream()
                     .map(InstanceJson::parseUnplannedVm)
                     .toList();
-            Workload workload = version == ONE_SIZE_VERSION
-                    ? Workload.restoreWithOneSize(source, resources, vms, hosts, unplannedVms)
-                    : new Workload(source, resources, vms, hosts, unplannedVms);
+            Workload workload = switch (version) {
+                case ONE_SIZE_VERSION -> Workload.restoreWithOneSize(source, resources, vms, hosts, unplannedVms);
+                case HOST_TYPES_VERSION ->
+                    Workload.restoreWithUnplacedStoppedVms(source, resources, vms, hosts, unplannedVms);
+                default -> new Workload(source, resources, vms, hosts, unplannedVms);
+            };
             byte[] expected = formatWorkload(workload);
             if (!Arrays.equals(expected, content) && !CODEC.mapFrom(expected).equals(document.values())) {
                 throw new BadInputException("capacities, items or vm_items do not derive from resources and vms.");
@@ -127,6 +138,9 @@ public final class InstanceJson {
 
     /** Returns the lowest version that holds {@code workload}, so that readers of version 1 serve identical hosts. */
     private static int selectVersion(Workload workload) {
+        if (workload.placesStoppedVms()) {
+            return STOPPED_VMS_VERSION;
+        }
         List<Host> hosts = workload.getHosts();
         boolean hasRules = workload.getMinHostCount() > 0
                 || workload.toleratesFailure()
@@ -235,6 +249,22 @@ public final class InstanceJson {
         putHostRules(fields, vm.requiredLabels(), vm.allowedHosts());
         putUnlessDefault(fields, "spread_groups", List.copyOf(vm.spreadGroups()));
         return fields;
+    }
+
+    /** Each has the index of its row in unplanned_vms.  */
+    private static List<Map<String, @Nullable Object>> formatStoppedVms(Workload workload) {
+        List<UnplannedVm> rows = workload.getUnplannedVms();
+        List<Map<String, @Nullable Object>> entries = new ArrayList<>();
+        Map<UnplannedVm, Integer> indexByRow = new IdentityHashMap<>();
+        IntStream.range(0, rows.size()).forEach(index -> indexByRow.put(rows.get(index), index));
+        for (Vm vm : workload.getVms()) {
+            if (vm.stoppedRow() != null) {
+                Map<String, @Nullable Object> fields = formatVm(vm);
+                fields.put("unplanned_index", indexByRow.get(vm.stoppedRow()));
+                entries.add(fields);
+            }
+        }
+        return entries;
     }
 
     private static Vm parseVm(JsonFields fields) {

@@ -13,12 +13,15 @@ import io.roundpack.model.HostAction;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Resource;
 import io.roundpack.model.ResourceSamples;
+import io.roundpack.model.UnplannedVm;
 import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +48,7 @@ public final class PlanCsv {
             CSVFormat.DEFAULT.builder().setRecordSeparator('\n').get();
     private static final List<String> PLACEMENT_HEADER = List.of("name", "host");
     private static final List<String> RESTARTS_HEADER = List.of("name", "host", "restart_host");
+    private static final List<String> UNPLANNED_HEADER = List.of("name", "kind", "host", "action", "to_host");
     private static final List<String> MIGRATIONS_HEADER = List.of("name", "from_host", "to_host", "step");
     private static final CharMatcher FORMULA_CHARACTERS = CharMatcher.anyOf("=+-@'");
     private static final CharMatcher CELL_SEPARATORS = CharMatcher.anyOf(";\t\r\n");
@@ -53,7 +57,7 @@ public final class PlanCsv {
     private PlanCsv() {}
 
     public static byte[] formatPlacement(Plan plan) {
-        List<Vm> vms = plan.getWorkload().getVms();
+        List<Vm> vms = plan.getWorkload().getInputVms();
         return formatTable(
                 PLACEMENT_HEADER,
                 IntStream.range(0, vms.size())
@@ -63,7 +67,7 @@ public final class PlanCsv {
 
     /** Lists every VM with the host on which it restarts if its own fails. That cell is empty if a pin exempts the VM. */
     public static byte[] formatRestarts(Plan plan) {
-        List<Vm> vms = plan.getWorkload().getVms();
+        List<Vm> vms = plan.getWorkload().getInputVms();
         return formatTable(
                 RESTARTS_HEADER,
                 IntStream.range(0, vms.size())
@@ -155,7 +159,7 @@ public final class PlanCsv {
     /** Lists every unplanned VM with its action. */
     public static byte[] formatUnplannedVms(Plan plan) {
         return formatTable(
-                List.of("name", "kind", "host", "action", "to_host"),
+                UNPLANNED_HEADER,
                 plan.listUnplannedActions().stream()
                         .map(action -> List.of(
                                 action.vm().name(),
@@ -215,15 +219,16 @@ public final class PlanCsv {
      * @throws BadInputException unless it assigns each VM of {@code workload} exactly once and is feasible
      */
     public static Plan parsePlacement(byte[] content, Workload workload) {
-        return parsePlacement(content, Optional.empty(), workload);
+        return parsePlacement(content, Optional.empty(), Optional.empty(), workload);
     }
 
-    /** As {@link #parsePlacement(byte[], Workload)}, with the content of restarts.csv if the workload tolerates a failure. */
-    public static Plan parsePlacement(byte[] content, Optional<byte[]> restarts, Workload workload) {
+    /** As {@link #parsePlacement(byte[], Workload)}, with the content of restarts.csv if the workload tolerates a failure, and of unplanned.csv if it places stopped VMs. */
+    public static Plan parsePlacement(
+            byte[] content, Optional<byte[]> restarts, Optional<byte[]> unplanned, Workload workload) {
         try (CSVParser parser = CSVParser.parse(new String(content, UTF_8), FORMAT)) {
             Map<String, String> hostByName = parseAssignments(parser.getRecords());
             List<String> hostByVm = new ArrayList<>();
-            for (Vm vm : workload.getVms()) {
+            for (Vm vm : workload.getInputVms()) {
                 String host = hostByName.remove(vm.name());
                 if (host == null) {
                     throw new BadInputException("VM " + quoteText(vm.name()) + " is missing.");
@@ -234,27 +239,53 @@ public final class PlanCsv {
                 throw new BadInputException(
                         "VM " + quoteText(hostByName.keySet().iterator().next()) + " is not in the instance.");
             }
+            if (unplanned.isPresent()) {
+                hostByVm.addAll(parseStoppedHosts(unplanned.get(), workload));
+            }
             return new Plan(
                     workload,
                     hostByVm,
                     restarts.isEmpty() ? List.of() : parseRestarts(restarts.get(), workload, hostByVm));
         } catch (IOException | UncheckedIOException | BadInputException e) {
             throw new BadInputException(
-                    PLACEMENT_FILE_NAME + (restarts.isEmpty() ? "" : " or " + RESTARTS_FILE_NAME) + ": "
-                            + e.getMessage(),
+                    PLACEMENT_FILE_NAME + (restarts.isEmpty() ? "" : " or " + RESTARTS_FILE_NAME)
+                            + (unplanned.isEmpty() ? "" : " or " + UNPLANNED_FILE_NAME) + ": " + e.getMessage(),
                     e);
         }
+    }
+
+    /** Returns the final host of each stopped VM that {@code workload} places. */
+    private static List<String> parseStoppedHosts(byte[] content, Workload workload) throws IOException {
+        List<List<String>> rows = parseTable(content);
+        List<UnplannedVm> vms = workload.getUnplannedVms();
+        if (rows.size() != vms.size() + 1 || rows.stream().anyMatch(row -> row.size() != UNPLANNED_HEADER.size())) {
+            throw new BadInputException("the unplanned VMs must have the header "
+                    + quoteText(String.join(",", UNPLANNED_HEADER)) + " and " + vms.size() + " rows.");
+        }
+        Map<UnplannedVm, String> targetByVm = new IdentityHashMap<>();
+        IntStream.range(0, vms.size())
+                .forEach(index -> targetByVm.put(vms.get(index), Iterables.getLast(rows.get(index + 1))));
+        List<String> hosts = new ArrayList<>();
+        for (Vm vm : workload.getVms()) {
+            if (vm.stoppedRow() != null) {
+                String target = targetByVm.getOrDefault(vm.stoppedRow(), "");
+                hosts.add(target.isEmpty() ? vm.stoppedRow().host() : target);
+            }
+        }
+        return hosts;
     }
 
     private static List<Optional<String>> parseRestarts(byte[] content, Workload workload, List<String> hostByVm)
             throws IOException {
         List<List<String>> rows = parseTable(content);
-        if (rows.size() != hostByVm.size() + 1 || !rows.get(0).equals(RESTARTS_HEADER)) {
+        int rowCount = workload.getInputVms().size();
+        if (rows.size() != rowCount + 1 || !rows.get(0).equals(RESTARTS_HEADER)) {
             throw new BadInputException("the restarts must have the header "
-                    + quoteText(String.join(",", RESTARTS_HEADER)) + " and " + hostByVm.size() + " rows.");
+                    + quoteText(String.join(",", RESTARTS_HEADER)) + " and " + rowCount + " rows.");
         }
         List<Optional<String>> restartHosts = new ArrayList<>();
-        for (Vm vm : workload.getVms()) {
+        Map<Integer, Optional<String>> restartHostByItem = new HashMap<>();
+        for (Vm vm : workload.getInputVms()) {
             List<String> expected = List.of(vm.name(), hostByVm.get(restartHosts.size()));
             List<String> row = rows.get(restartHosts.size() + 1);
             if (row.size() != RESTARTS_HEADER.size()
@@ -263,7 +294,14 @@ public final class PlanCsv {
                         restartHosts.size() + 2,
                         "the restart must be " + quoteText(String.join(",", expected)) + " and a restart_host.");
             }
-            restartHosts.add(Optional.of(row.get(expected.size())).filter(host -> !host.isEmpty()));
+            Optional<String> restartHost = Optional.of(row.get(expected.size())).filter(host -> !host.isEmpty());
+            restartHostByItem.put(workload.getItemOfVm(restartHosts.size()), restartHost);
+            restartHosts.add(restartHost);
+        }
+        // A stopped VM follows the running members of its affinity group.
+        while (restartHosts.size() < hostByVm.size()) {
+            restartHosts.add(
+                    restartHostByItem.getOrDefault(workload.getItemOfVm(restartHosts.size()), Optional.empty()));
         }
         return restartHosts;
     }

@@ -1,6 +1,5 @@
 package io.roundpack.migration.instance;
 
-import io.roundpack.migration.proto.HostSize;
 import io.roundpack.migration.proto.HostState;
 import io.roundpack.migration.proto.MigrationRecord;
 import io.roundpack.model.HostSupply;
@@ -41,21 +40,6 @@ public final class HostTable {
         Arrays.setAll(capacitiesByType, instance::copyCapacities);
         capacities = new long[types.length][];
         Arrays.setAll(capacities, host -> capacitiesByType[types[host]]);
-    }
-
-    /** Copies {@code table}, and lowers the capacities to the usable ones of {@code limits}. */
-    HostTable(HostTable table, List<HostSize> limits) {
-        instance = table.instance;
-        supply = table.supply;
-        states = table.states;
-        keepOnHosts = table.keepOnHosts;
-        types = table.types;
-        capacities = table.capacities.clone();
-        for (HostSize limit : limits) {
-            long[] limited = capacities[limit.getHost()].clone();
-            Arrays.setAll(limited, dimension -> Math.min(limited[dimension], limit.getUsableCapacities(dimension)));
-            capacities[limit.getHost()] = limited;
-        }
     }
 
     public int getListedCount() {

@@ -74,12 +74,11 @@ public final class MigrationInstance {
         }
     }
 
-    private MigrationInstance(
-            MigrationInstance migrationInstance, MigrationRecord record, HostTable hosts, Weights weights) {
+    private MigrationInstance(MigrationInstance migrationInstance, Weights weights) {
         problem = migrationInstance.problem;
         instance = migrationInstance.instance;
-        this.record = record;
-        this.hosts = hosts;
+        record = migrationInstance.record;
+        hosts = migrationInstance.hosts;
         vms = migrationInstance.vms;
         origins = migrationInstance.origins;
         moveCosts = migrationInstance.moveCosts;
@@ -91,12 +90,7 @@ public final class MigrationInstance {
     }
 
     public MigrationInstance withWeights(Weights newWeights) {
-        return new MigrationInstance(this, record, hosts, newWeights);
-    }
-
-    /** {@code newRecord} may differ only in its {@code host_sizes}. */
-    public MigrationInstance withRecord(MigrationRecord newRecord) {
-        return new MigrationInstance(this, newRecord, hosts, weights);
+        return new MigrationInstance(this, newWeights);
     }
 
     /** Returns the instance after {@code plan}, in which each item that has moved is pinned. The emptied hosts are still on. */
@@ -112,11 +106,6 @@ public final class MigrationInstance {
                 .addAllCurrentHosts(Ints.asList(hostByItem))
                 .setMigration(moved.build().toByteString())
                 .build());
-    }
-
-    /** Returns the instance in which each host has only the storage that its stopped VMs leave. */
-    public MigrationInstance reserveStoppedStorage() {
-        return new MigrationInstance(this, record, new HostTable(hosts, record.getHostsWithStoppedVmsList()), weights);
     }
 
     public ProblemRecord getProblem() {

@@ -73,12 +73,10 @@ public final class MoveSearch {
      * Creates a search for a plan on at most {@code maxHostCount} hosts.
      *
      * @param migrationInstance limits the loads while VMs move
-     * @param finalHosts limits the loads after the last move
      */
-    public MoveSearch(
-            MigrationInstance migrationInstance, HostTable finalHosts, int maxHostCount, SeededRandom random) {
+    public MoveSearch(MigrationInstance migrationInstance, int maxHostCount, SeededRandom random) {
         this.migrationInstance = migrationInstance;
-        this.finalHosts = finalHosts;
+        finalHosts = migrationInstance.getHosts();
         this.maxHostCount = maxHostCount;
         instance = migrationInstance.getInstance();
         int listedCount = finalHosts.getListedCount();

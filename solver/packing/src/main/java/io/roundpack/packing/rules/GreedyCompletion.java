@@ -73,7 +73,7 @@ public final class GreedyCompletion {
                         .map(item -> model.isPinned(item) ? model.rules.getPinnedHost(item) : standbyHost + 1 + item)
                         .toArray(),
                 IntStream.range(0, model.rules.toleratesFailure() ? model.itemCount : 0)
-                        .map(item -> model.isPinned(item) ? NO_HOST : standbyHost)
+                        .map(item -> model.rules.needsRestart(item) ? standbyHost : NO_HOST)
                         .toArray());
     }
 

@@ -100,7 +100,7 @@ final class RestartPlanner {
 
     private int[] listRestartedItems(ActiveHost failed) {
         budget.charge(200 + 60L * failed.items.size());
-        return layout.sortItems(IntStream.of(failed.items.toArray()).filter(item -> !model.isPinned(item)));
+        return layout.sortItems(IntStream.of(failed.items.toArray()).filter(model.rules::needsRestart));
     }
 
     /** Returns the index of the first of {@code items} that fits no host, or -1. */
@@ -141,7 +141,9 @@ final class RestartPlanner {
         for (int group : model.groupsByItem[item]) {
             if (!model.isSpreadGroup[group]) {
                 for (int member : model.itemsByGroup[group]) {
-                    excludedHosts.set(layout.hostByItem[member]);
+                    if (!model.rules.isStopped(member)) {
+                        excludedHosts.set(layout.hostByItem[member]);
+                    }
                 }
                 budget.charge(2L * model.itemsByGroup[group].length);
             }

@@ -1,6 +1,5 @@
 package io.roundpack.packing.rules;
 
-import com.google.common.primitives.ImmutableLongArray;
 import io.roundpack.model.ConflictGroups;
 import io.roundpack.model.FailureRules;
 import io.roundpack.model.HostSupply;
@@ -12,8 +11,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -52,12 +49,8 @@ public final class RuleModel {
     /** The dimension of the instance for each of the model, which has no dominated ones. */
     private final int[] dimensions;
 
-    private final Map<Integer, HostLimits> limitsByHost;
     private final BitSet requiredHosts = new BitSet();
     private final BitSet occupiedHosts = new BitSet();
-
-    /** What a host may hold in a placement and after a restart, by dimension of the instance. */
-    public record HostLimits(ImmutableLongArray capacities, ImmutableLongArray restartCapacities) {}
 
     /**
      * Creates the model of {@code instance}, which must have failure rules.
@@ -66,12 +59,9 @@ public final class RuleModel {
      * @param moveCosts by item, the VMs that move if it leaves that host
      */
     public RuleModel(Instance instance, int[] origins, int[] moveCosts) {
-        this(instance, origins, moveCosts, Map.of());
-    }
 
-    private RuleModel(Instance instance, int[] origins, int[] moveCosts, Map<Integer, HostLimits> limitsByHost) {
         this.instance = instance;
-        this.limitsByHost = Map.copyOf(limitsByHost);
+
         this.origins = origins.clone();
         this.moveCosts = moveCosts.clone();
         rules = instance.getFailureRules().orElseThrow();
@@ -150,35 +140,17 @@ public final class RuleModel {
         return expanded;
     }
 
-    /** Returns the model in which the capacities of each host of {@code newLimitsByHost} are at most its limits. */
-    public RuleModel withLimits(Map<Integer, HostLimits> newLimitsByHost) {
-        return new RuleModel(instance, origins, moveCosts, newLimitsByHost);
-    }
-
-    private double[] applyLimits(int host, long[] capacities, Function<HostLimits, ImmutableLongArray> selector) {
-        HostLimits limits = limitsByHost.get(host);
-        if (limits != null) {
-            Arrays.setAll(
-                    capacities,
-                    dimension -> Math.min(
-                            capacities[dimension], selector.apply(limits).get(dimension)));
-        }
-        return project(capacities, dimensions);
-    }
-
     public Instance getInstance() {
         return instance;
     }
 
     double[] copyCapacities(int host) {
-        return applyLimits(host, instance.copyCapacities(rules.getType(host)), HostLimits::capacities);
+        return project(instance.copyCapacities(rules.getType(host)), dimensions);
     }
 
     /** Returns the usable capacities unless a failure must be tolerated. */
     double[] copyRestartCapacities(int host) {
-        return rules.toleratesFailure()
-                ? applyLimits(host, rules.copyRestartCapacities(host), HostLimits::restartCapacities)
-                : copyCapacities(host);
+        return rules.toleratesFailure() ? project(rules.copyRestartCapacities(host), dimensions) : copyCapacities(host);
     }
 
     boolean isPinned(int item) {

@@ -101,14 +101,18 @@ final class RelaxationAudit {
         checkCondition(claimedCount <= maxCount, "it keeps %d hosts on, but the rules only %d", claimedCount, maxCount);
     }
 
-    /** An added host makes all existing ones count, and the restart of a member needs a host that holds no member. */
+    /** An added host makes all existing ones count, and the restart of a member needs a host that holds no running member. */
     private int countGroupHosts(ConflictGroups groups, int group) {
         int[] items = IntStream.range(0, groups.getSize(group))
                 .map(index -> groups.getItem(group, index))
                 .toArray();
         if (!rules.isSpreadGroup(groups.getId(group))) {
             return items.length
-                    + (rules.toleratesFailure() && !IntStream.of(items).allMatch(this::isPinned) ? 1 : 0);
+                    + (rules.toleratesFailure()
+                                    && IntStream.of(items).anyMatch(rules::needsRestart)
+                                    && IntStream.of(items).noneMatch(rules::isStopped)
+                            ? 1
+                            : 0);
         }
         int[] restrictions =
                 IntStream.of(items).map(supply::getRestriction).distinct().toArray();
@@ -134,7 +138,7 @@ final class RelaxationAudit {
             }
         }
         int[] items = IntStream.range(0, instance.getItemCount())
-                .filter(item -> isConfined[supply.getRestriction(item)])
+                .filter(item -> isConfined[supply.getRestriction(item)] && !rules.isStopped(item))
                 .toArray();
         int hostCount = IntStream.of(items).allMatch(this::isPinned) ? 0 : 2;
         for (int dimension = 0; dimension < divisors.length; dimension++) {
@@ -223,7 +227,7 @@ final class RelaxationAudit {
     private boolean isReservation(int virtualItem, long[] headrooms) {
         int restriction = relaxation.getHostSupply().getRestriction(virtualItem);
         return IntStream.range(0, instance.getItemCount())
-                .filter(item -> !isPinned(item) && supply.getRestriction(item) == restriction)
+                .filter(item -> rules.needsRestart(item) && supply.getRestriction(item) == restriction)
                 .anyMatch(item -> IntStream.range(0, headrooms.length)
                         .allMatch(dimension -> relaxation.getDemand(virtualItem, dimension)
                                 <= Math.max(0, instance.getDemand(item, dimension) - headrooms[dimension])));
@@ -246,11 +250,24 @@ final class RelaxationAudit {
         return Arrays.stream(headrooms).allMatch(headroom -> headroom == 0)
                 && !supply.hasCosts()
                 && IntStream.range(0, groups.getGroupCount()).map(groups::getId).noneMatch(rules::isSpreadGroup)
+                && IntStream.range(0, instance.getItemCount())
+                        .filter(rules::isStopped)
+                        .allMatch(item -> mayStayBeside(item, virtualItem))
                 && requiredCount + markerCount < countRestartHosts(HostSupply.UNRESTRICTED)
                 && relaxation.getHostSupply().getRestriction(virtualItem) == HostSupply.UNRESTRICTED
                 && (!hasTypes
                         || IntStream.of(existingHosts)
                                 .anyMatch(host -> !pinnedHosts.contains(host) && fitsHost(virtualItem, host)));
+    }
+
+    /** A stopped item stays on the emptied host, or follows to the one that replaces it. The restarts have ignored its groups. */
+    private boolean mayStayBeside(int item, int virtualItem) {
+        boolean hasTypes = supply.getTypeCount() > 1;
+        return relaxation.copyConflictGroups(item).length == 0
+                && supply.getRestriction(item) == HostSupply.UNRESTRICTED
+                && IntStream.range(0, divisors.length)
+                        .allMatch(dimension -> instance.getDemand(item, dimension) == 0
+                                || (!hasTypes && relaxation.getDemand(virtualItem, dimension) == 0));
     }
 
     private boolean fitsHost(int virtualItem, int host) {

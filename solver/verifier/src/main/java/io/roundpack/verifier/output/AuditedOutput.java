@@ -121,6 +121,9 @@ public record AuditedOutput(Plan plan, Manifest manifest, int lowerBound) {
             return PlanCsv.parsePlacement(
                     placementCsv,
                     hasRestarts ? Optional.of(readFile(directory, PlanCsv.RESTARTS_FILE_NAME)) : Optional.empty(),
+                    workload.placesStoppedVms()
+                            ? Optional.of(readFile(directory, PlanCsv.UNPLANNED_FILE_NAME))
+                            : Optional.empty(),
                     workload);
         } catch (BadInputException e) {
             throw new VerificationException(e, "invalid file");

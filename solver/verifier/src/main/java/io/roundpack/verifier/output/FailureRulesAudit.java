@@ -80,6 +80,10 @@ final class FailureRulesAudit {
             if (rules.getPinnedHost(item) != pinnedHost) {
                 throw new VerificationException("%s has another pin", workload.describeItem(item));
             }
+            if (!rules.isStopped(item)
+                    && workload.getVmsOfItem(item).stream().allMatch(vm -> vm.isStopped() && !vm.pinned())) {
+                throw new VerificationException("%s is stopped, but needs a restart", workload.describeItem(item));
+            }
         }
     }
 

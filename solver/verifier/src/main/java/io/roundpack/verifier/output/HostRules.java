@@ -3,6 +3,7 @@ package io.roundpack.verifier.output;
 import static com.google.common.collect.ImmutableMap.toImmutableMap;
 import static io.roundpack.model.BadInputException.quoteText;
 
+import com.google.common.collect.Sets;
 import io.roundpack.model.FailureDomain;
 import io.roundpack.model.Host;
 import io.roundpack.model.Resource;
@@ -72,7 +73,7 @@ final class HostRules {
         return List.copyOf(resources);
     }
 
-    /** A host that is off may start the agents of any host that is on. A host without agents has no entry. */
+    /** A host that is off may start the agents of any host that is on. A stopped VM that is not placed counts like an agent of its host. A host without either has no entry. */
     private Map<String, List<BigDecimal>> sumAgentDemands() {
         Map<String, List<BigDecimal>> demandsByHost = new HashMap<>();
         for (UnplannedVm vm : workload.getUnplannedVms()) {
@@ -87,6 +88,13 @@ final class HostRules {
                 .ifPresent(largest -> workload.getHosts().stream()
                         .filter(host -> host.state() == Host.State.OFF)
                         .forEach(host -> demandsByHost.put(host.name(), largest)));
+        Set<UnplannedVm> placedRows = Sets.newIdentityHashSet();
+        workload.getVms().stream().filter(Vm::isStopped).forEach(vm -> placedRows.add(vm.stoppedRow()));
+        for (UnplannedVm vm : workload.getUnplannedVms()) {
+            if (workload.placesStoppedVms() && vm.kind() == UnplannedVm.Kind.STOPPED && !placedRows.contains(vm)) {
+                demandsByHost.merge(vm.host(), vm.demands(), (sum, next) -> combineDemands(sum, next, BigDecimal::add));
+            }
+        }
         return demandsByHost;
     }
 
@@ -128,6 +136,12 @@ final class HostRules {
      * identical hosts, that leaves a new VM all of them or none, which is a matter for the reader of the input.
      */
     Needs getNeeds(Vm vm) {
+        if (vm.stoppedRow() != null) {
+            return new Needs(
+                    vm.requiredLabels(),
+                    vm.allowedHosts(),
+                    getNeeds(vm.stoppedRow()).minCapacities());
+        }
         String currentHost = vm.currentHost();
         if (physicalDimensions.isEmpty() || (currentHost == null && workload.hasIdenticalHosts())) {
             return new Needs(vm.requiredLabels(), vm.allowedHosts(), Map.of());

@@ -14,6 +14,7 @@ import io.roundpack.model.Host;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Plan.Migration;
 import io.roundpack.model.Resource;
+import io.roundpack.model.UnplannedVm;
 import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
 import io.roundpack.verifier.VerificationException;
@@ -196,6 +197,24 @@ public final class MigrationReplay {
         return vm;
     }
 
+    /** Adds the storage of a stopped VM that no move changes. */
+    void addStorage(UnplannedVm vm, String host) {
+        BigDecimal[] load = getExactLoad(host);
+        Arrays.setAll(
+                load,
+                dimension -> load[dimension].add(vm.demands()
+                        .get(dimension)
+                        .multiply(new BigDecimal(
+                                workload.getResources().get(dimension).scale()))));
+    }
+
+    private BigDecimal[] getExactLoad(String host) {
+        return exactLoads.computeIfAbsent(
+                host,
+                unused -> Collections.nCopies(workload.getResources().size(), BigDecimal.ZERO)
+                        .toArray(BigDecimal[]::new));
+    }
+
     void leaveHost(Vm vm, String host) {
         changeLoad(vm, host, false);
     }
@@ -287,10 +306,7 @@ public final class MigrationReplay {
     }
 
     private void changeExactLoad(Vm vm, String host, boolean enters) {
-        BigDecimal[] load = exactLoads.computeIfAbsent(
-                host,
-                unused -> Collections.nCopies(vm.demands().size(), BigDecimal.ZERO)
-                        .toArray(BigDecimal[]::new));
+        BigDecimal[] load = getExactLoad(host);
         Arrays.setAll(load, dimension -> {
             BigDecimal demand = vm.exactDemands().isEmpty()
                     ? BigDecimal.valueOf(vm.demands().get(dimension))

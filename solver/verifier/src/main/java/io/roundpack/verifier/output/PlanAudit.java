@@ -3,11 +3,15 @@ package io.roundpack.verifier.output;
 import static io.roundpack.verifier.VerificationException.checkCondition;
 import static io.roundpack.verifier.output.AuditedOutput.checkContent;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.roundpack.formats.output.PlanCsv;
 import io.roundpack.formats.output.ScheduleCsv;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.HostAction;
+import io.roundpack.model.Outcome;
 import io.roundpack.model.Plan;
+import io.roundpack.model.UnplannedVm;
 import io.roundpack.verifier.VerificationException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,6 +19,7 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** Checks migrations.csv, hosts.csv, unplanned.csv and the fields of result.json that describe them. */
 final class PlanAudit {
@@ -69,6 +74,9 @@ final class PlanAudit {
                     .removeIf(action -> action.kind() == HostAction.Kind.ADD);
         }
         checkContent(directory, PlanCsv.HOSTS_FILE_NAME, PlanCsv.formatHosts(actions));
+        String outcomeName = String.valueOf(result.fields().getOrDefault("outcome", ""));
+        ListMultimap<String, UnplannedVm> storedVms = ArrayListMultimap.create();
+        int moveCount = plan.listMigrations().size();
         if (plan.getWorkload().getUnplannedVms().isEmpty()) {
             checkCondition(
                     Files.notExists(directory.resolve(PlanCsv.UNPLANNED_FILE_NAME), LinkOption.NOFOLLOW_LINKS)
@@ -76,14 +84,26 @@ final class PlanAudit {
                     "the input has no unplanned VMs, but there is %s or vms_to_relocate",
                     PlanCsv.UNPLANNED_FILE_NAME);
         } else {
-            result.checkField(
-                    "vms_to_relocate",
-                    UnplannedAudit.auditFile(
-                            plan,
-                            AuditedOutput.readFile(directory, PlanCsv.UNPLANNED_FILE_NAME),
-                            String.valueOf(result.fields().getOrDefault("outcome", ""))));
+            byte[] content = AuditedOutput.readFile(directory, PlanCsv.UNPLANNED_FILE_NAME);
+            result.checkField("vms_to_relocate", UnplannedAudit.auditFile(plan, content, outcomeName));
+            if (!plan.getWorkload().placesStoppedVms() && UnplannedAudit.allowsExecution(outcomeName)) {
+                Map<UnplannedVm, String> targets = UnplannedAudit.parseTargets(plan.getWorkload(), content);
+                boolean relocatesFirst = outcomeName.equals(Outcome.RELOCATION_REQUIRED.formatName());
+                plan.getWorkload().getUnplannedVms().stream()
+                        .filter(vm -> vm.kind() == UnplannedVm.Kind.STOPPED)
+                        .forEach(vm ->
+                                storedVms.put(relocatesFirst ? targets.getOrDefault(vm, vm.host()) : vm.host(), vm));
+                moveCount += targets.size();
+            }
         }
-        ScheduleAudit.auditFile(directory, result, plan);
+        checkCondition(
+                !UnplannedAudit.allowsExecution(outcomeName)
+                        || !result.hasField("max_moves")
+                        || moveCount <= result.getCount("max_moves"),
+                "the outcome is %s, but the moves and relocations (%d) exceed max_moves",
+                outcomeName,
+                moveCount);
+        ScheduleAudit.auditFile(directory, result, plan, storedVms);
         return plan;
     }
 

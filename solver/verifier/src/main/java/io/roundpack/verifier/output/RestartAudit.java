@@ -32,6 +32,9 @@ final class RestartAudit {
             MultimapBuilder.hashKeys().arrayListValues().build();
     private final SetMultimap<String, String> hostsByAntiAffinityGroup = HashMultimap.create();
     private final Set<String> pinnedAffinityGroups = new HashSet<>();
+    /** Those with a member that runs or is pinned. */
+    private final Set<String> activeAffinityGroups = new HashSet<>();
+
     private final ListMultimap<Route, Vm> vmsByRoute =
             MultimapBuilder.linkedHashKeys().arrayListValues().build();
 
@@ -40,11 +43,16 @@ final class RestartAudit {
     private RestartAudit(Workload workload, List<String> hostByVm) {
         this.workload = workload;
         rules = new HostRules(workload);
+        workload.getVms().stream()
+                .filter(vm -> vm.affinityGroup() != null && (!vm.isStopped() || vm.pinned()))
+                .forEach(vm -> activeAffinityGroups.add(vm.affinityGroup()));
         for (int vmIndex = 0; vmIndex < hostByVm.size(); vmIndex++) {
             Vm vm = workload.getVms().get(vmIndex);
             String host = hostByVm.get(vmIndex);
             vmsByHost.put(host, vm);
-            vm.antiAffinityGroups().forEach(group -> hostsByAntiAffinityGroup.put(group, host));
+            if (!isInactive(vm)) {
+                vm.antiAffinityGroups().forEach(group -> hostsByAntiAffinityGroup.put(group, host));
+            }
             if (vm.pinned() && vm.affinityGroup() != null) {
                 pinnedAffinityGroups.add(vm.affinityGroup());
             }
@@ -92,7 +100,16 @@ final class RestartAudit {
         return audit.checkLoads();
     }
 
+    /** Returns whether {@code vm} neither restarts nor hinders a restart by its groups. */
+    private boolean isInactive(Vm vm) {
+        return vm.isStopped() && !vm.pinned() && !activeAffinityGroups.contains(vm.affinityGroup());
+    }
+
     private void addRestart(Vm vm, String host, Optional<String> restartHost) {
+        if (isInactive(vm)) {
+            checkCondition(restartHost.isEmpty(), "the VM is stopped");
+            return;
+        }
         if (vm.pinned() || pinnedAffinityGroups.contains(vm.affinityGroup())) {
             checkCondition(restartHost.isEmpty(), "a pin ties the VM to its host");
             return;

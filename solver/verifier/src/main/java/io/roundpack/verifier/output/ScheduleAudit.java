@@ -4,6 +4,8 @@ import static io.roundpack.model.BadInputException.quoteText;
 import static io.roundpack.verifier.VerificationException.checkCondition;
 
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.primitives.ImmutableIntArray;
@@ -15,6 +17,7 @@ import io.roundpack.model.Outcome;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Plan.Migration;
 import io.roundpack.model.ScheduleLimits;
+import io.roundpack.model.UnplannedVm;
 import io.roundpack.model.Vm;
 import io.roundpack.verifier.VerificationException;
 import java.io.IOException;
@@ -36,8 +39,9 @@ import java.util.stream.IntStream;
 public final class ScheduleAudit {
     private ScheduleAudit() {}
 
-    /** {@code plan} has passed {@link MigrationReplay}. */
-    static void auditFile(Path directory, JsonRecord result, Plan plan) throws IOException {
+    /** {@code plan} has passed {@link MigrationReplay}. {@code storedVms} are, by host, the stopped VMs that are there during all moves and that its workload does not count. */
+    static void auditFile(Path directory, JsonRecord result, Plan plan, ListMultimap<String, UnplannedVm> storedVms)
+            throws IOException {
         if (!result.hasField(SiteFiles.RESULT_ID_FIELD)) {
             return;
         }
@@ -49,7 +53,7 @@ public final class ScheduleAudit {
                         AuditedOutput.readFile(directory, ScheduleCsv.FILE_NAME), ScheduleCsv.formatSchedule(schedule)),
                 "%s does not follow from the moves",
                 ScheduleCsv.FILE_NAME);
-        checkDependencies(plan, schedule);
+        checkDependencies(plan, schedule, storedVms);
         if (schedule.hasEstimate()) {
             result.checkField("estimated_seconds", schedule.getDuration().toSeconds());
         }
@@ -111,7 +115,13 @@ public final class ScheduleAudit {
      * its arrivals in order, and loses only the VMs whose departures they depend on.
      */
     public static void checkDependencies(Plan plan, MoveSchedule schedule) {
+        checkDependencies(plan, schedule, ImmutableListMultimap.of());
+    }
+
+    private static void checkDependencies(
+            Plan plan, MoveSchedule schedule, ListMultimap<String, UnplannedVm> storedVms) {
         MigrationReplay replay = new MigrationReplay(plan, Integer.MAX_VALUE);
+        storedVms.forEach((host, vm) -> replay.addStorage(vm, host));
         List<Migration> migrations = plan.listMigrations();
         List<Vm> vms = plan.listMovingVms();
         SetMultimap<String, Integer> awaitedByHost = HashMultimap.create();

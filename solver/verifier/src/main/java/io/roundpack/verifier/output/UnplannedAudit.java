@@ -36,7 +36,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Checks unplanned.csv by the rules of docs/hosts.md. It shares no code with the choice of the actions. */
+/**
+ * Checks unplanned.csv by the rules of docs/hosts.md. It shares no code with the choice of the actions. An instance of this class serves a
+ * run of a release up to 0.8.0, whose relocations are no moves.
+ */
 public final class UnplannedAudit {
     private static final List<String> HEADER = List.of("name", "kind", "host", "action", "to_host");
     private static final String STAY = "stay";
@@ -154,6 +157,9 @@ public final class UnplannedAudit {
     public static int auditFile(Plan plan, byte[] content, String outcomeName) {
         try {
             List<Row> rows = parseRows(plan.getWorkload().getUnplannedVms(), content);
+            if (plan.getWorkload().placesStoppedVms()) {
+                return checkPlacedRows(plan, rows, outcomeName);
+            }
             UnplannedAudit audit = new UnplannedAudit(plan);
             rows.forEach(audit::checkAction);
             // The VMs that stay have the first claim on their host's storage.
@@ -166,11 +172,52 @@ public final class UnplannedAudit {
                     relocations.stream().filter(row -> audit.isEvicted(row.vm)).toList();
             relocations.stream().filter(row -> !row.target.isEmpty()).forEach(row -> audit.addVm(row.vm, row.target));
             audit.checkNoTargets(relocations);
-            audit.checkOutcome(outcomeName);
+            audit.checkOutcome(relocations, outcomeName);
             return relocations.size();
         } catch (IOException | UncheckedIOException | VerificationException e) {
             throw new VerificationException(e, UNPLANNED_FILE_NAME);
         }
+    }
+
+    /** Returns the to_host of each row that has one. {@code content} has passed {@link #auditFile}. */
+    static Map<UnplannedVm, String> parseTargets(Workload workload, byte[] content) throws IOException {
+        Map<UnplannedVm, String> targets = new HashMap<>();
+        parseRows(workload.getUnplannedVms(), content).stream()
+                .filter(row -> !row.target.isEmpty())
+                .forEach(row -> targets.put(row.vm, row.target));
+        return targets;
+    }
+
+    private static int checkPlacedRows(Plan plan, List<Row> rows, String outcomeName) {
+        StoppedVmAudit audit = new StoppedVmAudit(plan);
+        for (Row row : rows) {
+            StoppedVmAudit.Action expected = audit.deriveAction(row.vm);
+            checkCondition(
+                    expected.equals(new StoppedVmAudit.Action(row.action, row.target)),
+                    "the action of %s must be %s, with the to_host %s",
+                    quoteText(row.vm.name()),
+                    expected.name(),
+                    quoteText(expected.target()));
+            checkTarget(row, outcomeName);
+        }
+        return (int) rows.stream().filter(row -> row.action.equals(RELOCATE)).count();
+    }
+
+    /** Returns whether a plan with this outcome may be executed, if only after its relocations. */
+    static boolean allowsExecution(String outcomeName) {
+        return Stream.of(Outcome.EXECUTABLE, Outcome.CLUSTERS_REFUSED, Outcome.RELOCATION_REQUIRED)
+                .anyMatch(outcome -> outcome.formatName().equals(outcomeName));
+    }
+
+    private static void checkTarget(Row row, String outcomeName) {
+        checkCondition(
+                row.vm.kind() != UnplannedVm.Kind.STOPPED
+                        || !row.action.equals(RELOCATE)
+                        || !row.target.isEmpty()
+                        || !allowsExecution(outcomeName),
+                "%s must leave its host and has no to_host, which contradicts the outcome %s",
+                quoteText(row.vm.name()),
+                outcomeName);
     }
 
     private static List<Row> parseRows(List<UnplannedVm> vms, byte[] content) throws IOException {
@@ -229,11 +276,9 @@ public final class UnplannedAudit {
     }
 
     /** Releases up to 0.5.0 chose targets that only the moves free, which does no harm in a plan that is not executed. */
-    private void checkOutcome(String outcomeName) {
+    private void checkOutcome(List<Row> relocations, String outcomeName) {
         boolean allowsEvictions = outcomeName.equals(Outcome.RELOCATION_REQUIRED.formatName());
-        if (allowsEvictions
-                || List.of(Outcome.EXECUTABLE.formatName(), Outcome.CLUSTERS_REFUSED.formatName())
-                        .contains(outcomeName)) {
+        if (allowsExecution(outcomeName)) {
             checkCondition(storageErrors.isEmpty(), "%s", Iterables.getFirst(storageErrors, ""));
             for (Row row : evictions) {
                 checkCondition(
@@ -242,6 +287,9 @@ public final class UnplannedAudit {
                         quoteText(row.vm.name()),
                         outcomeName);
             }
+            relocations.stream()
+                    .filter(row -> emptiedHosts.contains(row.vm.host()))
+                    .forEach(row -> checkTarget(row, outcomeName));
         }
     }
 
@@ -296,7 +344,7 @@ public final class UnplannedAudit {
                 .reduce((first, second) -> Streams.zip(first.stream(), second.stream(), BigDecimal::min)
                         .toList())
                 .map(demands -> hosts.filter(host -> fitsResidual(demands, residuals.get(host))
-                                && (evictions.isEmpty() || fitsResidual(demands, initialResiduals.get(host))))
+                                && fitsResidual(demands, initialResiduals.get(host)))
                         .toList())
                 .orElse(List.of());
     }
@@ -368,8 +416,9 @@ public final class UnplannedAudit {
         return !emptiedHosts.contains(relocatedVm.host()) && !lateVms.contains(relocatedVm);
     }
 
-    private boolean arrivesFirst(UnplannedVm vm, String host) {
-        return !host.equals(vm.host()) && !evictions.isEmpty();
+    /** The files give a relocation no earliest time. */
+    private static boolean arrivesFirst(UnplannedVm vm, String host) {
+        return !host.equals(vm.host());
     }
 
     private boolean hasStorage(UnplannedVm vm, String host) {

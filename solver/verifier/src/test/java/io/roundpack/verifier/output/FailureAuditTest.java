@@ -34,6 +34,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The checks of spread groups and restarts by names, which share no code with those of the model. */
 class FailureAuditTest {
@@ -44,7 +45,7 @@ class FailureAuditTest {
             new Resource("disk", "", BigInteger.ONE, BigDecimal.valueOf(20), BigDecimal.ONE, new BigDecimal("0.25"));
 
     private static Workload createWorkload(List<Vm> vms, List<UnplannedVm> stoppedVms) {
-        return new Workload(
+        return Workload.restoreWithUnplacedStoppedVms(
                 new InputSource("", InputOptions.NONE.withToleratedFailures(1), List.of()),
                 List.of(DISK),
                 vms,
@@ -89,23 +90,51 @@ class FailureAuditTest {
         return createWorkload(vms, stoppedVms);
     }
 
-    @Test
-    void auditAgreesWithTheModelOnRandomWitnesses() {
+    /** Keeps one stopped VM, so that enough random witnesses are valid. */
+    private static Workload placeStoppedVm(Workload stored, Random random) {
+        UnplannedVm row = stored.getUnplannedVms().get(0);
+        return new Workload(
+                stored.getSource(),
+                stored.getResources(),
+                stored.getVms(),
+                stored.getInventory(),
+                List.of(new UnplannedVm(
+                        row.name(),
+                        row.row(),
+                        row.kind(),
+                        row.host(),
+                        row.demands(),
+                        random.nextInt(5) == 0 ? "together" : null,
+                        random.nextBoolean() ? List.of("apart") : List.of(),
+                        false)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void auditAgreesWithTheModelOnRandomWitnesses(boolean placesStoppedVm) {
         Random random = new Random(1);
         Multiset<Boolean> verdicts = HashMultiset.create();
-        for (int trial = 0; trial < 300; trial++) {
+        for (int trial = 0; trial < (placesStoppedVm ? 900 : 300); trial++) {
             long seed = random.nextLong();
             if (catchThrowableOfType(BadInputException.class, () -> generateWorkload(new Random(seed))) != null) {
                 continue;
             }
-            Workload workload = generateWorkload(new Random(seed));
+            Workload stored = generateWorkload(new Random(seed));
+            Workload workload;
+            try {
+                workload = placesStoppedVm ? placeStoppedVm(stored, random) : stored;
+            } catch (BadInputException e) {
+                // The stopped VM overloads the host of a pinned VM of its affinity group.
+                continue;
+            }
             for (int attempt = 0; attempt < 40; attempt++) {
                 List<String> hosts = workload.getVms().stream()
                         .map(vm -> vm.pinned() ? String.valueOf(vm.currentHost()) : drawHost(random))
                         .toList();
                 List<Optional<String>> restarts = workload.getVms().stream()
-                        .map(vm ->
-                                Optional.of(drawHost(random)).filter(host -> vm.pinned() == (random.nextInt(20) == 0)))
+                        .map(vm -> Optional.of(drawHost(random))
+                                .filter(host -> (vm.pinned() || (vm.isStopped() && vm.affinityGroup() == null))
+                                        == (random.nextInt(20) == 0)))
                         .toList();
                 boolean isValid =
                         catchThrowableOfType(BadInputException.class, () -> new Plan(workload, hosts, restarts))

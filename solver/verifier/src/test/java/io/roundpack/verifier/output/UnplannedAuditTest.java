@@ -87,7 +87,8 @@ class UnplannedAuditTest {
                     new UnplannedVm("vm" + row, row, UnplannedVm.Kind.STOPPED, "source", demands, null, groups, false));
         }
         Plan plan = new Plan(
-                        new Workload(createSource(0, true), List.of(DISK), vms, hosts, stoppedVms),
+                        Workload.restoreWithUnplacedStoppedVms(
+                                createSource(0, true), List.of(DISK), vms, hosts, stoppedVms),
                         hosts.stream().skip(1).map(Host::name).toList())
                 .withMigrations(List.of());
         ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
@@ -100,8 +101,7 @@ class UnplannedAuditTest {
 
         assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(100L * hostCount * stoppedCount);
         assertThat(relocationCount).isEqualTo(stoppedCount);
-        assertThat(plan.listUnplannedActions())
-                .allMatch(action -> action.targetHost() == null && action.lacksTarget() == lacksStorage);
+        assertThat(plan.listUnplannedActions()).allMatch(action -> action.targetHost() == null && action.lacksTarget());
     }
 
     @Test
@@ -156,7 +156,8 @@ class UnplannedAuditTest {
                     HOSTS.get(host).state() != Host.State.ON && random.nextInt(4) == 0));
         }
         InputSource source = createSource(random.nextInt(3), searchesRelocations);
-        return new Plan(new Workload(source, List.of(DISK), vms, HOSTS, stoppedVms), hostByVm).withMigrations(moves);
+        return new Plan(Workload.restoreWithUnplacedStoppedVms(source, List.of(DISK), vms, HOSTS, stoppedVms), hostByVm)
+                .withMigrations(moves);
     }
 
     private static InputSource createSource(int spareCount, boolean searchesRelocations) {

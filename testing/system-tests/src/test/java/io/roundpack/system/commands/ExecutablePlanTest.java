@@ -103,6 +103,6 @@ class ExecutablePlanTest extends CommandTestBase {
                 archive2,2,500,h2,stopped
                 """, "name,state,cpu,disk\nh1,on,32,1000\nh2,on,32,1000\n", 0);
 
-        assertThat(readFields("hosts", "migrations", "stop_reason")).containsExactly("2", "0", "existing_hosts");
+        assertThat(readFields("hosts", "migrations", "stop_reason")).containsExactly("2", "0", "optimal");
     }
 }

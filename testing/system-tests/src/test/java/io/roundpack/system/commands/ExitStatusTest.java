@@ -66,16 +66,23 @@ class ExitStatusTest extends CommandTestBase {
     }
 
     @ParameterizedTest
-    @CsvSource({"80, 0, executable", "81, 9, storage_missing"})
-    void aStoppedVmMustHaveStorageOnAHostThatStaysOn(int disk, int expectedStatus, String expectedOutcome)
+    @CsvSource({
+        "80, on, 0, executable, power_off_after_relocation",
+        "81, on, 0, executable, keep",
+        "101, maintenance, 9, storage_missing, maintenance"
+    })
+    void aStoppedVmMustHaveStorageOnAHostThatStaysOn(
+            int disk, String state, int expectedStatus, String expectedOutcome, String expectedAction)
             throws IOException {
         Path input = Files.writeString(
                 harness.resolvePath("vms.csv"),
                 "name,disk,current_host,state,pinned\na,10,h1,running,yes\nb,10,h2,running,\ns," + disk
                         + ",h2,stopped,\n");
 
-        assertOutcome(startSmallSolve(input, "--host=disk=100"), expectedStatus, expectedOutcome);
-        assertThat(output.directory().resolve("hosts.csv")).content().contains("h2,power_off_after_relocation");
+        Path hosts = Files.writeString(harness.resolvePath("hosts.csv"), "name,state\nh1,on\nh2," + state + "\n");
+
+        assertOutcome(startSmallSolve(input, "--host=disk=100", "--hosts", hosts), expectedStatus, expectedOutcome);
+        assertThat(output.directory().resolve("hosts.csv")).content().contains("h2," + expectedAction);
     }
 
     @Test

@@ -145,8 +145,8 @@ class FleetTest extends CommandTestBase {
                 .contains("Ignored columns of --hosts: \"Asset\"");
         assertThat(solve.readStderr()).contains("\"archive\" on \"e1\"", "Clusters without a VM to plan: \"north\"");
         assertThat(readRows("migrations.csv"))
-                .endsWith("web,e1,e2,1,2,4096,east")
-                .hasSize(2);
+                .endsWith("web,e1,e2,1,2,4096,east", "archive,e1,e2,1,0,0,east")
+                .hasSize(3);
         assertThat(readRows("hosts.csv")).contains("e1,power_off_after_relocation,east", "n1,unchanged,north");
         assertThat(readRows("unplanned.csv"))
                 .endsWith("vCLS-1,agent,e1,stop,,east", "archive,stopped,e1,relocate,e2,east");
@@ -154,12 +154,11 @@ class FleetTest extends CommandTestBase {
         assertThat(output.readResult().hasNonNull("bound_caveat")).isFalse();
         assertThat(output.directory().resolve("clusters/1-east/report.html"))
                 .content()
-                .contains("the action relocate");
+                .contains("that the plan relocates");
         harness.runCommand("verify", output, "--full", "--input", input);
         harness.startStandaloneChecker(output).expectExit(0);
 
-        assertEditIsRejected(
-                "clusters/1-east/unplanned.csv", "relocate,e2", "stay,", "expected relocate", "must be relocate");
+        assertEditIsRejected("clusters/1-east/unplanned.csv", "relocate,e2", "stay,", "hosts is 1", "hosts is 1");
         assertEditIsRejected(
                 "clusters/1-east/instance.json",
                 "(\"name\":\"e2\",\"state\":\"on\")}",

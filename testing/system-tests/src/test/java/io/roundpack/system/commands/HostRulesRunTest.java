@@ -86,14 +86,12 @@ class HostRulesRunTest extends CommandTestBase {
     }
 
     @Test
-    @ExpectedFailure("but was: 9")
     void hostStaysOnIfNoOtherHasStorageForItsStoppedVm() throws IOException {
         startSolve("name,disk,current_host,state/db,90,h1,running/old,50,h2,stopped", "name,disk/h1,100/h2,100")
                 .expectExit(0);
     }
 
     @Test
-    @ExpectedFailure("but was: 9")
     void hostStaysOnIfRestartsLeaveNoStorageForItsStoppedVm() throws IOException {
         startSolve(
                         "name,disk,current_host,state/db,60,h1,running/web,30,h2,running/old,50,h3,stopped",
@@ -143,14 +141,12 @@ class HostRulesRunTest extends CommandTestBase {
                                 + "/build,12,0,large,stopped,/render,2,1,large,stopped,/test,2,,large,stopped,",
                         "name,state,cpu,gpu/small,on,8,0/medium,on,16,0/large,maintenance,32,1",
                         "--overcommit=cpu=4")
-                .expectExit(0);
+                .expectExit(9);
 
         assertOptimalResult(2);
         assertThat(readFile("unplanned.csv").lines())
-                .contains(
-                        "build,stopped,large,relocate,medium",
-                        "render,stopped,large,relocate,",
-                        "test,stopped,large,relocate,small");
+                .contains("build,stopped,large,relocate,medium", "render,stopped,large,relocate,");
+        assertThat(readFile("migrations.csv")).contains("build,large,medium,", "test,large,");
     }
 
     @Test

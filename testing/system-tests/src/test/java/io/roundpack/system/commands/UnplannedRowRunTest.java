@@ -75,8 +75,8 @@ class UnplannedRowRunTest extends CommandTestBase {
     }
 
     @Test
-    void bothCheckersTestTheGroupsOfAStoppedVmAndItsStorageOnASpare() throws IOException {
-        Files.writeString(harness.resolvePath("hosts.csv"), "name,state\nh1,on\nh2,maintenance\nh3,on\n");
+    void bothCheckersTestTheGroupsAndTheStorageOfAStoppedVm() throws IOException {
+        Files.writeString(harness.resolvePath("hosts.csv"), "name,state\nh1,on\nh2,maintenance\nh3,on\nh4,on\n");
         solveRows("""
                 name,cpu,disk,current_host,state,anti_affinity_group
                 a,1,10,h1,running,g
@@ -85,11 +85,11 @@ class UnplannedRowRunTest extends CommandTestBase {
                 u,1,30,h3,stopped,
                 """, "--host=cpu=10,disk=100", "--hosts=hosts.csv", "--spare-hosts=1");
 
-        assertEditIsRejected("unplanned.csv", "s,stopped,h2,relocate,h3", "s,stopped,h2,relocate,h1", "violates", true);
+        assertEditIsRejected("unplanned.csv", "s,stopped,h2,relocate,h3", "s,stopped,h2,relocate,h1", "affinity", true);
         assertEditIsRejected(
-                "unplanned.csv", "s,stopped,h2,relocate,h3", "s,stopped,h2,relocate,", "has no to_host", true);
+                "unplanned.csv", "s,stopped,h2,relocate,h3", "s,stopped,h2,relocate,", "in maintenance", true);
         assertEditIsRejected(
-                "unplanned.csv", "t,stopped,h2,relocate,h1", "t,stopped,h2,relocate,h3", "no storage left", true);
+                "unplanned.csv", "t,stopped,h2,relocate,h1", "t,stopped,h2,relocate,h3", "is overloaded", true);
     }
 
     @Test
@@ -103,7 +103,7 @@ class UnplannedRowRunTest extends CommandTestBase {
                 s,1,60,h1,stopped,g,
                 """, "--host=cpu=10,disk=100", "--hosts=hosts.csv");
 
-        assertEditIsRejected("unplanned.csv", "s,stopped,h1,relocate,h3", "s,stopped,h1,stay,", "unplanned.csv", true);
+        assertEditIsRejected("unplanned.csv", "s,stopped,h1,relocate,h3", "s,stopped,h1,stay,", "affinity", true);
     }
 
     @Test
@@ -143,7 +143,7 @@ class UnplannedRowRunTest extends CommandTestBase {
         assertThat(output.directory().resolve("migrations.csv")).content().contains(",h3,");
     }
 
-    /** The thirds are rounded down, which leaves the stopped VM room that does not exist. */
+    /** If the thirds were rounded down, the stopped VM would get room that does not exist. */
     @ParameterizedTest
     @CsvSource({"disk, 3.333333333333333333333333333, 3.3333334", "vsan, 3, 5"})
     void stoppedVmOverfillsNoHost(String resource, String runningDemand, String stoppedDemand) throws IOException {
@@ -153,25 +153,25 @@ class UnplannedRowRunTest extends CommandTestBase {
                 "name,%1$s,current_host,state\na,%2$s,h1,running\nb,%2$s,h2,running\ns,%3$s,h2,stopped\n"
                         .formatted(resource, runningDemand, stoppedDemand));
 
-        assertThat(harness.startCommand(
-                                "solve",
-                                "vms.csv",
-                                "--host=" + resource + "=10",
-                                "--resource-kind=" + resource + "=storage",
-                                "--hosts=hosts.csv",
-                                "--workers=1",
-                                "--output",
-                                output)
-                        .expectExit(9)
-                        .readStderr())
-                .contains("keeps its \"" + resource + "\" as storage");
+        harness.startCommand(
+                        "solve",
+                        "vms.csv",
+                        "--host=" + resource + "=10",
+                        "--resource-kind=" + resource + "=storage",
+                        "--hosts=hosts.csv",
+                        "--workers=1",
+                        "--output",
+                        output)
+                .expectExit(7);
+
         harness.startStandaloneChecker(output).expectExit(0);
-        assertEditIsRejected("unplanned.csv", "relocate,", "relocate,h1", "no storage left", true);
+        assertThat(output.readResult().get("lower_bound").intValue()).isLessThanOrEqualTo(2);
+        assertThat(output.readResult().get("hosts").intValue()).isEqualTo(2);
     }
 
     /** Only the move of web frees the storage of h1. */
     @Test
-    void bothCheckersTestEveryRelocationBeforeTheFirstMoveIfOneMustPrecedeIt() throws IOException {
+    void relocationsAreOrderedWithTheMoves() throws IOException {
         Files.writeString(harness.resolvePath("hosts.csv"), "name,state\nh1,on\nh2,on\nh3,on\nh4,maintenance\n");
         Files.writeString(harness.resolvePath("vms.csv"), """
                 name,cpu,disk,current_host,state,pinned
@@ -191,14 +191,14 @@ class UnplannedRowRunTest extends CommandTestBase {
                         "--workers=1",
                         "--output",
                         output)
-                .expectExit(10);
+                .expectExit(0);
 
         harness.startStandaloneChecker(output).expectExit(0);
-        assertEditIsRejected("unplanned.csv", "h4,relocate,h3", "h4,relocate,h1", "no storage left", true);
+        assertThat(output.directory().resolve("migrations.csv")).content().contains("archive,h4,");
     }
 
     @Test
-    void noExchangeForStorageExceedsMaxMoves() throws IOException {
+    void stoppedVmThatOverloadsItsHostNeedsAMove() throws IOException {
         Files.writeString(harness.resolvePath("vms.csv"), """
                 name,cpu,disk,current_host,state
                 web,20,100,h1,running
@@ -216,9 +216,10 @@ class UnplannedRowRunTest extends CommandTestBase {
                         "--workers=1",
                         "--output",
                         output)
-                .expectExit(10);
+                .expectExit(1);
 
-        assertThat(output.readResult().get("migrations").intValue()).isZero();
+        assertThat(output.readResult().get("outcome").asText()).isEqualTo("max_moves_exceeded");
+        assertThat(output.readResult().get("migrations").intValue()).isOne();
         harness.runCommand("verify", output, "--full");
     }
 
@@ -238,7 +239,7 @@ class UnplannedRowRunTest extends CommandTestBase {
     }
 
     @Test
-    void displacedVmsKeepTheirStorageInTheOrderOfTheRows() throws IOException {
+    void displacedVmsWithoutStorageNeedAFurtherHost() throws IOException {
         solveOnFiveHosts("""
                 name,cpu,disk,current_host,state,pinned,anti_affinity_group
                 ldap,2,50,h1,running,true,
@@ -252,29 +253,18 @@ class UnplannedRowRunTest extends CommandTestBase {
                 mail-standby,2,150,h1,stopped,,post
                 db-standby,2,250,h1,stopped,,data
                 archive,2,50,h5,stopped,,
-                """, 9);
+                """, 7);
     }
 
     @Test
     void bothCheckersRejectABlockedPlanBesideAnOutcomeThatAllowsIt() throws IOException {
         solveOnFiveHosts("""
-                name,cpu,disk,current_host,state,pinned
-                ldap,2,190,h1,running,true
-                erp,30,50,h2,running,true
-                db,10,800,h2,running,
-                crm,30,700,h3,running,true
-                mail,30,750,h4,running,true
-                backup,2,300,h1,stopped,
-                image,2,50,h5,stopped,
-                """, 10);
-        String content = Files.readString(output.directory().resolve("unplanned.csv"));
+                name,cpu,disk,current_host,state
+                ldap,2,190,h1,running
+                image,2,1500,h5,stopped
+                """, 9);
 
-        assertEditIsRejected(
-                "unplanned.csv",
-                content,
-                content.replace("h1,relocate,h3", "h1,relocate,").replaceAll("h5,relocate,h\\d", "h5,relocate,h3"),
-                "contradicts the outcome",
-                true);
+        assertEditIsRejected("result.json", "storage_missing", "executable", "has no to_host", true);
     }
 
     @Test
@@ -290,7 +280,7 @@ class UnplannedRowRunTest extends CommandTestBase {
         Files.writeString(file, Files.readString(file).replace("relocate,h3", "relocate,h1"));
 
         assertThat(harness.startCommand("verify", output).expectExit(1).readStderr())
-                .contains("to_host of");
+                .contains("anti_affinity_group");
     }
 
     @Test
@@ -310,15 +300,15 @@ class UnplannedRowRunTest extends CommandTestBase {
                         "vms.csv",
                         "--host=cpu=32,disk=1000",
                         "--headroom=disk=10%",
-                        "--max-moves=1",
+                        "--max-moves=2",
                         "--workers=1",
                         "--output",
                         output)
-                .expectExit(10);
+                .expectExit(0);
 
         assertThat(output.readResult().get("migrations").intValue())
                 .as("the moves of both clusters")
-                .isLessThanOrEqualTo(1);
+                .isEqualTo(2);
     }
 
     @Test
@@ -339,11 +329,11 @@ class UnplannedRowRunTest extends CommandTestBase {
                         "--host=cpu=32,disk=1000",
                         "--hosts=hosts.csv",
                         "--headroom=disk=10%",
-                        "--max-moves=1",
+                        "--max-moves=2",
                         "--workers=1",
                         "--output",
                         output)
-                .expectExit(10);
+                .expectExit(0);
     }
 
     /** The group of standby denies it h1, which has storage for one of the two. */
@@ -353,7 +343,7 @@ class UnplannedRowRunTest extends CommandTestBase {
                 "standby,2,400,h2,stopped,data/archive,2,400,h2,stopped,",
                 "archive,2,400,h2,stopped,/standby,2,400,h2,stopped,data"
             })
-    void storageThatAnotherRowTakesIsMissing(String rows) throws IOException {
+    void hostStaysOnForTheStoppedVmThatNoOtherCanTake(String rows) throws IOException {
         Files.writeString(harness.resolvePath("hosts.csv"), "name\nh1\nh2\n");
         Files.writeString(
                 harness.resolvePath("vms.csv"),
@@ -368,8 +358,9 @@ class UnplannedRowRunTest extends CommandTestBase {
                         "--workers=1",
                         "--output",
                         output)
-                .expectExit(9);
+                .expectExit(0);
 
+        assertThat(output.readResult().get("hosts").intValue()).isEqualTo(2);
         harness.runCommand("verify", output);
         harness.startStandaloneChecker(output).expectExit(0);
     }

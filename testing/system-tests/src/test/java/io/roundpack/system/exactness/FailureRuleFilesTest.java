@@ -53,7 +53,7 @@ class FailureRuleFilesTest {
                 "solve",
                 Files.writeString(directory.resolve("vms.csv"), VMS),
                 List.of("--hosts", Files.writeString(directory.resolve("hosts.csv"), HOSTS), "--output", original),
-                List.of("--tolerate-failures=1", "--max-moves=0", "--max-rounds=2", "--workers=1"));
+                List.of("--tolerate-failures=1", "--max-moves=1", "--max-rounds=2", "--workers=1"));
         EditedFiles.auditFiles(original, original);
         assertThat(harness.startStandaloneChecker(original).expectExit(0).readStdout())
                 .contains("on 4 hosts", "apart from 1 that a pin exempts");
@@ -85,7 +85,7 @@ class FailureRuleFilesTest {
             restarts.csv  | web,h2,.*        | web,h2,new-1      | several restart hosts | splits an affinity group
             restarts.csv  | web,h2,          | web,h3,           | the restart must be   | with its host
             hosts.csv     | standby,keep     | standby,power_off | hosts.csv             | hosts.csv
-            unplanned.csv | relocate,h3      | relocate,standby  | no storage left       | no storage left
+            unplanned.csv | relocate,h3      | relocate,standby  | no valid restart      | exceed capacity
             """)
     void bothCheckersRejectAnEditedFile(
             String fileName,

@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Edits the files of a plan with unplanned VMs and hosts of every state, and applies both checkers. */
 class HostFilesTest {
-    /** The excluded rows keep h1 and h3 on, and the only plan with two moves takes b to h3 and d to h1. */
+    /** The excluded rows keep h1 and h3 on, and the moves take b to h3, d to h1 and two stopped VMs to h3. */
     private static final String VMS = """
             name,cpu,disk,current_host,state,team,cluster,allowed_hosts
             a,7,10,h1,running,x,P,h1
@@ -98,26 +98,26 @@ class HostFilesTest {
 
         assertThatThrownBy(() -> AuditedOutput.auditFiles(
                         run, LedgerAudit.auditRun(DirectoryRunStore.openReadOnly(run.resolve("store")))))
-                .hasMessageContaining("has no storage left");
+                .hasMessageContaining("capacity x overcommit");
         assertThat(harness.startStandaloneChecker(run).expectExit(1).readStderr())
-                .contains("has no storage left");
+                .contains("capacity x overcommit");
     }
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             unplanned.csv  | agent,h1,stay         | agent,h1,stop         | the action of
             unplanned.csv  | agent,h2,stop         | agent,h2,stay         | the action of
-            unplanned.csv  | h2,relocate,h3        | h2,stay,              | the action of
+            unplanned.csv  | h2,relocate,h3        | h2,stay,              | hosts is 2
             unplanned.csv  | x1,stay               | x1,relocate           | the action of
             unplanned.csv  | x1,stay               | x1,delete             | the action of
             unplanned.csv  | immovable,m1,relocate | immovable,m1,stay     | the action of
-            unplanned.csv  | (stuck.*)             | $1h3                  | must be empty
-            unplanned.csv  | h2,relocate,h3        | h2,relocate,o1        | unplanned.csv
-            unplanned.csv  | h2,relocate,h3        | h2,relocate,h1        | has no storage left
-            unplanned.csv  | (s4.*)                | $1h3                  | has no storage left
-            unplanned.csv  | h1,relocate,h3        | h1,stay,              | has no storage left
-            unplanned.csv  | h2,relocate,h3        | h2,relocate,          | has no to_host
-            unplanned.csv  | stopped,h1,stay,      | stopped,h1,relocate,h3 | its host has storage
+            unplanned.csv  | (stuck.*)             | $1h3                  | to_host
+            unplanned.csv  | h2,relocate,h3        | h2,relocate,o1        | hosts is 2
+            unplanned.csv  | h2,relocate,h3        | h2,relocate,h1        | is overloaded
+            unplanned.csv  | (s4.*)                | $1h3                  | to_host
+            unplanned.csv  | h1,relocate,h3        | h1,stay,              | is overloaded
+            unplanned.csv  | h2,relocate,h3        | h2,relocate,          | hosts is 2
+            unplanned.csv  | stopped,h1,stay,      | stopped,h1,relocate,h3 | does not take VM
             unplanned.csv  | lost.*\\n             | ''                    | unplanned.csv
             unplanned.csv  | lost,immovable        | lost,finished         | unplanned.csv
             hosts.csv      | o1,off                | o1,spare              | hosts.csv
@@ -131,7 +131,7 @@ class HostFilesTest {
             result.json    | (to_relocate"\\D*)4   | $13                   | vms_to_relocate is 3
             result.json    | (rary_hosts"\\D*)0    | $11                   | temporary_hosts is 1
             result.json    | (to_add"\\D*)0        | $11                   | hosts_to_add is 1
-            result.json    | (moved_vms"\\D*)2     | $11                   | moved_vms is 1
+            result.json    | (moved_vms"\\D*)4     | $11                   | moved_vms is 1
             """)
     void bothCheckersRejectAnEditedFile(
             String fileName, String pattern, String replacement, String expectedMessage, @TempDir Path copy)

@@ -73,7 +73,7 @@ class HostRuleFilesTest {
             hosts.csv        | kept,keep           | kept,power_off                 | hosts.csv
             hosts.csv        | kept,keep           | kept,spare                     | hosts.csv
             hosts.csv        | small,power_off\\w* | small,keep                     | hosts.csv
-            unplanned.csv    | relocate,licensed   | relocate,large                 | violates a
+            unplanned.csv    | relocate,licensed   | relocate,large                 | required_labels
             result.json      | ("hosts"\\D*)3      | $12                            | hosts is 2
             """)
     void bothCheckersRejectAnEditedFile(String fileName, String pattern, String replacement, String expectedMessage)
@@ -95,7 +95,7 @@ class HostRuleFilesTest {
             instance.json    | ,"keep_on":true             | ''                | hosts is 3
             instance.json    | \\[4,16,100\\]              | [16,64,100]       | does not follow
             instance.json    | "hosts":\\["small"\\]       | "hosts":[]        | must name each host
-            instance.json    | "vm_items":\\[0,1,2,3\\]    | "vm_items":[0,0,2,3] | no rule ties
+            instance.json    | "vm_items":\\[0,1,2,3,      | "vm_items":[0,0,2,3, | no rule ties
             """)
     void bothCheckersRejectAFalseBound(String fileName, String pattern, String replacement, String expectedMessage)
             throws IOException {

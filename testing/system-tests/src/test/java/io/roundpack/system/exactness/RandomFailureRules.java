@@ -7,7 +7,9 @@ import io.roundpack.model.FailureRules.ListedHost;
 import io.roundpack.model.HostSupply;
 import io.roundpack.model.HostType;
 import io.roundpack.model.Instance;
+import io.roundpack.model.PackingRecords;
 import io.roundpack.model.Workload;
+import io.roundpack.records.packing.ProblemRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -106,12 +108,28 @@ final class RandomFailureRules {
                         hosts,
                         addHeadrooms(capacities, headrooms, toleratesFailure),
                         SPREAD_GROUPS,
-                        ImmutableIntArray.copyOf(pinnedHosts)));
+                        ImmutableIntArray.copyOf(pinnedHosts),
+                        ImmutableIntArray.of()));
     }
 
     private static ImmutableLongArray addHeadrooms(long[] capacities, long[] headrooms, boolean toleratesFailure) {
         long[] sums = new long[toleratesFailure ? capacities.length : 0];
         Arrays.setAll(sums, dimension -> capacities[dimension] + headrooms[dimension]);
         return ImmutableLongArray.copyOf(sums);
+    }
+
+    /** Stops about a third of the unpinned items. Most of these need only the last dimension, and some none. */
+    static Instance stopItems(Instance instance, Random random) {
+        FailureRules rules = instance.getFailureRules().orElseThrow();
+        ProblemRecord.Builder record = PackingRecords.toRecord(instance).toBuilder();
+        for (int item = 0; item < instance.getItemCount(); item++) {
+            if (rules.getPinnedHost(item) == Workload.NO_HOST && random.nextInt(3) == 0) {
+                record.getFailureRulesBuilder().addStoppedItems(item);
+                record.getItemsBuilder(item)
+                        .setDemands(0, 0)
+                        .setDemands(1, random.nextInt(4) == 0 ? 0 : instance.getDemand(item, 1));
+            }
+        }
+        return PackingRecords.toInstance(record.build());
     }
 }

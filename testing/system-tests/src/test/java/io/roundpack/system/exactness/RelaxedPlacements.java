@@ -102,7 +102,9 @@ final class RelaxedPlacements {
                         .findFirst()
                         .orElseThrow();
         for (int other = 0; other < assignment.getItemCount(); other++) {
-            hostByItem[other] = hostByItem[other] == failedHost ? assignment.getRestartHost(other) : hostByItem[other];
+            if (hostByItem[other] == failedHost) {
+                hostByItem[other] = rules.isStopped(other) ? standbyHost : assignment.getRestartHost(other);
+            }
         }
         return standbyHost;
     }

@@ -64,7 +64,8 @@ final class RuleBruteForce {
                             item,
                             host,
                             Arrays.stream(earlierItems).filter(other -> hostByItem[other] == host),
-                            instance.copyCapacities(rules.getType(host)))
+                            instance.copyCapacities(rules.getType(host)),
+                            /* isRestart= */ false)
                     && assignItems(item + 1)) {
                 return true;
             }
@@ -75,7 +76,9 @@ final class RuleBruteForce {
     private boolean restartItems(int failedHost, int item) {
         if (item == hostByItem.length) {
             return true;
-        } else if (hostByItem[item] != failedHost || rules.getPinnedHost(item) != Workload.NO_HOST) {
+        } else if (hostByItem[item] != failedHost
+                || rules.getPinnedHost(item) != Workload.NO_HOST
+                || rules.isStopped(item)) {
             return restartItems(failedHost, item + 1);
         }
         for (int host : hosts) {
@@ -84,7 +87,7 @@ final class RuleBruteForce {
                     .filter(other -> hostByItem[other] == host
                             || (other < item && hostByItem[other] == failedHost && restartHostByItem[other] == host));
             if (host != failedHost
-                    && canJoin(item, host, residents, rules.copyRestartCapacities(host))
+                    && canJoin(item, host, residents, rules.copyRestartCapacities(host), /* isRestart= */ true)
                     && restartItems(failedHost, item + 1)) {
                 return true;
             }
@@ -92,7 +95,7 @@ final class RuleBruteForce {
         return false;
     }
 
-    private boolean canJoin(int item, int host, IntStream residents, long[] capacities) {
+    private boolean canJoin(int item, int host, IntStream residents, long[] capacities, boolean isRestart) {
         int[] others = residents.toArray();
         for (int dimension = 0; dimension < capacities.length; dimension++) {
             long load = instance.getDemand(item, dimension);
@@ -104,7 +107,9 @@ final class RuleBruteForce {
             }
         }
         return instance.getHostSupply().acceptsItem(rules.getType(host), item)
-                && Arrays.stream(others).noneMatch(other -> sharesGroup(item, other, /* isSpread= */ false));
+                && Arrays.stream(others)
+                        .filter(other -> !isRestart || !rules.isStopped(other))
+                        .noneMatch(other -> sharesGroup(item, other, /* isSpread= */ false));
     }
 
     private boolean sharesGroup(int item, int other, boolean isSpread) {

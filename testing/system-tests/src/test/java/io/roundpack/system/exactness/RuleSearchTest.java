@@ -11,23 +11,27 @@ import io.roundpack.model.RuleRelaxation;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the relaxation of the failure rules, and whole searches with them, with brute force. */
 class RuleSearchTest {
     private static final int MAX_ROUND = 400;
     private static final long BUDGET = 20_000_000;
 
-    private static Instance generateInstance(int seed) {
-        return RandomFailureRules.generateInstance(new Random(new SplittableRandom(seed).nextLong()));
+    private static Instance generateInstance(int seed, boolean hasStoppedItems) {
+        Random random = new Random(new SplittableRandom(seed).nextLong());
+        Instance instance = RandomFailureRules.generateInstance(random);
+        return hasStoppedItems ? RandomFailureRules.stopItems(instance, random) : instance;
     }
 
-    @Test
-    void relaxationHasAPlacementThatIsNoWorseThanTheOptimum() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void relaxationHasAPlacementThatIsNoWorseThanTheOptimum(boolean hasStoppedItems) {
         int trialCount = 1000;
         int strongerCount = 0;
         for (int seed = 0; seed < trialCount; seed++) {
-            Instance instance = generateInstance(seed);
+            Instance instance = generateInstance(seed, hasStoppedItems);
             Instance relaxation = RuleRelaxation.relaxInstance(instance);
             HostAssignment optimum = RuleBruteForce.findOptimum(instance);
 
@@ -48,13 +52,14 @@ class RuleSearchTest {
         assertThat(strongerCount).isGreaterThan(trialCount / 5);
     }
 
-    @Test
-    void searchEndsWithTheOptimumBetweenItsBoundAndItsIncumbent() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void searchEndsWithTheOptimumBetweenItsBoundAndItsIncumbent(boolean hasStoppedItems) throws Exception {
         int trialCount = 60;
         int foundCount = 0;
         int provenCount = 0;
         for (int seed = 0; seed < trialCount; seed++) {
-            Instance instance = generateInstance(seed);
+            Instance instance = generateInstance(seed, hasStoppedItems);
             int optimum = RuleBruteForce.findOptimum(instance).computeObjective(instance);
 
             RoundReport last = HostTypeSearchTest.solveAndVerify(

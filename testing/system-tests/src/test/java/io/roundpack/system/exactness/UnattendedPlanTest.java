@@ -24,11 +24,11 @@ class UnattendedPlanTest {
             p,5,0,h1,yes/q,5,0,h2,yes/a,5,10,h3,/b,5,40,h3,/s,1,70,h1, => EXECUTABLE => 2 => 0
             p,5,0,h1,yes/q,1,0,h2,yes/a,5,40,h1,/s,1,70,h1, => EXECUTABLE => 1 => 0
             p,5,0,h1,yes/q,5,0,h2,yes/a,5,40,h3,/b,5,40,h3,/s,1,61,h1,/s2,1,0,h2, => EXECUTABLE => 0 => 0
-            p,5,0,h1,yes/q,5,0,h2,yes/a,5,40,,/b,5,40,,/s,1,61,h1,/s2,1,0,h2, => STORAGE_MISSING => 0 => 1
-            p,5,0,h1,yes/q,5,0,h2,yes/a,5,40,h3,/b,5,40,h3,/s,1,31,h1,/s2,1,30,h1, => EXECUTABLE => 0 => 0
-            p,5,0,h1,yes/q,5,0,h2,yes/a,5,40,,/b,5,40,,/s,1,31,h1,/s2,1,30,h1, => RELOCATION_REQUIRED => 0 => 1
+            p,5,0,h1,yes/q,5,0,h2,yes/a,5,40,,/b,5,40,,/s,1,61,h1,/s2,1,0,h2, => EXECUTABLE => 0 => 0
+            p,5,0,h1,yes/q,5,0,h2,yes/a,5,40,h3,/b,5,40,h3,/s,1,31,h1,/s2,1,30,h1, => EXECUTABLE => 3 => 1
+            p,5,0,h1,yes/q,5,0,h2,yes/a,5,40,,/b,5,40,,/s,1,31,h1,/s2,1,30,h1, => EXECUTABLE => 1 => 1
             """)
-    void aPlanLeavesStoppedVmsTheirStorageOrIsNotExecutable(
+    void aPlanLeavesStoppedVmsTheirStorage(
             String rows, Outcome expectedOutcome, int expectedMoveCount, int expectedRelocationCount) throws Exception {
         StringBuilder table = new StringBuilder("name,cpu,disk,current_host,pinned,state\n");
         rows.replace('/', '\n')

@@ -1,0 +1,243 @@
+package io.roundpack.model;
+
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.SetMultimap;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns stopped rows into VMs to place, which have only their storage demands and their rules. docs/hosts.md states the result.
+ * Stored runs derive it again, so they depend on every choice made here.
+ */
+final class StoppedVms {
+    /** What becomes of a stopped VM that violates a group on its current host. */
+    enum ViolationPolicy {
+        /** The plan repairs the violation, unless the group has more members than there are hosts or failure domains. */
+        REPAIR,
+        /** The VM is pinned, without that group. */
+        PIN
+    }
+
+    private enum GroupKind {
+        AFFINITY,
+        ANTI_AFFINITY,
+        SPREAD
+    }
+
+    private record Group(GroupKind kind, String name) {}
+
+    private final InputSource source;
+    private final List<Host> hosts;
+    private final HostSizes sizes;
+    private final ViolationPolicy policy;
+    private final int[] openHosts;
+    private final long domainCount;
+    private final Set<String> names = new HashSet<>();
+    private final Multiset<Group> memberCounts = HashMultiset.create();
+    /** The hosts, or for a spread group the failure domains, of the running members and of the stopped ones so far. */
+    private final SetMultimap<Group, Object> locationsByGroup = HashMultimap.create();
+
+    private final FixedPartners fixedPartners;
+
+    private StoppedVms(
+            InputSource source,
+            List<Host> hosts,
+            HostSizes sizes,
+            FixedPartners fixedPartners,
+            ViolationPolicy policy) {
+        this.fixedPartners = fixedPartners;
+        this.source = source;
+        this.hosts = hosts;
+        this.sizes = sizes;
+        this.policy = policy;
+        openHosts = IntStream.range(0, hosts.size())
+                .filter(host -> hosts.get(host).acceptsVms())
+                .toArray();
+        domainCount = IntStream.of(openHosts)
+                .mapToObj(host -> hosts.get(host).getDomain())
+                .distinct()
+                .count();
+    }
+
+    /** Returns a VM for each stopped row that a plan can place, in the order of {@code rows}. */
+    static List<Vm> createVms(
+            InputSource source,
+            List<Resource> resources,
+            List<Vm> inputVms,
+            List<Host> hosts,
+            List<UnplannedVm> rows,
+            ViolationPolicy policy) {
+        StoppedVms builder = new StoppedVms(
+                source, hosts, HostSizes.computeSizes(resources, hosts, rows), new FixedPartners(hosts, rows), policy);
+        inputVms.forEach(builder::addInputVm);
+
+        List<UnplannedVm> movableRows =
+                rows.stream().filter(builder::isPlaceable).toList();
+        movableRows.forEach(row -> builder.memberCounts.addAll(listGroups(row)));
+        return movableRows.stream()
+                .flatMap(row -> builder.createVm(row).stream())
+                .toList();
+    }
+
+    private void addInputVm(Vm vm) {
+        names.add(vm.name());
+        for (Group group : listGroups(vm.affinityGroup(), vm.antiAffinityGroups(), vm.spreadGroups())) {
+            memberCounts.add(group);
+            if (vm.currentHost() != null) {
+                locationsByGroup.put(group, getLocation(group, getHost(vm.currentHost())));
+            }
+        }
+    }
+
+    /** Returns whether a plan can move a stopped VM from {@code host}. */
+    static boolean canLeave(Host host) {
+        return host.state() == Host.State.ON || host.state() == Host.State.MAINTENANCE;
+    }
+
+    private static List<Group> listGroups(UnplannedVm row) {
+        return listGroups(row.affinityGroup(), row.antiAffinityGroups(), row.spreadGroups());
+    }
+
+    private static List<Group> listGroups(
+            @Nullable String affinityGroup, List<String> antiAffinityGroups, Set<String> spreadGroups) {
+        List<Group> groups = new ArrayList<>();
+        Stream.ofNullable(affinityGroup).forEach(name -> groups.add(new Group(GroupKind.AFFINITY, name)));
+        antiAffinityGroups.forEach(name -> groups.add(new Group(GroupKind.ANTI_AFFINITY, name)));
+        spreadGroups.forEach(name -> groups.add(new Group(GroupKind.SPREAD, name)));
+        return groups;
+    }
+
+    private static Object getLocation(Group group, Host host) {
+        return group.kind == GroupKind.SPREAD ? host.getDomain() : host.name();
+    }
+
+    private Host getHost(String name) {
+        return hosts.get(sizes.findHostIndex(name));
+    }
+
+    /** Returns whether {@code row} is a stopped VM on a running host, and some host that it may use has its storage. */
+    private boolean isPlaceable(UnplannedVm row) {
+        int ownHost = sizes.findHostIndex(row.host());
+        Host.State state = hosts.get(ownHost).state();
+        if (row.kind() != UnplannedVm.Kind.STOPPED || !canLeave(hosts.get(ownHost)) || !hasExactScale(row)) {
+            return false;
+        }
+        return (state == Host.State.ON && hasStorage(row, ownHost))
+                || (!row.pinned()
+                        && IntStream.of(openHosts).anyMatch(host -> acceptsVm(row, host) && hasStorage(row, host)));
+    }
+
+    /** A demand may be rounded up only where the bounds allow for that. The reader selects such a scale. */
+    private boolean hasExactScale(UnplannedVm row) {
+        List<Resource> resources = sizes.getAddedResources();
+        return IntStream.range(0, resources.size())
+                .allMatch(dimension -> row.demands().get(dimension).signum() == 0
+                        || scaleDemand(row, dimension).stripTrailingZeros().scale() <= 0
+                        || source.roundedResources()
+                                .contains(resources.get(dimension).name()));
+    }
+
+    private BigDecimal scaleDemand(UnplannedVm row, int dimension) {
+        BigDecimal demand = row.demands().get(dimension);
+        return demand.signum() == 0
+                ? BigDecimal.ZERO
+                : demand.multiply(
+                        new BigDecimal(sizes.getAddedResources().get(dimension).scale()));
+    }
+
+    private boolean hasStorage(UnplannedVm row, int host) {
+        List<Resource> resources = sizes.getResources(host);
+        return IntStream.range(0, resources.size())
+                .filter(dimension -> row.demands().get(dimension).signum() > 0)
+                .allMatch(dimension -> scaleDemand(row, dimension)
+                                .compareTo(
+                                        BigDecimal.valueOf(HostSizes.computeUsableCapacity(resources.get(dimension))))
+                        <= 0);
+    }
+
+    private boolean acceptsVm(UnplannedVm row, int host) {
+        return row.acceptsHost(hosts.get(host), sizes.getResources(host))
+                && !fixedPartners.blocksHost(row.antiAffinityGroups(), row.spreadGroups(), hosts.get(host));
+    }
+
+    /** Returns nothing for a VM that would have to be pinned to a host that cannot keep it. */
+    private Optional<Vm> createVm(UnplannedVm row) {
+        Host host = getHost(row.host());
+        List<Group> groups = listGroups(row);
+        Set<Group> droppedGroups = groups.stream()
+                .filter(group -> isViolated(group, host) && (policy == ViolationPolicy.PIN || isOversize(group)))
+                .collect(toSet());
+        boolean isPinned = row.pinned() || !droppedGroups.isEmpty();
+        if (isPinned && (host.state() != Host.State.ON || !hasStorage(row, sizes.findHostIndex(row.host())))) {
+            return Optional.empty();
+        }
+        groups.stream()
+                .filter(group -> !isViolated(group, host))
+                .forEach(group -> locationsByGroup.put(group, getLocation(group, host)));
+        Predicate<Group> isKept = group -> !droppedGroups.contains(group);
+        boolean hasOwnHostSet = (host.acceptsVms() && !host.meetsRules(row.requiredLabels(), row.allowedHosts()))
+                || fixedPartners.hasPartner(row.antiAffinityGroups(), row.spreadGroups());
+        return Optional.of(new Vm(
+                names.add(row.name()) ? row.name() : row.name() + " (row " + row.row() + ")",
+                row.row(),
+                IntStream.range(0, row.demands().size())
+                        .mapToObj(dimension -> scaleDemand(row, dimension)
+                                .setScale(0, RoundingMode.CEILING)
+                                .longValueExact())
+                        .toList(),
+                selectNames(groups, GroupKind.AFFINITY, isKept).findFirst().orElse(null),
+                selectNames(groups, GroupKind.ANTI_AFFINITY, isKept).toList(),
+                row.host(),
+                isPinned,
+                source.roundedResources().isEmpty() ? List.of() : row.demands(),
+                hasOwnHostSet ? Set.of() : row.requiredLabels(),
+                hasOwnHostSet ? listAllowedHosts(row) : row.allowedHosts(),
+                selectNames(groups, GroupKind.SPREAD, isKept).collect(toSet()),
+                row.id(),
+                row));
+    }
+
+    private static Stream<String> selectNames(List<Group> groups, GroupKind kind, Predicate<Group> filter) {
+        return groups.stream()
+                .filter(group -> group.kind == kind && filter.test(group))
+                .map(Group::name);
+    }
+
+    private boolean isViolated(Group group, Host host) {
+        boolean isShared = locationsByGroup.containsEntry(group, getLocation(group, host));
+        return group.kind == GroupKind.AFFINITY ? locationsByGroup.containsKey(group) && !isShared : isShared;
+    }
+
+    private boolean isOversize(Group group) {
+        return switch (group.kind) {
+            case AFFINITY -> false;
+            case ANTI_AFFINITY -> memberCounts.count(group) > openHosts.length;
+            case SPREAD -> memberCounts.count(group) > domainCount;
+        };
+    }
+
+    /** A stopped VM may stay on a host that its rules bar. Unknown names remain, so that they are reported. */
+    private Set<String> listAllowedHosts(UnplannedVm row) {
+        return Stream.of(
+                        Stream.of(row.host()),
+                        IntStream.of(openHosts)
+                                .filter(host -> acceptsVm(row, host))
+                                .mapToObj(host -> hosts.get(host).name()),
+                        row.allowedHosts().stream().filter(name -> sizes.findHostIndex(name) == Workload.NO_HOST))
+                .flatMap(stream -> stream)
+                .collect(toSet());
+    }
+}

@@ -1,0 +1,184 @@
+package io.roundpack.system.commands;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Stopped VMs constrain the search, and their relocations are moves. Slashes separate rows. */
+class StoppedVmRunTest extends CommandTestBase {
+    private static final Path STORED_RUNS = Path.of("src/test/resources/stopped-vms-0.8.0");
+    private static final String THREE_HOSTS = "name,cpu,disk/h1,16,1000/h2,16,1000/h3,16,1000";
+
+    /** Returns the result, which both checkers have accepted. */
+    private JsonNode solveTables(int expectedExitStatus, String vms, String hosts, String... options)
+            throws IOException {
+        Files.writeString(harness.resolvePath("vms.csv"), vms.replace('/', '\n'));
+        Files.writeString(harness.resolvePath("hosts.csv"), hosts.replace('/', '\n'));
+        harness.startCommand(
+                        "solve", "vms.csv", "--hosts=hosts.csv", "--workers=1", "--output", output, List.of(options))
+                .expectExit(expectedExitStatus);
+        harness.runCommand("verify", output, "--full");
+        harness.startStandaloneChecker(output).expectExit(0);
+        return output.readResult();
+    }
+
+    private String readFile(String name) throws IOException {
+        return Files.readString(output.directory().resolve(name));
+    }
+
+    @Test
+    void onlyHostThatAcceptsAStoppedVmStaysOn() throws IOException {
+        JsonNode result = solveTables(
+                0,
+                "name,cpu,current_host,state,required_labels/web,4,h1,running,/db,4,h1,running,/wiki,4,h2,running,"
+                        + "/oracle,2,h2,stopped,licence=oracle",
+                "name,cpu,labels/h1,16,/h2,16,licence=oracle");
+
+        assertThat(result.get("status").asText()).isEqualTo("optimal");
+        assertThat(readFile("hosts.csv")).contains("h1,power_off", "h2,keep");
+    }
+
+    @Test
+    void stoppedVmLeavesBeforeAnotherVmWaitsOnItsHost() throws IOException {
+        solveTables(
+                0,
+                "name,cpu,memory,disk,current_host,state/web,10,32,200,h1,running/db,10,32,200,h1,running"
+                        + "/mail,4,32,200,h2,running/wiki,4,32,200,h2,running/archive,2,4,450,h3,stopped",
+                "name,cpu,memory,disk/h1,16,64,1000/h2,16,64,1000/h3,16,48,500");
+
+        assertThat(readFile("migrations.csv").lines().skip(1).findFirst().orElseThrow())
+                .startsWith("archive,h3,");
+    }
+
+    @Test
+    void relocationDependsOnTheDepartureThatFreesItsStorage() throws IOException {
+        solveTables(
+                0,
+                "name,cpu,disk,current_host,state,allowed_hosts/web,4,100,h1,running,h1/db,4,600,h1,running,h2"
+                        + "/wiki,4,400,h2,running,h2/archive,2,600,h3,stopped,",
+                THREE_HOSTS);
+
+        assertThat(readFile("migrations.csv")).contains("db,h1,h2,1,", "archive,h3,h1,2,");
+        assertThat(readFile("schedule.csv").lines()).last().asString().endsWith(",1");
+        assertThat(readFile("placement.csv")).doesNotContain("archive");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"--max-moves=1, 2", "--max-moves=2, 1", "--window=30s, 2"})
+    void relocationsCountTowardTheLimits(String limit, int expectedHostCount) throws IOException {
+        JsonNode result = solveTables(
+                0,
+                "name,cpu,memory,current_host,state/wiki,4,1MiB,h1,running/web,4,1MiB,h2,running/mail,4,1MiB,h2,running"
+                        + "/a,4,1MiB,h1,stopped/b,4,1MiB,h1,stopped/c,4,1MiB,h1,stopped",
+                "name,cpu,memory/h1,16,64GiB/h2,16,64GiB",
+                limit,
+                "--link-speed=10Gbit/s",
+                "--max-parallel-moves=1");
+
+        assertThat(result.get("hosts").intValue()).isEqualTo(expectedHostCount);
+    }
+
+    @Test
+    void stoppedVmNeedsNoRestartAndHindersNone() throws IOException {
+        JsonNode result = solveTables(
+                0,
+                "name,cpu,disk,current_host,state,anti_affinity_group/db1,4,100,h1,running,db/db2,4,100,h2,running,db"
+                        + "/db3,4,900,h3,stopped,db",
+                THREE_HOSTS,
+                "--tolerate-failures=1");
+
+        assertThat(result.get("status").asText()).isEqualTo("optimal");
+        assertThat(result.get("exempt_vms").intValue()).isZero();
+        assertThat(readFile("restarts.csv")).contains("db1,h1,h3", "db2,h2,h3").doesNotContain("db3");
+    }
+
+    @Test
+    void hostThatIsPoweredOnKeepsTheStorageOfItsStoppedVm() throws IOException {
+        solveTables(
+                0,
+                "name,cpu,disk,current_host,state/db,4,600,h1,running/old,4,500,h2,stopped",
+                "name,cpu,disk,state/h1,16,1000,maintenance/h2,16,1000,off/h3,16,700,off");
+
+        assertThat(readFile("hosts.csv")).contains("h3,power_on", "h2,off");
+    }
+
+    @Test
+    void noPartnerEntersTheDomainOfAStoppedVmOnAHostThatIsOff() throws IOException {
+        solveTables(
+                0,
+                "name,cpu,current_host,state,spread_group/db,4,h1,running,g/web,4,h2,running,/mail,4,h2,running,/old,4,h3,stopped,g",
+                "name,cpu,state,failure_domain/h1,16,on,r1/h2,16,on,r2/h3,16,off,r2");
+
+        assertThat(readFile("hosts.csv")).contains("h1,keep", "h2,power_off");
+    }
+
+    @Test
+    void stoppedVmsOfAGroupThatExceedsTheHostsStay() throws IOException {
+        JsonNode result = solveTables(
+                0,
+                "name,cpu,current_host,state,anti_affinity_group/a,4,h1,running,g/b,4,h1,stopped,g/c,4,h1,stopped,g"
+                        + "/web,4,h2,running,",
+                "name,cpu/h1,16/h2,16");
+
+        assertThat(result.get("hosts").intValue()).isOne();
+        assertThat(readFile("unplanned.csv")).contains("b,stopped,h1,stay,", "c,stopped,h1,stay,");
+    }
+
+    @Test
+    void stoppedNamesakeAndFractionalStorageAreMovedExactly() throws IOException {
+        solveTables(
+                0,
+                "name,cpu,disk,current_host,state/web,4,999,h1,running/web,4,0.5,h2,stopped/old,4,0.5,h3,stopped",
+                THREE_HOSTS);
+
+        assertThat(readFile("migrations.csv")).contains("web (row 3),h2,h1,", "old,h3,h1,");
+    }
+
+    @Test
+    void safePlanOfRelease080StaysExecutable() throws IOException {
+        copyDirectory(STORED_RUNS.resolve("safe"));
+
+        harness.runCommand("verify", output, "--full");
+        harness.startStandaloneChecker(output).expectExit(0);
+        harness.runCommand("resume", output);
+
+        assertThat(readFile("unplanned.csv")).contains("old,stopped,esx1,relocate,esx2");
+        harness.runCommand("verify", output);
+    }
+
+    @Test
+    void standaloneCheckerRejectsTheOwnHostAsATargetInARunOfRelease080() throws IOException {
+        copyDirectory(STORED_RUNS.resolve("safe"));
+        Files.writeString(
+                output.directory().resolve("unplanned.csv"),
+                readFile("unplanned.csv").replace("relocate,esx2", "relocate,esx1"));
+
+        assertThat(harness.startStandaloneChecker(output).expectExit(1).readStderr())
+                .contains("is its own host");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "waiting-vm, capacity x overcommit",
+        "dependencies, capacity x overcommit",
+        "late-storage, has no storage left",
+        "no-target, has no to_host",
+        "max-moves, exceed max_moves"
+    })
+    void unsafePlanOfRelease080OpensAndFailsBothCheckers(String name, String expectedMessage) throws IOException {
+        copyDirectory(STORED_RUNS.resolve(name));
+
+        assertThat(readStatus(output).get("hosts").intValue()).isPositive();
+        assertThat(harness.startCommand("verify", output).expectExit(1).readStderr())
+                .contains(expectedMessage);
+        assertThat(harness.startStandaloneChecker(output).expectExit(1).readStderr())
+                .contains(expectedMessage);
+    }
+}
