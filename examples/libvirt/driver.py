@@ -12,7 +12,7 @@ virsh            The path of virsh, if it is not on PATH.
 
 A domain is pinned if a migration would leave a part of it behind: snapshots, checkpoints or a managed save image. A
 stopped domain moves only as a definition. It is therefore also pinned by a TPM, UEFI variables or a device of its host,
-and by a disk that is neither a network disk nor in a pool of one of the SHARED_POOL_TYPES, such as netfs.
+and by a disk or a backing image that is neither a network disk nor in a pool of the SHARED_POOL_TYPES, such as netfs.
 """
 import csv
 import json
@@ -41,6 +41,7 @@ STATE_SHUT_OFF = 5
 # The states and reasons of a domain that is paused for its migration, as it is on the target until the end.
 MIGRATING_STATES = {(3, 2), (3, 11)}
 SHARED_POOL_TYPES = "netfs,iscsi,iscsi-direct,rbd,gluster,vstorage"
+POOL_SOURCE_ELEMENTS = {"host", "dir", "device", "name"}
 # The elements of a definition that stand for files or devices of its host.
 HOST_STATE_ELEMENTS = ("os/nvram", "os/varstore", "os[@firmware='efi']", "devices/tpm", "devices/hostdev",
                        "devices/interface[@type='hostdev']", "devices/filesystem", "devices/memory/source/path",
@@ -66,6 +67,14 @@ class Domain(NamedTuple):
     pin_reason: Optional[str] = None
 
 
+class Pool(NamedTuple):
+    name: str
+    # Where it is mounted, if its volumes are files.
+    directory: Optional[str]
+    # The canonical XML that names its server.
+    source: str
+
+
 class Host:
     """One libvirt daemon. libvirt has no disabled or off state, so files in the state directory record both."""
 
@@ -80,7 +89,7 @@ class Host:
         # stopping_file marks a power-off of unknown outcome, and off_file a confirmed one.
         self.disabled_file, self.stopping_file, self.off_file, self.size_file = (
             directory / f"{quote(name, safe='')}.{suffix}" for suffix in ("disabled", "stopping", "off", "size"))
-        self.shared_pools: Optional[dict[str, Optional[str]]] = None
+        self.shared_pools: Optional[set[Pool]] = None
 
     def run_virsh(self, *arguments: str, timeout: Optional[float] = QUERY_TIMEOUT_SECONDS) -> str:
         return run_command([self.virsh, "--connect", self.settings["uri"], *arguments], timeout)
@@ -145,7 +154,7 @@ class Host:
                 return "a snapshot or a checkpoint"
             # A live migration carries the TPM and the UEFI variables, and libvirt refuses one that would lose more.
             try:
-                return None if domain.is_active else self.find_local_state(self.read_definition(domain))
+                return None if domain.is_active else self.find_local_state(self.read_definition(domain), self)
             except DriverError as error:
                 return f"a definition or a pool that cannot be read ({error})"
 
@@ -158,36 +167,62 @@ class Host:
     def read_definition(self, domain: Domain) -> ElementTree.Element:
         return ElementTree.fromstring(self.run_virsh("dumpxml", "--domain", domain.uuid))
 
-    def find_local_state(self, definition: ElementTree.Element) -> Optional[str]:
-        """Describes a part of definition that is not known to be on shared storage of this host."""
+    def find_local_state(self, definition: ElementTree.Element, target: "Host") -> Optional[str]:
+        """Describes a part of definition that is not known to be on storage which this host shares with target."""
         for path in HOST_STATE_ELEMENTS:
             if definition.find(path) is not None:
                 return f"the element {path}"
-        for element in definition.findall("os/kernel") + definition.findall("os/initrd"):
-            if not self.is_shared_path(element.text or ""):
-                return f"the local file {element.text!r}"
-        # A disk's backing images are nested in its element.
-        for source in definition.findall("devices/disk//source"):
-            path = source.get("file") or source.get("dev") or source.get("dir")
-            is_empty_drive = source.attrib.keys() <= {"startupPolicy", "index"} and len(source) == 0
-            if not (is_empty_drive or "protocol" in source.attrib or (
-                    self.is_shared_path(path) if path else source.get("pool") in self.read_shared_pools())):
-                return f"the local disk {path or source.get('volume') or source.get('type')!r}"
-        return None
+        paths = [element.text or "" for element in definition.findall("os/kernel") + definition.findall("os/initrd")]
+        for disk in definition.findall("devices/disk"):
+            for source in disk.iter("source"):
+                path = source.get("file") or source.get("dev") or source.get("dir")
+                is_empty_drive = source.attrib.keys() <= {"startupPolicy", "index"} and len(source) == 0
+                if is_empty_drive or "protocol" in source.attrib:
+                    continue
+                if not (self.is_shared_path(path, target) if path else any(
+                        pool.name == source.get("pool") for pool in self.intersect_pools(target))):
+                    return f"the local disk {path or source.get('volume') or source.get('type')!r}"
+                if disk.find("driver[@type='raw']") is None:
+                    paths += self.list_backing_paths(["--vol", path] if path else [
+                        "--pool", source.get("pool", ""), "--vol", source.get("volume", "")], target)
+        return next((f"the local file {path!r}" for path in paths if not self.is_shared_path(path, target)), None)
 
-    def is_shared_path(self, path: str) -> bool:
-        return any(directory and PurePosixPath(os.path.normpath(path)).is_relative_to(directory)
-                   for directory in self.read_shared_pools().values())
+    def list_backing_paths(self, volume_options: list[str], target: "Host") -> list[str]:
+        """Returns a volume's backing images, which an inactive definition omits, up to the first local one."""
+        paths: list[str] = []
+        while path := ElementTree.fromstring(self.run_virsh("vol-dumpxml", *volume_options)).findtext(
+                "backingStore/path"):
+            if path in paths or not self.is_shared_path(path, target):
+                return [*paths, path]
+            paths.append(path)
+            volume_options = ["--vol", path]
+        return paths
 
-    def read_shared_pools(self) -> dict[str, Optional[str]]:
-        """Returns the active pools of the SHARED_POOL_TYPES by name, with the directory of each mounted one."""
+    def is_shared_path(self, path: str, target: "Host") -> bool:
+        return any(pool.directory and PurePosixPath(os.path.normpath(path)).is_relative_to(pool.directory)
+                   for pool in self.intersect_pools(target))
+
+    def intersect_pools(self, target: "Host") -> set[Pool]:
+        return self.read_shared_pools() & target.read_shared_pools()
+
+    def read_shared_pools(self) -> set[Pool]:
+        """Returns the active pools of the SHARED_POOL_TYPES."""
         if self.shared_pools is None:
             pools = [ElementTree.fromstring(self.run_virsh("pool-dumpxml", "--pool", uuid))
                      for uuid in self.run_virsh("pool-list", "--type", SHARED_POOL_TYPES, "--uuid").split()]
             # The directory of an iSCSI pool, such as /dev/disk/by-path, also has the host's own disks.
-            self.shared_pools = {pool.findtext("name", ""): None if pool.get("type") == "iscsi" else pool.findtext(
-                "target/path") for pool in pools}
+            self.shared_pools = {
+                Pool(pool.findtext("name", ""), None if pool.get("type") == "iscsi" else pool.findtext("target/path"),
+                     "".join(ElementTree.canonicalize(ElementTree.tostring(element), strip_text=True)
+                             for element in pool.findall("source/*") if element.tag in POOL_SOURCE_ELEMENTS))
+                for pool in pools}
         return self.shared_pools
+
+    def find_missing_secret(self, definition: ElementTree.Element) -> Optional[str]:
+        """Describes a secret of a disk of definition that this host lacks."""
+        keys = {secret.get("uuid") or secret.get("usage") for secret in definition.findall("devices/disk//secret")}
+        missing_keys = keys - set(self.run_virsh("secret-list").split()) if keys else set()
+        return next((f"the secret {key!r}" for key in missing_keys), None)
 
     def read_inventory(self) -> tuple[list[Any], list[Domain]]:
         """Returns the row of hosts.csv and the domains."""
@@ -285,7 +320,8 @@ def migrate_domain(config: dict[str, Any], vm: str, source: Host, target: Host) 
         raise DriverError(f"Host {source.name!r} has no domain {vm!r}.")
     pin_reason = source.add_pin_reasons([domain])[0].pin_reason
     if not pin_reason and not domain.is_active:
-        pin_reason = target.find_local_state(source.read_definition(domain))
+        definition = source.read_definition(domain)
+        pin_reason = source.find_local_state(definition, target) or target.find_missing_secret(definition)
     if pin_reason:
         raise DriverError(f"Domain {vm!r} has {pin_reason}, which would not move to host {target.name!r}.")
     if domain.uuid in target.list_uuids("--with-managed-save"):

@@ -40,6 +40,11 @@ def run_command(host: Path, command: str, arguments: list[str]) -> None:
                     if any(f"type='{kind}'" in pool.read_text() for kind in get_option("--type").split(","))))
         case "pool-dumpxml":
             print((host / f"{get_option('--pool')}.xml").read_text())
+        case "vol-dumpxml":
+            backing_path = {"/nfs/clone": "/nfs/template", "/nfs/template": "/images/base"}.get(get_option("--vol"), "")
+            print(f"<volume><backingStore><path>{backing_path}</path></backingStore></volume>")
+        case "secret-list":
+            print("ceph-key")
         case "autostart":
             (host / get_option("--domain") / "autostart").touch()
         case "migrate":

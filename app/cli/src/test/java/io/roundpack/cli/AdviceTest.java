@@ -184,6 +184,14 @@ class AdviceTest {
             Zwilling     | b         | a                      | ''
             Pair ID      | 1         | 1                      | ''
             Owner node   | ann       | bob                    | ''
+            Disk used (GB) | 500     | 400                    | name,Disk (GB) ; h1,640 ; h2,640
+            Service VM   | yes       | no                     | ''
+            Primary VM ID | 7        | ''                     | ''
+            Owner        | ann       | bob                    | name,Usage ; h1,production ; h2,dmz
+            Owner        | ann       | bob                    | name,Used by ; h1,acme ; h2,
+            Tenant       | ann       | bob                    | name,Owner ; h1,ann ; h2,bob
+            Owner        | ann       | bob                    | name,Vendor ; h1,GenuineIntel ; h2,AuthenticAMD
+            Owner        | ann       | bob                    | name,labels ; h1,topology.io/id=1 ; h2,topology.io/id=2
             Burst        | 9         | 12                     | ''
             Rack         | 1         | 2                      | ''
             Server Group | none      | none                   | ''

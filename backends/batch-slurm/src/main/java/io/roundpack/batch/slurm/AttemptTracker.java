@@ -125,12 +125,18 @@ final class AttemptTracker {
                                 + Set.copyOf(faultyNodes).size());
     }
 
-    /** Returns the nodes with a failure and no success, if they are blamed or an attempt has succeeded elsewhere. */
+    /** Returns the nodes with a failure and no success, if an attempt has succeeded elsewhere. */
     List<String> listFaultyNodes() {
-        return failedNodes.stream().filter(this::isFaulty).toList();
+        return successfulNodes.isEmpty()
+                ? List.of()
+                : failedNodes.stream().filter(this::isFaulty).toList();
     }
 
-    /** Returns the other nodes with a failure and no success. Only an attempt elsewhere can show whether the tasks are at fault. */
+    List<String> listBlamedNodes() {
+        return blamedNodes.stream().filter(this::isFaulty).toList();
+    }
+
+    /** Returns the nodes with a failure and no success that are neither of these. Only an attempt elsewhere can show whether the tasks are at fault. */
     List<String> listUnprovenNodes() {
         return failedNodes.stream()
                 .filter(node -> !node.isEmpty() && !successfulNodes.contains(node) && !isFaulty(node))

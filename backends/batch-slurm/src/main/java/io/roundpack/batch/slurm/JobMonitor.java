@@ -32,6 +32,9 @@ final class JobMonitor {
     /** A task that fails everywhere is tried on this many further sets of nodes. */
     private static final int MAX_BLAME_COUNT = 3;
 
+    /** The jobs that have filled a limit may end between a rejection and the query that follows it, but not this often in a row. */
+    private static final int MAX_CLOSED_QUEUE_COUNT = 3;
+
     private final Job job;
     private final List<String> excludedNodes;
     private final OwnerFiles files;
@@ -58,6 +61,7 @@ final class JobMonitor {
     private Optional<Duration> lastFallbackTime = Optional.empty();
 
     private int blameCount;
+    private int closedQueueCount;
     private int unspecificQueryCount;
     private int peakRunningCount;
     private Duration peakTime = Duration.ZERO;
@@ -125,7 +129,11 @@ final class JobMonitor {
         List<String> nodes = tracker.listUnprovenNodes();
         if (!nodes.isEmpty()
                 && blameCount++ < MAX_BLAME_COUNT
-                && client.hasOtherNode(directory, listExcludedNodes(nodes), getRemainingTime())) {
+                && client.hasOtherNode(
+                        directory,
+                        listExcludedNodes(Stream.concat(nodes.stream(), tracker.listBlamedNodes().stream())
+                                .toList()),
+                        getRemainingTime())) {
             LOGGER.warn(
                     "Every task of Slurm job {} has failed on {}, so other nodes are tried",
                     directory.getJobName(),
@@ -298,7 +306,9 @@ final class JobMonitor {
                     Comparators.min(elementTime, getRemainingTime()),
                     getRemainingTime());
         } catch (IOException e) {
+            closedQueueCount = client.isQueueClosed(e, getRemainingTime()) ? closedQueueCount + 1 : 0;
             if (e instanceof MissingProgramException
+                    || closedQueueCount >= MAX_CLOSED_QUEUE_COUNT
                     || (!(e instanceof TemporaryRejectionException)
                             && !files.hasAcceptedOptions(client.getSbatchOptions()))) {
                 throw e;
@@ -307,6 +317,7 @@ final class JobMonitor {
             LOGGER.warn("Cannot submit Slurm job {}: {}", directory.getJobName(), e.getMessage());
             return;
         }
+        closedQueueCount = 0;
         unusedArrays.recordSubmission();
         files.recordAcceptedOptions(client.getSbatchOptions());
     }
@@ -319,13 +330,17 @@ final class JobMonitor {
         boolean isFallback = countRestrictedElements() > 0;
         List<String> stragglerNodes = isFallback ? List.of() : listStragglerNodes();
         Duration suspectEndTime = job.timeLimit().dividedBy(2);
-        List<String> suspects = isFallback && stopwatch.elapsed().compareTo(suspectEndTime) >= 0
-                ? List.of()
-                : nodeFaults.listSuspects();
+        List<String> suspects =
+                isFallback && stopwatch.elapsed().compareTo(suspectEndTime) >= 0 ? List.of() : listSuspects();
         lastFallbackTime = stragglerNodes.isEmpty()
                 ? Optional.of(suspectEndTime).filter(time -> !suspects.isEmpty())
                 : Optional.of(Duration.ZERO);
         return Stream.concat(stragglerNodes.stream(), suspects.stream()).toList();
+    }
+
+    private List<String> listSuspects() {
+        return Stream.concat(nodeFaults.listSuspects().stream(), tracker.listBlamedNodes().stream())
+                .toList();
     }
 
     private List<String> listExcludedNodes(List<String> furtherNodes) {

@@ -45,6 +45,9 @@ final class SlurmClient {
     /** The names of the limits on the number of queued jobs, which other jobs release when they end. */
     private static final Pattern FULL_QUEUE = Pattern.compile("(Max|Grp)SubmitJob");
 
+    /** Those of them that count only the user's own jobs. */
+    private static final Pattern USER_LIMIT = Pattern.compile("AssocMaxSubmitJob|MaxSubmitJobPerUser");
+
     /** The messages of Slurm's programs if the controller is down, restarting or overloaded. */
     private static final Pattern CONNECTION_FAILURE = Pattern.compile("Unable to contact slurm controller"
             + "|Socket timed out|Zero Bytes were transmitted|Communication connection failure|Connection re(fused|set)"
@@ -141,6 +144,21 @@ final class SlurmClient {
             }
             runCommand(createSbatchCommand(job, elementCount, excludedNodes, elementTime, false), remainingTime);
             requestsTimeLimit = false;
+        }
+    }
+
+    /** Returns whether {@code rejection} names a limit on the user's jobs, although no job's end could release it. */
+    boolean isQueueClosed(IOException rejection, Duration remainingTime) throws InterruptedException {
+        try {
+            return USER_LIMIT.matcher(String.valueOf(rejection.getMessage())).find()
+                    && runOnClusters(
+                                    config.findClusters(),
+                                    List.of("squeue", "--me", "--all", "--noheader", "--format=%A"),
+                                    remainingTime)
+                            .lines()
+                            .noneMatch(line -> line.matches("\\d+") && !line.equals(System.getenv("SLURM_JOB_ID")));
+        } catch (IOException e) {
+            return false;
         }
     }
 

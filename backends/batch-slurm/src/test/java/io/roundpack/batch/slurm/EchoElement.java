@@ -1,7 +1,9 @@
 package io.roundpack.batch.slurm;
 
 import com.google.common.base.Splitter;
+import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
+import io.roundpack.batch.AttemptPolicy;
 import io.roundpack.batch.TaskFunction;
 import io.roundpack.batch.TaskOutput;
 import io.roundpack.store.BlobId;
@@ -15,7 +17,7 @@ import java.util.List;
 /**
  * An element whose task input is "echo:TEXT", "read:BLOB_ID", "sleep:MILLIS", "fail:MESSAGE" or "block:DIRECTORY". With
  * "fail-once:FILE" or "crash-once:FILE", the attempt that creates the file throws or halts its JVM. With "fail-on:NODE" or
- * "crash-on:NODE", every attempt on that node does.
+ * "crash-on:NODE", every attempt on that node does. "fail-at-first:DIRECTORY" throws as often as a task may.
  */
 public final class EchoElement implements TaskFunction {
     public static final String VERSION = "echo-1";
@@ -63,6 +65,13 @@ public final class EchoElement implements TaskFunction {
                         Runtime.getRuntime().halt(1);
                     }
                     throw new IOException("The node is faulty.");
+                }
+                yield ByteString.EMPTY;
+            }
+            case "fail-at-first" -> {
+                Files.createTempFile(Path.of(argument), "attempt", null);
+                if (MoreFiles.listFiles(Path.of(argument)).size() <= AttemptPolicy.MAX_FAILURE_COUNT) {
+                    throw new IOException("The first attempts fail.");
                 }
                 yield ByteString.EMPTY;
             }

@@ -442,6 +442,27 @@ class SlurmBackendTest {
         }
     }
 
+    /** The first four attempts fail, as in a short outage of a file system, and another job fills the other node. */
+    @Test
+    void suspectIsUsedAgainIfNoOtherNodeBecomesFree() throws Exception {
+        String jobId = cluster.runCommand(
+                "sbatch",
+                "--parsable",
+                "--partition=pair",
+                "--nodelist=reserve",
+                "--exclusive",
+                "--output=/dev/null",
+                "--wrap=sleep 600");
+        waitUntil(() -> cluster.listElements("RUNNING").contains(jobId));
+        try (SlurmBackend backend = createBackend(ECHO_COMMAND, "--partition=pair")) {
+            assertThat(backend.runJob(createJob(1, Duration.ofMinutes(1), "fail-at-first:" + signalDirectory))
+                            .status())
+                    .isEqualTo(Status.COMPLETE);
+        } finally {
+            cluster.runCommand("scancel", jobId);
+        }
+    }
+
     @Test
     void nodeThatTheSiteExcludesIsNoAlternative() throws Exception {
         try (SlurmBackend backend = createBackend(ECHO_COMMAND, "--partition=pair", "--exclude=reserve")) {

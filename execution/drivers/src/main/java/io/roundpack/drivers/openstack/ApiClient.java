@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.google.common.base.Ascii;
 import com.google.common.base.Throwables;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import dev.failsafe.Failsafe;
 import dev.failsafe.FailsafeException;
@@ -187,15 +188,24 @@ final class ApiClient {
             Service service, String path, String name, String markerField, Predicate<JsonNode> mayHaveSuccessor)
             throws IOException, InterruptedException {
         Map<String, JsonNode> itemsByMarker = new LinkedHashMap<>();
-        String markerQuery = "";
+        int lostMarkerCount = 0;
         while (true) {
-            JsonNode page = get(service, path + "&limit=" + PAGE_SIZE + markerQuery);
-            int earlierCount = itemsByMarker.size();
-            for (JsonNode item : page.required(name)) {
-                String marker = item.required(markerField).asText();
-                itemsByMarker.put(marker, item);
-                markerQuery = "&marker=" + marker;
+            String markerQuery = itemsByMarker.isEmpty() ? "" : "&marker=" + Iterables.getLast(itemsByMarker.keySet());
+            JsonNode page;
+            try {
+                page = get(service, path + "&limit=" + PAGE_SIZE + markerQuery);
+            } catch (StatusException e) {
+                if (e.status != NOT_FOUND || itemsByMarker.isEmpty() || ++lostMarkerCount == MAX_ATTEMPT_COUNT) {
+                    throw e;
+                }
+                // The item of the marker has been deleted, so the one before it takes its place.
+                itemsByMarker.remove(Iterables.getLast(itemsByMarker.keySet()));
+                continue;
             }
+            int earlierCount = itemsByMarker.size();
+            page.required(name)
+                    .forEach(
+                            item -> itemsByMarker.put(item.required(markerField).asText(), item));
             if (itemsByMarker.size() == earlierCount || !mayHaveSuccessor.test(page)) {
                 return List.copyOf(itemsByMarker.values());
             }
@@ -265,7 +275,9 @@ final class ApiClient {
                         && (region.isEmpty()
                                 || region.get()
                                         .equals(endpoint.path("region_id").asText())))
-                .map(endpoint -> endpoint.path("url").asText().replaceFirst("/+$", ""))
+                .map(endpoint -> endpoint.path("url")
+                        .asText()
+                        .replaceFirst(service == Service.NETWORK ? "(/v2\\.0)?/*$" : "/+$", ""))
                 .distinct()
                 .toList();
         if (urls.size() != 1) {

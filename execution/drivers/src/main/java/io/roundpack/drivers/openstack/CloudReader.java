@@ -10,6 +10,7 @@ import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.roundpack.drivers.openstack.ApiClient.Service;
 import io.roundpack.drivers.openstack.Cloud.Compute;
 import io.roundpack.drivers.openstack.Cloud.ServerGroup;
+import io.roundpack.model.BadInputException;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -64,6 +65,8 @@ final class CloudReader {
                         .build());
         try {
             return new CloudReader(client, executor, timeout).readParts();
+        } catch (BadInputException e) {
+            throw e;
         } catch (IllegalArgumentException e) {
             throw new IOException("A response lacks a field, which may need the role admin: " + e.getMessage(), e);
         } finally {

@@ -174,7 +174,17 @@ final class MockCloud implements AutoCloseable {
                                 "catalog",
                                 List.of(
                                         Map.of("type", "compute", "endpoints", endpoints),
-                                        Map.of("type", "network", "endpoints", endpoints),
+                                        Map.of(
+                                                "type",
+                                                "network",
+                                                "endpoints",
+                                                List.of(Map.of(
+                                                        "interface",
+                                                        "public",
+                                                        "region_id",
+                                                        "one",
+                                                        "url",
+                                                        getUrl() + "/v2.0"))),
                                         Map.of("type", "placement", "endpoints", endpoints)))));
     }
 
@@ -253,6 +263,10 @@ final class MockCloud implements AutoCloseable {
     }
 
     private Response listPorts(String marker) {
+        if (marker.equals("port1-deleted")) {
+            ports.removeIf(port -> marker.equals(port.get("id")));
+            return new Response(404, Map.of());
+        }
         List<Map<String, Object>> remaining = ports.stream()
                 .filter(port -> String.valueOf(port.get("id")).compareTo(marker) > 0)
                 .toList();

@@ -93,6 +93,7 @@ class OpenStackDriverTest {
             cloud.ports.add(
                     Map.of("id", "port" + index, "device_id", "vm" + index, "binding:vnic_type", types.get(index)));
         }
+        cloud.ports.add(2, Map.of("id", "port1-deleted", "device_id", ""));
         cloud.allocateBandwidth("vm3");
 
         assertThat(readTable(createDriver(), "vms.csv"))

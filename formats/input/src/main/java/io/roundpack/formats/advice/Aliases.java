@@ -173,7 +173,7 @@ public final class Aliases {
     /** The hosts of a cluster cannot take each other's VMs if a column names two of these. */
     private static final List<Pattern> PLATFORMS = Stream.of(
                     "intel|xeon",
-                    "\\bamd\\b|epyc|opteron",
+                    "\\bamd\\b|authenticamd|epyc|opteron",
                     "arm64|aarch64|ampere|graviton",
                     "amd64|x86.64",
                     "windows|hyper-?v",

@@ -2,8 +2,10 @@ package io.roundpack.formats.advice;
 
 import com.google.common.base.Splitter;
 import io.roundpack.formats.binding.TableKind;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 
@@ -23,34 +25,33 @@ final class DescriptiveNames {
     /** Of a host. In the VM table, a rack may be the one that the VM requires. */
     private static final String POSITIONS = "rack slot chassis enclosure position";
 
-    private static final String HISTORY = "owner contact email created creation updated modified uptime age";
-    /** Measurements, beside the demand or the capacity that is planned. */
-    private static final String USAGE = "used usage free utilization utilisation";
+    private static final String HISTORY = "created creation updated modified uptime age";
 
-    /** A host's tenant or application would be the one to which it is dedicated. */
+    /** A host's owner, tenant or application may be the one to which it is dedicated. */
     private static final Set<String> VM_SUBJECTS = splitWords(
             IDENTIFIERS,
             HISTORY,
-            USAGE,
-            "team department dept customer tenant project account billing ticket service app application folder env environment",
+            "owner contact email team department dept customer tenant project account billing ticket service app application folder env environment",
             "os image template flavor flavour tools launched restarts");
 
     private static final Set<String> HOST_SUBJECTS = splitWords(
             IDENTIFIERS,
             POSITIONS,
             HISTORY,
-            USAGE,
             "model vendor manufacturer bios firmware purchase purchased warranty year");
 
-    private static final Set<String> LABEL_SUBJECTS = splitWords(IDENTIFIERS, POSITIONS);
+    private static final Set<String> LABEL_SUBJECTS = splitWords("uuid serial asset hostname", POSITIONS);
 
     private static final Set<String> QUALIFIERS = splitWords(
-            "vm guest instance machine primary public private internal external management mgmt last",
-            "name number no tag address addresses code type version date time at by cpu memory mem ram disk",
-            "percent pct mb mib gb gib tb tib mhz ghz");
+            "guest machine public private internal external management mgmt last",
+            "name number no tag address addresses code version date time at by");
 
-    /** Names of which no single word is descriptive. */
-    private static final Set<String> PHRASES = splitWords("costcenter costcentre servicetag boottime displayname");
+    /** Names with a word that is not descriptive by itself. */
+    private static final Set<String> PHRASES = splitWords(
+            "costcenter costcentre servicetag boottime displayname operatingsystem ostype primaryip primaryipaddress cpumodel");
+
+    private static final Set<String> USAGE_WORDS = splitWords("used usage free utilization utilisation");
+    private static final Set<String> USAGE_UNITS = splitWords("percent pct mb mib gb gib tb tib mhz ghz");
 
     private DescriptiveNames() {}
 
@@ -68,11 +69,22 @@ final class DescriptiveNames {
         return matchesWords(key, LABEL_SUBJECTS);
     }
 
-    private static boolean matchesWords(String name, Set<String> subjects) {
-        List<String> words = WORD_SPLITTER
+    /** Returns the canonical resource whose measured use {@code header} names, as in "CPU usage (%)". */
+    static Optional<String> findMeasuredResource(String header) {
+        List<String> words = new ArrayList<>(listWords(header));
+        words.removeAll(USAGE_UNITS);
+        return words.removeAll(USAGE_WORDS) ? Aliases.findResource(String.join(" ", words)) : Optional.empty();
+    }
+
+    private static List<String> listWords(String name) {
+        return WORD_SPLITTER
                 .splitToStream(name)
                 .map(word -> word.toLowerCase(Locale.ROOT))
                 .toList();
+    }
+
+    private static boolean matchesWords(String name, Set<String> subjects) {
+        List<String> words = listWords(name);
         return PHRASES.contains(String.join("", words))
                 || (words.stream().anyMatch(subjects::contains)
                         && words.stream().allMatch(word -> subjects.contains(word) || QUALIFIERS.contains(word)));

@@ -293,13 +293,17 @@ public final class Suggester {
                 .isPresent();
     }
 
-    /** A capacity limits nothing unless the VMs have its demand, and beside maxmem, mem is the usage. */
-    private boolean isKnownQuantity(Undeclared.Column column) {
-        return Aliases.findResource(column.header())
-                .filter(resource -> fields.findHeader(column.table(), resource)
-                        .map(header -> simplifyText(header).equals("max" + simplifyText(column.header())))
-                        .orElse(column.table() == TableKind.HOSTS && !fields.isPlanned(resource)))
+    /** Returns whether the column has the use of a resource that other columns plan. Beside maxmem, mem is such a column. */
+    private boolean isUsage(Undeclared.Column column) {
+        boolean isBesideMaximum = Aliases.findResource(column.header())
+                .flatMap(resource -> fields.findHeader(column.table(), resource))
+                .filter(header -> simplifyText(header).equals("max" + simplifyText(column.header())))
                 .isPresent();
+        return column.texts().stream().allMatch(QuantityText::isQuantity)
+                && (isBesideMaximum
+                        || DescriptiveNames.findMeasuredResource(column.header())
+                                .filter(fields::isPlanned)
+                                .isPresent());
     }
 
     private void suggestByValues(Undeclared.Column column) {
@@ -324,7 +328,7 @@ public final class Suggester {
                 && isUnique(column)
                 && !Declarations.isIgnored(VmFields.NAME, options.reading())) {
             suggestions.addMapping(column, "name");
-        } else if (DescriptiveNames.isDescriptive(table, column.header()) || isKnownQuantity(column)) {
+        } else if (DescriptiveNames.isDescriptive(table, column.header()) || isUsage(column)) {
             suggestions.addMapping(column, ColumnSchema.IGNORE);
         } else {
             suggestions.addDoubt(column, ColumnSchema.IGNORE, ColumnDoubts.UNKNOWN);

@@ -13,6 +13,7 @@ import io.roundpack.model.Host;
 import io.roundpack.model.UnplannedVm;
 import io.roundpack.model.Vm;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -89,11 +90,10 @@ final class FixedMembers {
         return partners;
     }
 
-    /** An unknown domain may be any other. */
+    /** An unknown domain may be any other. The hosts' states do not matter, because apply changes them. */
     private static Set<String> listOpenHosts(List<Host> hosts, Set<String> closedDomains) {
         return hosts.stream()
-                .filter(host -> host.acceptsVms()
-                        && !closedDomains.contains("")
+                .filter(host -> !closedDomains.contains("")
                         && !host.failureDomain().isEmpty()
                         && !closedDomains.contains(computeWordKey(host.failureDomain())))
                 .map(Host::name)
@@ -108,13 +108,17 @@ final class FixedMembers {
             List<String> problems) {
         Set<String> ownHosts = vm.pinned() ? Set.of(String.valueOf(vm.currentHost())) : vm.allowedHosts();
         Set<String> remainingHosts = ownHosts.isEmpty() ? openHosts : Sets.intersection(ownHosts, openHosts);
-        if (remainingHosts.isEmpty()) {
+        List<String> acceptingHosts =
+                hosts.stream().filter(Host::acceptsVms).map(Host::name).toList();
+        if (Collections.disjoint(remainingHosts, acceptingHosts)) {
             problems.add(describeConflict(vm, partnersByDomain, hosts));
+        }
+        if (remainingHosts.isEmpty()) {
             return vm.currentHost() == null ? vm : vm.withHostRules(vm.requiredLabels(), Set.of(vm.currentHost()));
         }
-        boolean isRestricted =
-                !vm.pinned() && hosts.stream().filter(Host::acceptsVms).count() > openHosts.size();
-        return isRestricted ? vm.withHostRules(vm.requiredLabels(), remainingHosts) : vm;
+        return vm.pinned() || openHosts.containsAll(acceptingHosts)
+                ? vm
+                : vm.withHostRules(vm.requiredLabels(), remainingHosts);
     }
 
     private String describeConflict(Vm vm, Map<String, UnplannedVm> partnersByDomain, List<Host> hosts) {
@@ -135,7 +139,7 @@ final class FixedMembers {
         return "spread_group " + quoteText(group) + " separates VM " + vm.formatReference() + " from "
                 + describeMember(other)
                 + (lacksDomains
-                        ? ". Give that host and all that accept VMs a failure_domain in --hosts."
+                        ? ". Give that host and all that accept VMs one row with a failure_domain in --hosts."
                         : " in failure_domain " + quoteText(domain)
                                 + ", but the VM has no host in a domain without such a member.");
     }

@@ -35,7 +35,13 @@ public final class OutsideVms {
     /** The errors of those rows are not reported, because a filter is also the remedy for a faulty row. */
     OutsideVms(Table allRows, IntPredicate isOutside, Binding binding, HostsFile hosts) {
         this.binding = binding;
-        hosts.allHosts().forEach(host -> hostsByKey.put(host.name().toLowerCase(Locale.ROOT), host));
+        // Nothing is known of a name that the rows of two filtered hosts share.
+        hosts.allHosts()
+                .forEach(host -> hostsByKey.merge(
+                        host.name().toLowerCase(Locale.ROOT),
+                        host,
+                        (first, second) ->
+                                first.equals(second) ? first : new HostsFile.ListedHost(first.name(), "", "")));
         ReadOptions options = hosts.options().reading();
         Table rows = allRows.selectRows(isOutside::test);
         List<Optional<String>> rowHosts = binding.listHostTexts(rows, options);

@@ -153,12 +153,25 @@ class FailureRuleInputTest {
             name,cpu,spread_group,current_host / a,1,db,h2 / b,1,db,h1             | name,failure_domain / h1,r1 / h2,r1 | in failure_domain "r1"
             name,cpu,spread_group,current_host / a,1,db,h2 / b,1,DB,h1             | name,failure_domain / h1,R1 / h2,r1 | in failure_domain "R1"
             name,cpu,spread_group,current_host / a,1,db,h2 / b,1,db,h1             | name,failure_domain / h2,r1 / h3,r2 | a failure_domain in --hosts
+            name,cpu,spread_group,current_host / a,1,db,h2 / b,1,db,h1             | name,failure_domain / h1,r1 / h1,r9 / h2,r2 / h3,r1 | one row with a failure_domain
             name,cpu,spread_group,current_host,pinned / a,1,db,h2,x / b,1,db,h1,   | name,failure_domain / h1,r1 / h2,r1 / h3,r2 | in failure_domain "r1"
             name,cpu,affinity_group,current_host / a,1,app,h2 / b,1,app,h1         | name / h1 / h2                      | shares the group "app"
             """)
     void groupThatAFilteredMemberBreaksIsRefused(String vms, String hosts, String expectedText) {
         assertThatThrownBy(() -> readWithoutFirstHost(vms, hosts))
                 .hasMessageContainingAll("VM \"a\" (row 2)", "\"b\" (row 3)", expectedText);
+    }
+
+    /** apply sees a host that it has powered on in maintenance, until it enables it. */
+    @Test
+    void observationKeepsADisabledHostAmongThoseOfAPartner() throws IOException {
+        Workload workload = fixture.readWorkload(
+                "name,cpu,spread_group,current_host / a,1,db,h2 / b,1,db,h1",
+                "name,state,failure_domain / h1,disconnected,r1 / h2,on,r2 / h3,on,r1 / h4,maintenance,r3",
+                "cpu=8",
+                reading -> reading.setIsObservation(true));
+
+        assertThat(workload.getVms().get(0).allowedHosts()).containsExactly("h2", "h4");
     }
 
     private Workload readWithoutFirstHost(String vms, String hosts) throws IOException {

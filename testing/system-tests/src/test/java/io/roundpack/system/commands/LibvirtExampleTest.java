@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LibvirtExampleTest extends CommandTestBase {
     private static final Path VIRSH = Path.of("src/test/resources/libvirt/virsh.py");
     private static final String SHARED_POOL =
-            "<pool type='netfs'><name>nfs</name><target><path>/nfs</path></target></pool>";
+            "<pool type='netfs'><name>nfs</name><source><host name='filer'/></source><target><path>/nfs</path></target></pool>";
     private static final String SHARED_DISK = "<devices><disk><source file='/nfs/db.qcow2'/></disk></devices>";
 
     @BeforeEach
@@ -51,6 +51,7 @@ class LibvirtExampleTest extends CommandTestBase {
                               | <devices><disk><source file='/images/db.qcow2'/></disk></devices>
                               | <devices><disk><source file='/nfs/../images/db.qcow2'/></disk></devices>
                               | <devices><disk><source file='/nfs2/db.qcow2'/></disk></devices>
+                              | <devices><disk><source file='/nfs/clone'/></disk></devices>
                               | <devices><disk><source dev='/dev/vg/db'/></disk></devices>
                               | <devices><disk><source pool='local' volume='db'/></disk></devices>
                               | <devices><disk><source type='pci'><address/></source></disk></devices>
@@ -68,7 +69,7 @@ class LibvirtExampleTest extends CommandTestBase {
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             active | <os firmware='efi'/><devices><tpm><backend type='emulator'/></tpm></devices>
                    | <devices><disk><source file='/nfs/db.qcow2'/></disk><disk device='cdrom'><source startupPolicy='optional'/></disk></devices>
-                   | <devices><disk><source protocol='rbd' name='vms/db'><host name='ceph'/></source></disk></devices>
+                   | <devices><disk><source protocol='rbd' name='vms/db'><host name='ceph'/><auth><secret uuid='ceph-key'/></auth></source></disk></devices>
                    | <devices><disk><source pool='nfs' volume='db'/></disk></devices>
             """)
     void domainWhoseStateFollowsItIsMoved(String flags, String definition) throws IOException {
@@ -83,7 +84,15 @@ class LibvirtExampleTest extends CommandTestBase {
     @Test
     void stoppedDomainDoesNotMoveToAHostWithoutItsPool() throws IOException {
         createDomain(null, SHARED_DISK);
-        Files.delete(harness.resolvePath("kvm2/nfs.xml"));
+        Files.writeString(harness.resolvePath("kvm2/nfs.xml"), SHARED_POOL.replace("filer", "other-filer"));
+
+        startDriver("migrate", "db", "kvm1", "kvm2").expectExit(1);
+        assertThat(harness.resolvePath("kvm1/db")).exists();
+    }
+
+    @Test
+    void stoppedDomainDoesNotMoveToAHostWithoutItsSecret() throws IOException {
+        createDomain(null, SHARED_DISK.replace("</disk>", "<encryption><secret uuid='luks-key'/></encryption></disk>"));
 
         startDriver("migrate", "db", "kvm1", "kvm2").expectExit(1);
         assertThat(harness.resolvePath("kvm1/db")).exists();

@@ -195,16 +195,7 @@ class SlurmRunTest {
     /** The limit needs an accounting database, so a wrapper enforces it, with Slurm's message. */
     @Test
     void anArrayAboveMaxSubmitJobsIsMadeSmaller() throws IOException {
-        Path wrappers = Files.createDirectory(harness.resolvePath("bin"));
-        Path wrapper = Files.writeString(wrappers.resolve("sbatch"), """
-                #!/bin/bash
-                [[ " $* " == *" --array=0-0 "* ]] && PATH=${PATH#*:} exec sbatch "$@"
-                echo "sbatch: error: QOSMaxSubmitJobPerUserLimit"
-                printf "sbatch: error: Batch job submission failed: Job violates accounting/QOS policy "
-                echo "(job submit limit, user's size and/or time limits)"
-                exit 1
-                """);
-        assertThat(wrapper.toFile().setExecutable(true)).isTrue();
+        rejectSubmissions("[[ \" $* \" == *\" --array=0-0 \"* ]]");
 
         startOnSubmitHost("solve", input, "--output", output, "--backend=slurm", "--workers=4", "--max-rounds=1")
                 .expectExit(0);
@@ -212,19 +203,10 @@ class SlurmRunTest {
         assertThat(output.readResult().get("complete_tasks").intValue()).isGreaterThan(1);
     }
 
-    /** Other jobs fill the limit at the first two submissions. The long form of the exclusion is also an option of solve. */
+    /** The long form of the exclusion is also an option of solve. */
     @Test
     void aFirstArrayWaitsWhileMaxSubmitJobsIsReached() throws IOException {
-        Path wrapper = Files.writeString(
-                Files.createDirectory(harness.resolvePath("bin")).resolve("sbatch"), """
-                #!/bin/bash
-                mkdir "$0.first" || mkdir "$0.second" || PATH=${PATH#*:} exec sbatch "$@"
-                echo "sbatch: error: AssocMaxSubmitJobLimit"
-                printf "sbatch: error: Batch job submission failed: Job violates accounting/QOS policy "
-                echo "(job submit limit, user's size and/or time limits)"
-                exit 1
-                """);
-        assertThat(wrapper.toFile().setExecutable(true)).isTrue();
+        rejectSubmissions("! mkdir \"$0.first\" && ! mkdir \"$0.second\"");
 
         startOnSubmitHost(
                         "solve",
@@ -238,6 +220,30 @@ class SlurmRunTest {
                 .expectExit(0);
 
         assertThat(output.readResult().get("complete_tasks").intValue()).isPositive();
+    }
+
+    @Test
+    void aSubmitLimitThatNoJobFillsFailsTheCommand() throws IOException {
+        rejectSubmissions("false");
+
+        RoundpackProcess solve =
+                startOnSubmitHost("solve", input, "--output", output, "--backend=slurm", "--workers=1");
+
+        assertThat(solve.expectExit(1).readStderr()).contains("AssocMaxSubmitJobLimit");
+    }
+
+    /** Installs an sbatch that reports a full MaxSubmitJobs unless the shell's {@code acceptingCondition} holds. */
+    private void rejectSubmissions(String acceptingCondition) throws IOException {
+        Path wrapper = Files.writeString(
+                Files.createDirectory(harness.resolvePath("bin")).resolve("sbatch"), """
+                #!/bin/bash
+                %s && PATH=${PATH#*:} exec sbatch "$@"
+                echo "sbatch: error: AssocMaxSubmitJobLimit"
+                printf "sbatch: error: Batch job submission failed: Job violates accounting/QOS policy "
+                echo "(job submit limit, user's size and/or time limits)"
+                exit 1
+                """.formatted(acceptingCondition));
+        assertThat(wrapper.toFile().setExecutable(true)).isTrue();
     }
 
     @Test

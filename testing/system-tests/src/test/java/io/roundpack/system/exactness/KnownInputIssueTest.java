@@ -119,6 +119,19 @@ class KnownInputIssueTest {
                 .noneMatch(line -> line.strip().startsWith("--ignore-column"));
     }
 
+    @Test
+    @ExpectedFailure("requires a second host")
+    void restartMayUseTheDomainOfAMemberOutsideThePlan() throws IOException {
+        InputOptions options = addHostsFile(
+                        InputOptions.forHost(Map.of("cpu", "8")),
+                        "name,state,failure_domain/h1,disconnected,r1/h2,on,r1/h3,on,r2")
+                .withToleratedFailures(1);
+
+        assertThat(readRows("name,cpu,spread_group,current_host/a,1,db,h3/b,1,db,h1", options)
+                        .getVms())
+                .hasSize(1);
+    }
+
     /** The same file is clean if the hosts have two cores. */
     @Test
     @ExpectedFailure("the file is accepted")
