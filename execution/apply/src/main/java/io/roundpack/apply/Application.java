@@ -56,7 +56,6 @@ public final class Application implements Closeable {
         if (!isDryRun) {
             acquireLocks(runDirectories, driver, options.lockDirectory);
         }
-        checkNotBegunInFleet(directory);
         results = BoundResults.readResults(directory);
         clusterDirectories = SiteIndex.holdsFleet(directory) ? results.directoriesById() : Map.of();
         List<ApplyEvent> events = Journal.readEvents(getJournalFile());
@@ -103,25 +102,6 @@ public final class Application implements Closeable {
         } catch (IOException | RuntimeException e) {
             resources.close();
             throw e;
-        }
-    }
-
-    /** A second journal of a cluster would know neither the actions nor the limits of the first. */
-    private static void checkNotBegunInFleet(Path directory) throws IOException {
-        Path realDirectory = directory.toRealPath();
-        Optional<Path> fleetDirectory = Optional.ofNullable(realDirectory.getParent())
-                .map(Path::getParent)
-                .filter(SiteIndex::holdsFleet);
-        if (fleetDirectory.isEmpty()
-                || Journal.hasEvents(directory)
-                || !SiteIndex.findRunDirectories(fleetDirectory.get()).contains(realDirectory)) {
-            return;
-        }
-        String name = HostClusterExecution.getClusterName(VerifiedResult.readResult(directory));
-        if (Journal.readEvents(Journal.getFile(fleetDirectory.get())).stream()
-                .anyMatch(event -> event.cluster().equals(name))) {
-            throw new BadInputException("apply has begun this cluster from the directory " + fleetDirectory.get()
-                    + ". Pass that directory to continue.");
         }
     }
 

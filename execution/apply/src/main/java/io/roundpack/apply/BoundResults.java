@@ -13,6 +13,7 @@ import io.roundpack.model.BadInputException;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.Outcome;
 import io.roundpack.model.Plan;
+import io.roundpack.model.RunFacts;
 import io.roundpack.model.SiteLimits;
 import io.roundpack.model.Workload;
 import io.roundpack.model.schema.InputSchema;
@@ -88,9 +89,13 @@ record BoundResults(
                             .findFirst();
                 }
             }
-        } else if (workloads.get(0).getSource().clusterCount() > 1 && maxMoves.isPresent()) {
+        } else if (workloads.get(0).getSource().clusterCount() > 1) {
             // The other clusters may need the rest of the limit.
-            maxMoves = OptionalInt.of(countMoves(runResults.get(0)));
+            maxMoves = maxMoves.isPresent() ? OptionalInt.of(countMoves(runResults.get(0))) : maxMoves;
+            Optional<Path> fleetDirectory = findFleetDirectory(directory);
+            if (fleetDirectory.isPresent() && !Journal.hasEvents(directory)) {
+                siteRefusal = checkFleet(fleetDirectory.get(), HostClusterExecution.getClusterName(results.get(0)));
+            }
         }
         List<VerifiedResult> executableResults = new ArrayList<>();
         for (VerifiedResult result : results) {
@@ -106,6 +111,36 @@ record BoundResults(
         refusals.forEach(refusal -> directoriesById.remove(refusal.resultId()));
         return new BoundResults(
                 executableResults, directoriesById, refusals, createInventoryOptions(workloads), usesIds, maxMoves);
+    }
+
+    private static Optional<Path> findFleetDirectory(Path clusterDirectory) throws IOException {
+        Path realDirectory = clusterDirectory.toRealPath();
+        Optional<Path> fleetDirectory = Optional.ofNullable(realDirectory.getParent())
+                .map(Path::getParent)
+                .filter(SiteIndex::holdsFleet);
+        return fleetDirectory.isPresent()
+                        && SiteIndex.findRunDirectories(fleetDirectory.get()).contains(realDirectory)
+                ? fleetDirectory
+                : Optional.empty();
+    }
+
+    /**
+     * Returns why the totals of a fleet forbid to begin one of its clusters.
+     *
+     * @throws BadInputException if the fleet's journal has that cluster. A second one would know neither its actions nor its limits.
+     */
+    private static Optional<String> checkFleet(Path fleetDirectory, String cluster) throws IOException {
+        if (Journal.readEvents(Journal.getFile(fleetDirectory)).stream()
+                .anyMatch(event -> event.cluster().equals(cluster))) {
+            throw new BadInputException("apply has begun this cluster from the directory " + fleetDirectory
+                    + ". Pass that directory to continue.");
+        }
+        SiteIndex index = SiteIndex.readIndex(fleetDirectory);
+        List<RunResult> results = new ArrayList<>();
+        for (Path runDirectory : index.listRunDirectories(fleetDirectory)) {
+            results.add(VerifiedResult.readResult(runDirectory).result());
+        }
+        return checkTotals(results, index.limits());
     }
 
     private static int countMoves(RunResult result) {
@@ -147,8 +182,10 @@ record BoundResults(
                 .map(HostLabelKeys::getKey)
                 .distinct()
                 .forEach(schema::ignoreLabel);
-        return options.withReading(
-                options.reading().toBuilder().setSchema(schema.build()).build());
+        return options.withReading(options.reading().toBuilder()
+                .setSchema(schema.build())
+                .setRunFacts(new RunFacts(workloads))
+                .build());
     }
 
     private static Optional<String> checkOutcome(RunResult result) {

@@ -36,7 +36,8 @@ record DriverPlatform(
             return new Inventory(
                     WorkloadReader.readFleet(directory.resolve(PlatformDriver.VMS_FILE_NAME), options),
                     runningActions,
-                    driver.listsAllMigrations());
+                    driver.listsAllMigrations(),
+                    driver.derivesLabelsFromHost());
         } finally {
             MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
         }

@@ -37,7 +37,10 @@ final class DryRunPlatform implements Platform {
             inventory.runningActions().forEach(action -> performAction(action, Duration.ZERO));
         }
         return new Inventory(
-                workloads.stream().map(this::applyActions).toList(), Set.of(), /* listsAllMigrations= */ false);
+                workloads.stream().map(this::applyActions).toList(),
+                Set.of(),
+                /* listsAllMigrations= */ false,
+                /* derivesLabelsFromHost= */ false);
     }
 
     private Workload applyActions(Workload workload) {

@@ -242,7 +242,13 @@ final class HostClusterExecution {
      * @throws BadInputException if the inventory lacks this cluster or contradicts its rules. Nothing has changed then.
      */
     void advance(Platform.Inventory inventory, Instant time, boolean isCancelled) {
-        HostClusterState newState = new HostClusterState(merger.mergeInventory(inventory.workloads()), context.usesIds);
+        HostClusterState newState = new HostClusterState(
+                merger.mergeInventory(
+                        inventory.workloads(),
+                        row -> inventory.derivesLabelsFromHost()
+                                && row.host != null
+                                && row.host.equals(history.plannedTargets.get(row.id))),
+                context.usesIds);
         StateReview review = new StateReview(newState, history, queue);
         if (state == null && history.isCompared) {
             // This process may have the options of another platform, on which not even an enable is safe.

@@ -23,6 +23,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -51,8 +52,13 @@ final class InventoryMerger {
         return storedRows;
     }
 
-    /** Throws a {@link BadInputException} if the inventory lacks the cluster, or contradicts the run. */
-    Workload mergeInventory(List<Workload> workloads) {
+    /**
+     * Returns the cluster with the rules of both.
+     *
+     * @param inheritsLabels whether a VM's required labels stem from the host to which apply has moved it. Only the run's then hold.
+     * @throws BadInputException if the inventory lacks the cluster, or contradicts the run
+     */
+    Workload mergeInventory(List<Workload> workloads, Predicate<VmRow> inheritsLabels) {
         Workload fresh = selectWorkload(workloads);
         if (stored.hasVmIds() && !fresh.hasVmIds()) {
             throw new BadInputException("The run identifies its VMs by the column id, which the inventory lacks.");
@@ -76,6 +82,9 @@ final class InventoryMerger {
         for (VmRow row : rows) {
             if (row.host == null ? storedRows.containsKey(row.id) : names.contains(row.host)) {
                 VmBuilder builder = new VmBuilder(row);
+                if (inheritsLabels.test(row) && storedRows.containsKey(row.id)) {
+                    builder.removeRequiredLabels();
+                }
                 storedRows.get(row.id).forEach(builder::addRules);
                 builder.retainAllowedHosts(names)
                         .addPin(foreignIds.contains(row.id))

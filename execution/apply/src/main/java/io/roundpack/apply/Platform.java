@@ -10,7 +10,11 @@ import java.util.Set;
 /** A driver whose inventory is read with the options of a run. */
 interface Platform {
     /** The state of all clusters. {@code runningActions} may end before the state is read. */
-    record Inventory(List<Workload> workloads, Set<Action> runningActions, boolean listsAllMigrations) {
+    record Inventory(
+            List<Workload> workloads,
+            Set<Action> runningActions,
+            boolean listsAllMigrations,
+            boolean derivesLabelsFromHost) {
         boolean isRunning(Action action) {
             return runningActions.contains(action)
                     || (action instanceof Action.Migration move

@@ -9,6 +9,7 @@ import io.roundpack.model.BadInputException;
 import io.roundpack.model.FailureDomain;
 import io.roundpack.model.Host;
 import io.roundpack.model.InputSource;
+import io.roundpack.model.RunFacts;
 import io.roundpack.model.UnplannedVm;
 import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
@@ -72,6 +73,7 @@ final class ReplanInput {
                         source.options()
                                 .withReading(source.options().reading().toBuilder()
                                         .setIsObservation(false)
+                                        .setRunFacts(RunFacts.NONE)
                                         .build()),
                         source.unusedColumns(),
                         source.unusedHostColumns(),

@@ -57,6 +57,10 @@ final class VmBuilder {
         return this;
     }
 
+    void removeRequiredLabels() {
+        requiredLabels = Set.of();
+    }
+
     /** Adds the rules of another row of the same VM. A VM that the two put into different affinity groups is pinned. */
     @CanIgnoreReturnValue
     VmBuilder addRules(VmRow other) {

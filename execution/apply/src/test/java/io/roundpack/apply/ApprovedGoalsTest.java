@@ -10,6 +10,7 @@ import io.roundpack.drivers.Action.Migration;
 import io.roundpack.formats.output.ApplyResult;
 import io.roundpack.formats.output.ApplyResult.Status;
 import io.roundpack.model.BadInputException;
+import io.roundpack.model.Outcome;
 import io.roundpack.model.ScheduleLimits;
 import java.io.IOException;
 import java.time.Duration;
@@ -169,6 +170,19 @@ class ApprovedGoalsTest extends NightTestBase {
         assertThatThrownBy(() -> applyPlan(run.resolve("clusters/1-first"), (event, endedCount, moveCount) -> {}))
                 .isInstanceOf(BadInputException.class)
                 .hasMessageContaining(run.toRealPath() + ". Pass that directory");
+    }
+
+    @Test
+    void aClusterIsRefusedAloneIfTheTotalsExceedMaxMoves() throws IOException, InterruptedException {
+        addSecondCluster();
+        List.of("b", "d").forEach(name -> platform.getHost(name).isEnabled = false);
+        assertThat(Nights.solveNight(platform, directory, Nights.INPUT, new SolveOptions().setMaxMoves(1)))
+                .isEqualTo(Outcome.MAX_MOVES_EXCEEDED);
+
+        ApplyResult result = applyPlan(run.resolve("clusters/1-first"), (event, endedCount, moveCount) -> {});
+
+        assertThat(joinProblems(result)).contains("max_moves_exceeded");
+        assertThat(platform.calls).isEmpty();
     }
 
     @Test

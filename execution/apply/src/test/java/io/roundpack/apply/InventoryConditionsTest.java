@@ -40,6 +40,21 @@ class InventoryConditionsTest extends NightTestBase {
     }
 
     @Test
+    void aMovedMemberReturnsAlthoughItInheritsTheLabelsOfItsTarget() throws IOException, InterruptedException {
+        platform.derivesLabels = true;
+        platform.getHost("a").labels = "disk=nvme";
+        platform.getVm("web").affinityGroup = "pair";
+        platform.addVm("cache", "b", 4).affinityGroup = "pair";
+        solveNight();
+        injectFault(WEB_MOVE, Fate.FAIL, 0);
+        options.setMaxReplans(0);
+
+        applyPlan();
+
+        assertThat(platform.listCalls()).contains("migrate cache b a").endsWith("migrate cache a b");
+    }
+
+    @Test
     void aLabelThatOnlyTheRunKnowsStillHolds() throws IOException, InterruptedException {
         platform.hosts.values().forEach(host -> host.labels = "licence=db");
         platform.getVm("web").requiredLabels = "licence=db";

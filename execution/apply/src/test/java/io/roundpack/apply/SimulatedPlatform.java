@@ -105,6 +105,7 @@ final class SimulatedPlatform {
     boolean showsRunningActions = true;
     boolean showsTargets = true;
     boolean showsIds = true;
+    boolean derivesLabels;
     boolean showsPins;
     boolean listsAllMigrations;
     boolean controlsPower = true;
@@ -152,7 +153,7 @@ final class SimulatedPlatform {
                     vm.affinityGroup,
                     vm.antiAffinityGroup,
                     vm.spreadGroup,
-                    vm.requiredLabels,
+                    derivesLabels ? getHost(vm.host).labels : vm.requiredLabels,
                     showsPins && vm.isPinned);
         }
         hosts.values().stream()
@@ -213,6 +214,11 @@ final class SimulatedPlatform {
             @Override
             public boolean listsAllMigrations() {
                 return listsAllMigrations;
+            }
+
+            @Override
+            public boolean derivesLabelsFromHost() {
+                return derivesLabels;
             }
 
             @Override

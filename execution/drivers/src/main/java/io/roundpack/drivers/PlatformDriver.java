@@ -52,6 +52,11 @@ public interface PlatformDriver extends Closeable {
         return true;
     }
 
+    /** Returns whether the required labels of a VM include properties of its present host, so that each move may add some. */
+    default boolean derivesLabelsFromHost() {
+        return false;
+    }
+
     @Override
     default void close() throws IOException {}
 }

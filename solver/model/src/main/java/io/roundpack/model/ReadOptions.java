@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param isObservation whether the workload only describes a platform's state, and is not solved. Rules that no plan can meet then
  *     do not refuse it, nor do names like those of agents or totals. Without {@code rvtools}, a name alone makes no
  *     agent. It has no command-line option, and is not stored.
+ * @param runFacts those of the run for which an observation is read. They are not stored either.
  */
 public record ReadOptions(
         @Nullable String sheet,
@@ -43,7 +44,8 @@ public record ReadOptions(
         Map<String, String> hostsUnits,
         List<String> hostsIgnoredColumns,
         InputSchema schema,
-        boolean isObservation) {
+        boolean isObservation,
+        RunFacts runFacts) {
 
     public static final ReadOptions DEFAULT = new Builder().build();
 
@@ -85,7 +87,8 @@ public record ReadOptions(
                 .setHostsUnits(hostsUnits)
                 .setHostsIgnoredColumns(hostsIgnoredColumns)
                 .setSchema(schema)
-                .setIsObservation(isObservation);
+                .setIsObservation(isObservation)
+                .setRunFacts(runFacts);
     }
 
     public static final class Builder {
@@ -109,6 +112,7 @@ public record ReadOptions(
         private List<String> hostsIgnoredColumns = List.of();
         private InputSchema schema = InputSchema.EMPTY;
         private boolean isObservation;
+        private RunFacts runFacts = RunFacts.NONE;
 
         public Builder setSheet(@Nullable String sheet) {
             this.sheet = sheet;
@@ -205,6 +209,11 @@ public record ReadOptions(
             return this;
         }
 
+        public Builder setRunFacts(RunFacts runFacts) {
+            this.runFacts = runFacts;
+            return this;
+        }
+
         public Builder setIsObservation(boolean isObservation) {
             this.isObservation = isObservation;
             return this;
@@ -231,7 +240,8 @@ public record ReadOptions(
                     hostsUnits,
                     hostsIgnoredColumns,
                     schema,
-                    isObservation);
+                    isObservation,
+                    runFacts);
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.roundpack.cli.input;
 
 import io.roundpack.model.ReadOptions;
+import io.roundpack.model.RunFacts;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -136,6 +137,7 @@ final class ReadOptionsMixin {
                 InputOptionsMixin.parsePairs("--hosts-unit", hostsUnits),
                 hostsIgnoredColumns,
                 schema.toSchema(),
-                /* isObservation= */ false);
+                /* isObservation= */ false,
+                RunFacts.NONE);
     }
 }

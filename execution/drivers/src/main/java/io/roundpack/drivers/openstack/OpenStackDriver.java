@@ -101,6 +101,11 @@ public final class OpenStackDriver implements PlatformDriver {
     }
 
     @Override
+    public boolean derivesLabelsFromHost() {
+        return true;
+    }
+
+    @Override
     public boolean controlsPower() {
         return powerDriver.isPresent();
     }

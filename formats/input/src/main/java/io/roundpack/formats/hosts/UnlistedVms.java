@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
@@ -22,6 +23,7 @@ import io.roundpack.formats.vms.RowFilter;
 import io.roundpack.formats.vms.RowRoles;
 import io.roundpack.model.Host;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -64,7 +66,16 @@ public final class UnlistedVms {
         boolean isComparable() {
             return entry.vmCount().isKnown()
                     && entry.host().state() != Host.State.UNAVAILABLE
-                    && (reportedCount == 0 || runningCount + stoppedStates.size() > 0);
+                    && (reportedCount == 0 || hasRows());
+        }
+
+        boolean hasRows() {
+            return runningCount + stoppedStates.size() > 0;
+        }
+
+        /** Only its rows may show the cluster of a host. */
+        boolean mayBeInCluster(Optional<String> other) {
+            return cluster.isEmpty() || cluster.equals(other);
         }
 
         /** A count below the host's total omits some state, and the rows show which only if they reach that total. */
@@ -105,14 +116,15 @@ public final class UnlistedVms {
      *
      * @param table all rows of the VM table
      * @param hostNames the current host of each of those rows
+     * @return for an observation, the hosts without a row that report only their system VM
      */
-    public static void checkCounts(
+    public static Set<String> checkCounts(
             HostsFile hosts, Table table, List<Optional<String>> hostNames, RowRoles roles, InputErrors errors) {
         List<HostsFile.Entry> inventory = hosts.entries();
         Binding binding = hosts.vmBinding();
         if (inventory.stream()
                 .noneMatch(entry -> entry.runsVms() || entry.vmCount().vcpuCount() > 0)) {
-            return;
+            return Set.of();
         }
         Map<String, HostRows> hostsByKey = new LinkedHashMap<>();
         inventory.forEach(entry -> hostsByKey.put(entry.host().name().toLowerCase(Locale.ROOT), new HostRows(entry)));
@@ -155,7 +167,12 @@ public final class UnlistedVms {
                 host.stoppedStates.add(stateColumns.stream().map(row::getField).toList(), copyCount);
             }
         });
-        checkHosts(hostsByKey.values().stream().filter(HostRows::isComparable).toList(), errors);
+        boolean isObservation = hosts.options().reading().isObservation();
+        List<HostRows> rowlessHosts = hostsByKey.values().stream()
+                .filter(host -> isObservation && !host.hasRows())
+                .toList();
+        Set<String> idleHosts = checkHosts(
+                hostsByKey.values().stream().filter(HostRows::isComparable).toList(), rowlessHosts, errors);
         checkVcpuCounts(
                 hostsByKey.values().stream()
                         .filter(host -> host.entry.vmCount().vcpuCount() > 0
@@ -163,6 +180,7 @@ public final class UnlistedVms {
                                 && host.entry.host().state() != Host.State.OFF)
                         .toList(),
                 errors);
+        return idleHosts;
     }
 
     /** The totals may include reservations, so they count only if those of at least half of {@code hosts} equal the sums of their rows. */
@@ -182,11 +200,20 @@ public final class UnlistedVms {
         }
     }
 
-    private static void checkHosts(List<HostRows> hosts, InputErrors errors) {
+    /** Returns those of {@code rowlessHosts} that report only a system VM. They count toward the size of their cluster. */
+    private static Set<String> checkHosts(List<HostRows> hosts, List<HostRows> rowlessHosts, InputErrors errors) {
+        Map<Optional<String>, Boolean> hasSystemVmsByCluster = new HashMap<>();
         Set<List<String>> fileStates = findUncountedStates(hosts, /* systemVmCount= */ 0);
         for (Collection<HostRows> cluster :
                 Multimaps.index(hosts, host -> host.cluster).asMap().values()) {
-            int systemVmCount = hasSystemVms(cluster) ? 1 : 0;
+            Optional<String> key = cluster.iterator().next().cluster;
+            long rowlessCount = rowlessHosts.stream()
+                    .filter(host -> host.mayBeInCluster(key))
+                    .count();
+            int systemVmCount = hasSystemVms(cluster, rowlessCount) ? 1 : 0;
+            if (cluster.stream().anyMatch(HostRows::hasRows)) {
+                hasSystemVmsByCluster.put(key, systemVmCount > 0);
+            }
             Set<List<String>> uncountedStates =
                     systemVmCount == 0 ? fileStates : findUncountedStates(cluster, systemVmCount);
             for (HostRows host : cluster) {
@@ -196,14 +223,22 @@ public final class UnlistedVms {
                 }
             }
         }
+        return rowlessHosts.stream()
+                .filter(host -> host.reportedCount == 1
+                        && Set.copyOf(Maps.filterKeys(hasSystemVmsByCluster, host::mayBeInCluster)
+                                        .values())
+                                .equals(Set.of(true)))
+                .map(host -> host.entry.host().name())
+                .collect(toSet());
     }
 
-    private static boolean hasSystemVms(Collection<HostRows> cluster) {
+    private static boolean hasSystemVms(Collection<HostRows> cluster, long rowlessCount) {
         Set<List<String>> uncountedStates = findUncountedStates(cluster, /* systemVmCount= */ 1);
         List<HostRows> activeHosts = cluster.stream()
                 .filter(host -> host.entry.host().state() == Host.State.ON)
                 .toList();
-        return activeHosts.size() >= MIN_SYSTEM_VM_HOST_COUNT
+        return !activeHosts.isEmpty()
+                && activeHosts.size() + rowlessCount >= MIN_SYSTEM_VM_HOST_COUNT
                 && activeHosts.stream().allMatch(host -> host.reportedCount == host.countRows(uncountedStates) + 1);
     }
 

@@ -74,6 +74,7 @@ public final class HostClusters {
             List<Optional<String>> hosts,
             List<UnplannedRow> unplannedRows,
             List<HostsFile.Entry> inventory,
+            ReadOptions options,
             InputErrors errors) {
         this.inventory = inventory;
         List<Location> allLocations = separateStandaloneVms(
@@ -138,7 +139,13 @@ public final class HostClusters {
             String host = entry.host().name();
             // An empty cell beside filled ones may be a standalone host.
             boolean hasEmptyCell = listsClusters || (hasClusterValues && namedHosts.contains(host));
-            if ((knownClusters.size() > 1 || hasEmptyCell) && !membershipByHost.containsKey(host)) {
+            boolean lacksCluster = (knownClusters.size() > 1 || hasEmptyCell) && !membershipByHost.containsKey(host);
+            if (lacksCluster && options.isObservation()) {
+                // The moves have taken the rows that showed it. A host that the run lacks is no part of its clusters.
+                membershipByHost.put(
+                        host,
+                        new Membership(options.runFacts().findCluster(host).orElse(host), entry.origin()));
+            } else if (lacksCluster) {
                 errors.addColumnError(entry.origin() + ": host " + quoteText(host)
                         + " has no cluster, and no row gives it one. Write its cluster in a column cluster of --hosts,"
                         + " or its own name if it is a standalone host.");

@@ -94,8 +94,10 @@ public final class TableReader {
                 binding.listResourceColumns(options.host().keySet()).size());
         new RowsAboveHeader(table, binding).checkRows(vmTable.match().source());
         RowRoles roles = assignRoles();
+        Set<String> idleHosts =
+                UnlistedVms.checkCounts(hosts, table, binding.listHostTexts(table, reading), roles, errors);
         Table allRows = table.selectRows(row -> true);
-        UnplannedRows unplannedRows = new UnplannedRows(table, binding, roles, hosts, errors);
+        UnplannedRows unplannedRows = new UnplannedRows(table, binding, roles, hosts, idleHosts, errors);
         List<Cell> nameCells = binding.readNames(table);
         errors.setRowNames(nameCells);
         List<ResourceColumn> columns = new ResourceReader(options, binding, errors)
@@ -109,6 +111,7 @@ public final class TableReader {
                 currentHosts,
                 unplannedRows.listClusterRows(),
                 unplannedRows.listHostEntries(),
+                reading,
                 errors);
         List<RuleReader.RowRules> rules = nameCells.stream()
                 .map(name -> unplannedRows.getRules(name.row()))
@@ -117,7 +120,9 @@ public final class TableReader {
         List<String> names = VmNames.assignNames(nameCells, clusters.getRowClusters(), table, binding, errors);
         checkRows(allRows, nameCells, columns, roles);
         checkHosts(unplannedRows, clusters);
-        checkPolicyNames(allRows, clusters);
+        if (!reading.isObservation()) {
+            checkPolicyNames(allRows, clusters);
+        }
         checkAffinityWithinClusters(nameCells, clusters.getRowClusters());
         checkUniformColumns(allRows, nameCells, clusters, unplannedRows);
         // A platform's state is not planned, and its tenants choose the names.
@@ -221,7 +226,6 @@ public final class TableReader {
         vmTable.summaryErrors().stream()
                 .filter(error -> !roles.isExcluded(error.row))
                 .forEach(errors::addError);
-        UnlistedVms.checkCounts(hosts, table, binding.listHostTexts(table, reading), roles, errors);
         return roles;
     }
 

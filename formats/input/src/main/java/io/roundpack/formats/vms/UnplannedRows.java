@@ -72,8 +72,9 @@ public final class UnplannedRows {
 
     private final List<HostsFile.Entry> entries = new ArrayList<>();
 
-    /** Removes the rows from {@code table}. */
-    public UnplannedRows(Table table, Binding binding, RowRoles roles, HostsFile hosts, InputErrors errors) {
+    /** Removes the rows from {@code table}. The only VM that each of {@code idleHosts} reports is its system VM. */
+    public UnplannedRows(
+            Table table, Binding binding, RowRoles roles, HostsFile hosts, Set<String> idleHosts, InputErrors errors) {
         this.binding = binding;
         options = hosts.options().reading();
         resourceNames = List.copyOf(hosts.options().host().keySet());
@@ -83,7 +84,7 @@ public final class UnplannedRows {
         allRows = table.selectRows(row -> true);
         names = binding.readNames(allRows);
         Optional<List<Cell>> hostCells = binding.readCells(allRows, VmFields.CURRENT_HOST);
-        findPlannedHosts(hostCells, inventory);
+        findPlannedHosts(hostCells, inventory, idleHosts);
         Set<Integer> repeatedRows = RepeatedRows.findRows(allRows, binding, hostKeys, roles, hosts.options(), errors);
         Set<Integer> removedRows = new HashSet<>(repeatedRows);
         Set<Integer> relevantNumbers = new HashSet<>();
@@ -200,7 +201,8 @@ public final class UnplannedRows {
                 || (LabelChecker.isPlaceholder(text) && !RowFilter.isFormulaError(text));
     }
 
-    private void findPlannedHosts(Optional<List<Cell>> hostCells, List<HostsFile.Entry> inventory) {
+    private void findPlannedHosts(
+            Optional<List<Cell>> hostCells, List<HostsFile.Entry> inventory, Set<String> idleHosts) {
         inventory.forEach(entry -> plannedHosts.put(getKey(entry.host().name()), entry.host()));
         Set<String> unavailableKeys = new HashSet<>();
         for (int index = 0; index < names.size(); index++) {
@@ -227,7 +229,9 @@ public final class UnplannedRows {
                             + " --ignore-column current_host."));
         }
         inventory.stream()
-                .filter(entry -> entry.runsVms() && hostCells.isPresent())
+                .filter(entry -> entry.runsVms()
+                        && hostCells.isPresent()
+                        && !idleHosts.contains(entry.host().name()))
                 .map(entry -> getKey(entry.host().name()))
                 .filter(key -> !namedKeys.contains(key))
                 .forEach(unavailableKeys::add);

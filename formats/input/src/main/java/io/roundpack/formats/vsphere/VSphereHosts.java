@@ -158,7 +158,8 @@ public final class VSphereHosts {
                 "its site in a stretched cluster",
                 host -> !isStretched || source.faultDomain.equals(getPlatform(host).faultDomain),
                 "a datastore or a network",
-                host -> needs.sharedObjects.stream().allMatch(object -> vms.hasObject(host, object, needs.host)));
+                host -> needs.isInRun
+                        || needs.sharedObjects.stream().allMatch(object -> vms.hasObject(host, object, needs.host)));
     }
 
     private static boolean supportsCpu(Needs needs, Platform source, Platform target) {

@@ -24,6 +24,10 @@ public final class VSphereResources {
     /** {@code demandUnit} is that of {@code demands}, or empty if the hosts' capacities are plain numbers. */
     public record Derived(HostCapacities capacities, String demandUnit, Function<Needs, BigDecimal> demands) {}
 
+    static final String RESERVED_CPU = "reserved_cpu";
+    static final String RESERVED_MEMORY = "reserved_memory";
+    private static final String WEIGHTED_VCPUS = "weighted_vcpus";
+
     private final VSphereVms vms;
     private final InputOptions options;
     private final List<Derived> resources = new ArrayList<>();
@@ -45,16 +49,20 @@ public final class VSphereResources {
                 capacities.parseLargest().unit().orElse(Unit.CORES).equals(Unit.CORES));
         memory.ifPresent(builder::addReservedMemory);
         cores.ifPresent(builder::addWeightedVcpus);
-        if (builder.isNeeded(needs -> needs.reservedMegahertz)
+        if (builder.isNeeded(RESERVED_CPU, needs -> needs.reservedMegahertz)
                 && !(hosts.isPresent() && cores.isPresent() && builder.addReservedCpu(hosts.get(), cores.get()))) {
             vms.listNeeds().forEach(needs -> needs.isPinned |= needs.isRunning && needs.reservedMegahertz.signum() > 0);
         }
         return builder.resources;
     }
 
-    private boolean isNeeded(Function<Needs, BigDecimal> demands) {
-        return vms.listNeeds().stream()
-                .anyMatch(needs -> needs.isRunning && demands.apply(needs).signum() > 0);
+    /** An observation has each resource of its run, also after the last VM that needs it has gone. */
+    private boolean isNeeded(String resource, Function<Needs, BigDecimal> demands) {
+        return (options.reading().rvtools()
+                        && options.reading().runFacts().findUnit(resource).isPresent())
+                || vms.listNeeds().stream()
+                        .anyMatch(
+                                needs -> needs.isRunning && demands.apply(needs).signum() > 0);
     }
 
     /** A reservation is at most the VM's memory, so it can bind only under overcommit, or if another column is planned as memory. */
@@ -64,11 +72,11 @@ public final class VSphereResources {
                 .listHeaders(memory.name())
                 .isEmpty();
         if ((isMapped || findMaxOvercommit(memory.name()).compareTo(BigDecimal.ONE) > 0)
-                && isNeeded(needs -> needs.reservedMebibytes)) {
+                && isNeeded(RESERVED_MEMORY, needs -> needs.reservedMebibytes)) {
             CapacityPolicy.Capacity largest = memory.parseLargest();
             resources.add(new Derived(
                     HostCapacities.deriveResource(
-                            "reserved_memory", largest.unit(), memory.capacities(), largest.amount()),
+                            RESERVED_MEMORY, largest.unit(), memory.capacities(), largest.amount()),
                     largest.unit().isNone() ? "" : Unit.MEBIBYTES.symbol(),
                     needs -> needs.reservedMebibytes));
         }
@@ -78,10 +86,10 @@ public final class VSphereResources {
     private void addWeightedVcpus(HostCapacities cores) {
         BigDecimal overcommit = findMaxOvercommit(cores.name());
         if (overcommit.compareTo(BigDecimal.ONE) > 0
-                && isNeeded(needs -> needs.hasDedicatedCores ? needs.vcpuCount : BigDecimal.ZERO)) {
+                && isNeeded(WEIGHTED_VCPUS, needs -> needs.hasDedicatedCores ? needs.vcpuCount : BigDecimal.ZERO)) {
             resources.add(new Derived(
                     HostCapacities.deriveResource(
-                            "weighted_vcpus",
+                            WEIGHTED_VCPUS,
                             Unit.NONE,
                             cores.capacities().stream()
                                     .map(overcommit::multiply)
@@ -104,7 +112,7 @@ public final class VSphereResources {
         }
         Unit megahertz = requireNonNull(Unit.findUnit("MHz"));
         resources.add(new Derived(
-                HostCapacities.deriveResource("reserved_cpu", megahertz, capacities, Collections.max(capacities)),
+                HostCapacities.deriveResource(RESERVED_CPU, megahertz, capacities, Collections.max(capacities)),
                 megahertz.symbol(),
                 needs -> needs.reservedMegahertz));
         return true;

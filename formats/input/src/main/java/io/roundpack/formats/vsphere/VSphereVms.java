@@ -1,6 +1,7 @@
 package io.roundpack.formats.vsphere;
 
 import static io.roundpack.model.Names.normalizeName;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Splitter;
@@ -18,7 +19,10 @@ import io.roundpack.formats.table.Row;
 import io.roundpack.formats.table.RowException;
 import io.roundpack.formats.table.Table;
 import io.roundpack.model.ReadOptions;
+import io.roundpack.model.RunFacts;
+import io.roundpack.model.Unit;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -62,6 +66,8 @@ public final class VSphereVms {
         BigDecimal reservedMegahertz = BigDecimal.ZERO;
         BigDecimal reservedMebibytes;
         boolean isPinned;
+        /** Whether the run for which this is an observation has the VM. */
+        boolean isInRun;
 
         private Needs(Row row, Binding binding) {
             this.row = row;
@@ -107,6 +113,11 @@ public final class VSphereVms {
         ListMultimap<String, Needs> needsByName = ArrayListMultimap.create();
         for (Row row : options.rvtools() ? table.getRows() : List.<Row>of()) {
             Needs needs = new Needs(row, binding);
+            options.runFacts()
+                    .findVmKey(
+                            DetailSheet.getText(binding, row, VmFields.ID),
+                            DetailSheet.getText(binding, row, VmFields.NAME))
+                    .ifPresent(key -> addRunFacts(needs, key, options));
             needsByRow.put(row.number(), needs);
             needsByName.put(DetailSheet.getText(binding, row, VmFields.NAME), needs);
         }
@@ -126,6 +137,20 @@ public final class VSphereVms {
             }
         }
         needsByRow.values().forEach(needs -> needs.sharedObjects.forEach(object -> usingHosts.put(object, needs.host)));
+    }
+
+    /** An observation has no sheets, so the run's reservations hold, and its allowed hosts stand for the datastores. */
+    private static void addRunFacts(Needs needs, String vmKey, ReadOptions options) {
+        RunFacts facts = options.runFacts();
+        needs.isInRun = true;
+        needs.reservedMegahertz = facts.getDemand(vmKey, VSphereResources.RESERVED_CPU);
+        BigDecimal mebibytesPerUnit = facts.findUnit(VSphereResources.RESERVED_MEMORY)
+                .map(Unit::findUnit)
+                .flatMap(unit -> unit.computeFactorTo(Unit.MEBIBYTES, requireNonNullElse(options.kilobyte(), 1024)))
+                .orElse(BigDecimal.ONE);
+        needs.reservedMebibytes = needs.reservedMebibytes.max(facts.getDemand(vmKey, VSphereResources.RESERVED_MEMORY)
+                .multiply(mebibytesPerUnit)
+                .setScale(0, RoundingMode.HALF_UP));
     }
 
     private boolean mayEqual(Needs needs, Field field, String text) {

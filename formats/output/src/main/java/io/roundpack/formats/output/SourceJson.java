@@ -7,6 +7,7 @@ import io.roundpack.model.InputOptions;
 import io.roundpack.model.InputSource;
 import io.roundpack.model.Objective;
 import io.roundpack.model.ReadOptions;
+import io.roundpack.model.RunFacts;
 import io.roundpack.model.SkippedCluster;
 import io.roundpack.model.schema.InputSchema;
 import java.math.BigDecimal;
@@ -213,6 +214,7 @@ final class SourceJson {
                                 ? SchemaTree.parseSchema(
                                         fields.getObject("schema").values())
                                 : InputSchema.EMPTY,
-                        /* isObservation= */ false));
+                        /* isObservation= */ false,
+                        RunFacts.NONE));
     }
 }
