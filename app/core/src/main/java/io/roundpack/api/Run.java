@@ -6,6 +6,7 @@ import io.grpc.Deadline;
 import io.roundpack.deadline.CpuPermit;
 import io.roundpack.deadline.PendingOutput;
 import io.roundpack.deadline.RunDeadlines;
+import io.roundpack.deadline.StagingSchedule;
 import io.roundpack.deadline.WriteTime;
 import io.roundpack.engine.RoundReport;
 import io.roundpack.engine.StopReason;
@@ -26,9 +27,11 @@ import io.roundpack.output.Stop;
 import io.roundpack.output.proto.RunFile;
 import io.roundpack.result.DeliveredResult;
 import io.roundpack.result.Delivery;
+import io.roundpack.result.Finisher;
 import io.roundpack.result.ResultBuilder;
 import io.roundpack.result.ResultFiles;
 import io.roundpack.result.ResultProducer;
+import io.roundpack.result.StagedFinisher;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.service.client.ClusterClient;
 import io.roundpack.setup.RunFiles;
@@ -72,7 +75,7 @@ public final class Run implements Closeable {
     private final ExecutionMonitor monitor = new ExecutionMonitor();
     private final RunLauncher launcher;
     private final PendingOutput pendingOutput;
-    private Future<?> executionShutdown = Futures.immediateVoidFuture();
+    private volatile Future<?> executionShutdown = Futures.immediateVoidFuture();
     private @Nullable ListenerQueue listenerQueue;
     private Deadline listenerDeadline;
 
@@ -199,10 +202,11 @@ public final class Run implements Closeable {
      * @throws IOException if no round is committed or the files cannot be written
      */
     public RunResult solve(ProgressListener listener) throws IOException, InterruptedException {
-        Delivery delivery = produceResult(listener, estimateOutputDelay());
+        ResultFiles files = new ResultFiles(directory);
+        Delivery delivery = produceResult(listener, estimateOutputDelay(), Optional.of(files));
         RunResult result;
         try (CpuPermit unused = CpuPermit.acquire(directory, delivery.reported())) {
-            result = new ResultFiles(directory).publishResult(delivery);
+            result = files.publishResult(delivery);
         }
         awaitListener();
         return result;
@@ -245,6 +249,12 @@ public final class Run implements Closeable {
      * @param outputDelay what the disk and the other runs of this process add to the time of the output
      */
     Delivery produceResult(ProgressListener listener, Duration outputDelay) throws IOException, InterruptedException {
+        return produceResult(listener, outputDelay, Optional.empty());
+    }
+
+    /** @param files present if they will publish the result as it is, so that one can be staged */
+    Delivery produceResult(ProgressListener listener, Duration outputDelay, Optional<ResultFiles> files)
+            throws IOException, InterruptedException {
         RunDeadlines deadlines = createDeadlines(outputDelay);
         ResultProducer producer = new ResultProducer(setup, deadlines);
         ListenerQueue queue = new ListenerQueue(listener, monitor::reportFailure);
@@ -268,13 +278,31 @@ public final class Run implements Closeable {
                             monitor::isStopRequested);
         }
         LOGGER.info("Run {} starts with code version {}", getId(), TaskCode.getVersion());
+        // A cluster learns the end of its search with the submission, before any output could be measured.
+        Optional<StagingSchedule> schedule = files.isEmpty() || setup.client() != null
+                ? Optional.empty()
+                : StagingSchedule.create(
+                        deadlines,
+                        setup.writeTime()
+                                .estimateSyncs(WriteTime.RESULT_SYNC_COUNT)
+                                .plus(estimateOtherOutputs()));
+        try (Finisher finisher = schedule.isPresent()
+                ? new StagedFinisher(schedule.get(), producer, files.orElseThrow())
+                : () -> deadlines) {
+            return searchResult(producer, queue, finisher);
+        }
+    }
+
+    private Delivery searchResult(ResultProducer producer, ListenerQueue queue, Finisher finisher)
+            throws IOException, InterruptedException {
+        RunDeadlines deadlines = finisher.getDeadlines();
         boolean hasRound = directory.getStore().countCommits() > 0;
-        Execution execution = launcher.startExecution(queue, deadlines);
+        Execution execution = launcher.startExecution(queue, deadlines, finisher::awaitSearchTime);
         Supplier<Future<?>> shutdown = Suppliers.memoize(execution::shutDown);
         try {
             listenerDeadline = ClusterExecution.selectCutoff(setup.selectExecutionMode(), deadlines);
             Stop stop = monitor.runExecution(execution, listenerDeadline, deadlines.outputTime(), hasRound, () -> {
-                reportRounds(queue);
+                reportRounds(queue, finisher);
                 producer.prepareResult();
             });
             boolean hasReturned = monitor.hasExecutionReturned();
@@ -283,12 +311,14 @@ public final class Run implements Closeable {
                 // Fences the abandoned thread, so that no round is committed after the result.
                 directory.getStore().acquireEpoch();
             }
-            Delivery delivery = producer.buildResult(
-                    launcher.getDefinition(),
+            Delivery delivery = finisher.finishResult(
                     stop,
-                    execution.findBackend().filter(backend -> hasReturned),
-                    () -> executionShutdown = shutdown.get(),
-                    monitor::isStopRequested);
+                    () -> producer.buildResult(
+                            launcher.getDefinition(),
+                            stop,
+                            execution.findBackend().filter(backend -> hasReturned),
+                            () -> executionShutdown = shutdown.get(),
+                            monitor::isStopRequested));
             if (deadlines.search().isExpired()) {
                 SettingsChanges.discardUnsentDeadlines(directory);
             }
@@ -327,7 +357,7 @@ public final class Run implements Closeable {
         }
     }
 
-    private void reportRounds(ListenerQueue queue) {
+    private void reportRounds(ListenerQueue queue, Finisher finisher) {
         try {
             RoundLog log = directory.getRoundLog();
             boolean isListenerIdle = queue.isEmpty();
@@ -335,6 +365,7 @@ public final class Run implements Closeable {
                 queue.onRoundCommitted(round);
                 CommittedPlan.findPlan(directory, setup.workload(), round).ifPresent(queue::onPlanCommitted);
             }
+            finisher.recordRounds();
             if (log.getRejection().isPresent()) {
                 // Only this copy may be at fault, so a cluster's run continues for its other clients.
                 detach();

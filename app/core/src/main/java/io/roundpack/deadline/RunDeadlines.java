@@ -63,6 +63,9 @@ public record RunDeadlines(Deadline search, Deadline cutoff, Deadline result, Du
     private static final long MIN_COMMAND_MILLIS = 2000;
     private static final int COMMAND_START_UP_FACTOR = 3;
 
+    /** The share of the reserve that follows the cutoff. */
+    static final double CUTOFF_SHARE = 0.75;
+
     public static final Duration LATE_SPARE_TIME = Duration.ofSeconds(20);
 
     /** {@code startUpTime} measures how slow this machine is at present. */
@@ -79,10 +82,10 @@ public record RunDeadlines(Deadline search, Deadline cutoff, Deadline result, Du
                 + outputMillis
                 + Math.min(OUTPUT_SLACK_FACTOR * outputMillis, Math.max(0, remainingMillis) / MAX_OUTPUT_SLACK_DIVISOR);
         Deadline result = Deadline.after(remainingMillis, MILLISECONDS);
-        Deadline cutoff = result.offset(-reserveMillis * 3 / 4, MILLISECONDS);
+        Deadline cutoff = result.offset(-(long) (CUTOFF_SHARE * reserveMillis), MILLISECONDS);
         long measuredMillis = START_UP_FACTOR * (startUpTime.toMillis() - ASSUMED_START_UP_MILLIS);
         return new RunDeadlines(
-                cutoff.offset(-reserveMillis / 4, MILLISECONDS),
+                result.offset(-reserveMillis, MILLISECONDS),
                 cutoff,
                 result,
                 Duration.ofMillis(

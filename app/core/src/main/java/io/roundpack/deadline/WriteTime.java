@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 
 /**
@@ -70,6 +71,18 @@ public record WriteTime(long startNanos, List<Long> stepEndNanos) {
      * @param cpuTime the estimate for the outputs of all runs that share the cores
      */
     public Duration estimateWrites(int syncCount, Duration cpuTime) {
+        return scaleSteps(
+                syncCount,
+                otherNanos -> Math.max(otherNanos, cpuTime.plus(COLD_START_TIME).toNanos()));
+    }
+
+    /** As {@link #estimateWrites}, for files that are already formatted. The longest step, which formats those of the setup, does not count. */
+    public Duration estimateSyncs(int syncCount) {
+        return scaleSteps(syncCount, otherNanos -> 0);
+    }
+
+    /** @param stepLimit returns what counts of the longest step, given the time of all others */
+    private Duration scaleSteps(int syncCount, LongUnaryOperator stepLimit) {
         long endNanos = startNanos;
         long maxStepNanos = 0;
         for (long nanos : stepEndNanos) {
@@ -77,7 +90,7 @@ public record WriteTime(long startNanos, List<Long> stepEndNanos) {
             endNanos = nanos;
         }
         long otherNanos = endNanos - startNanos - maxStepNanos;
-        long stepLimitNanos = Math.max(otherNanos, cpuTime.plus(COLD_START_TIME).toNanos());
+        long stepLimitNanos = stepLimit.applyAsLong(otherNanos);
         return Duration.ofNanos(otherNanos + Math.min(maxStepNanos, stepLimitNanos))
                 .multipliedBy(syncCount)
                 .dividedBy(SETUP_SYNC_COUNT);

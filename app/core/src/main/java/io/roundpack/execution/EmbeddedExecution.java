@@ -1,17 +1,18 @@
 package io.roundpack.execution;
 
+import com.google.common.base.Suppliers;
 import io.roundpack.api.Backend;
 import io.roundpack.batch.BatchBackend;
 import io.roundpack.batch.cluster.local.LocalCluster;
 import io.roundpack.batch.cluster.local.WorkerJvm;
 import io.roundpack.batch.cluster.scheduler.SchedulerOptions;
 import io.roundpack.batch.slurm.SlurmBackend;
-import io.roundpack.deadline.RunDeadlines;
 import io.roundpack.engine.RunDriver;
 import io.roundpack.engine.RunLimits;
 import io.roundpack.engine.RunOptions;
 import io.roundpack.engine.RunOutcome;
 import io.roundpack.engine.StopReason;
+import io.roundpack.engine.TimeForecast;
 import io.roundpack.model.Workload;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.Stop;
@@ -24,12 +25,20 @@ import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs the driver in this process, directly on the output directory's store. */
 final class EmbeddedExecution implements Execution {
+    private static final Logger LOGGER = LoggerFactory.getLogger(EmbeddedExecution.class);
+
     private final RunFile runFile;
-    private final RunDeadlines deadlines;
+    private final SearchTime searchTime;
+    /** Whether the workers share the cores of this process. */
+    private final boolean isLocal;
+
     private final RunDriver driver;
     private final BatchBackend backend;
     private final Runnable backendCloser;
@@ -37,11 +46,12 @@ final class EmbeddedExecution implements Execution {
     private EmbeddedExecution(
             OutputDirectory directory,
             RunFile runFile,
-            RunDeadlines deadlines,
+            SearchTime searchTime,
             BatchBackend backend,
             Runnable backendCloser) {
         this.runFile = runFile;
-        this.deadlines = deadlines;
+        this.searchTime = searchTime;
+        this.isLocal = !(backend instanceof SlurmBackend);
         this.backend = new RunOwnedBackend(backend, runFile.getDefinition().getRunId(), directory.getStore());
         this.backendCloser = backendCloser;
         this.driver = new RunDriver(
@@ -53,7 +63,7 @@ final class EmbeddedExecution implements Execution {
             Backend.Local local,
             OutputDirectory directory,
             RunFile runFile,
-            RunDeadlines deadlines,
+            SearchTime searchTime,
             Workload workload,
             @Nullable LocalWorkers sharedWorkers)
             throws IOException {
@@ -80,22 +90,30 @@ final class EmbeddedExecution implements Execution {
                         cluster, cluster::startWorkers, new WorkerTaskFunction(), InProcessFirstJob.DEFAULT_TIMEOUT)
                 : cluster;
         return new EmbeddedExecution(
-                directory, runFile, deadlines, backend, sharedWorkers == null ? workers::close : () -> {});
+                directory, runFile, searchTime, backend, sharedWorkers == null ? workers::close : () -> {});
     }
 
-    static Execution startSlurmBackend(
-            OutputDirectory directory, RunFile runFile, RunDeadlines deadlines, int vmCount) {
+    static Execution startSlurmBackend(OutputDirectory directory, RunFile runFile, SearchTime searchTime, int vmCount) {
         SlurmBackend backend = SlurmBackends.createBackend(directory, runFile, vmCount);
-        return new EmbeddedExecution(directory, runFile, deadlines, backend, backend::close);
+        return new EmbeddedExecution(directory, runFile, searchTime, backend, backend::close);
     }
 
     @Override
     public Stop runSearch(Runnable commitListener) throws IOException, InterruptedException {
+        CpuContention start = CpuContention.readCounts();
+        Supplier<Double> slowdown = Suppliers.memoize(() -> {
+            double factor = isLocal ? CpuContention.readCounts().computeSlowdown(start) : 1;
+            LOGGER.info("The slowdown by other processes is {}", (float) factor);
+            return factor;
+        });
         RunOutcome outcome = driver.startRun(
                 RunOptions.fromSpec(runFile.getDefinition().getSpec()),
-                new RunLimits(RunDeadlines.getRemainingTime(deadlines.search()), runFile.getMaxRound())
-                        .withMaxWorkerSeconds(runFile.getMaxWorkerSeconds()),
-                report -> commitListener.run());
+                RunLimits.NONE.withMaxRound(runFile.getMaxRound()).withMaxWorkerSeconds(runFile.getMaxWorkerSeconds()),
+                report -> commitListener.run(),
+                Optional.of(() -> {
+                    double factor = slowdown.get();
+                    return new TimeForecast(searchTime.awaitSearchTime(), factor);
+                }));
         return new Stop(outcome.stopReason(), outcome.lastTaskError());
     }
 

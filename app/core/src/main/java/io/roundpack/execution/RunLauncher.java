@@ -49,6 +49,12 @@ public final class RunLauncher {
 
     /** Makes no call to a cluster, which could delay the result. */
     public Execution startExecution(ProgressListener listener, RunDeadlines deadlines) throws IOException {
+        return startExecution(listener, deadlines, () -> RunDeadlines.getRemainingTime(deadlines.search()));
+    }
+
+    /** As {@link #startExecution(ProgressListener, RunDeadlines)}. A driver in this process follows {@code searchTime} instead. */
+    public Execution startExecution(ProgressListener listener, RunDeadlines deadlines, SearchTime searchTime)
+            throws IOException {
         ClusterClient client = setup.client();
         if (client != null) {
             return new ClusterExecution(
@@ -63,13 +69,13 @@ public final class RunLauncher {
         }
         int vmCount = setup.workload().getVms().size();
         if (setup.backend() instanceof Backend.Slurm) {
-            return EmbeddedExecution.startSlurmBackend(setup.directory(), setup.runFile(), deadlines, vmCount);
+            return EmbeddedExecution.startSlurmBackend(setup.directory(), setup.runFile(), searchTime, vmCount);
         }
         return EmbeddedExecution.startLocalWorkers(
                 (Backend.Local) setup.backend(),
                 setup.directory(),
                 setup.runFile(),
-                deadlines,
+                searchTime,
                 setup.workload(),
                 sharedWorkers);
     }

@@ -114,9 +114,11 @@ public final class RoundLog {
 
     /** Appends new rounds for the last time, and returns all rounds. */
     public synchronized List<RoundReport> finishLog() throws IOException {
-        appendNewRounds();
-        finished = true;
-        AtomicFiles.syncPath(file);
+        if (!finished) {
+            appendNewRounds();
+            finished = true;
+            AtomicFiles.syncPath(file);
+        }
         return getReports();
     }
 
@@ -127,6 +129,14 @@ public final class RoundLog {
     /** Returns the verifier's reading of {@link #getReports}, which must not be empty. Call {@link #finishLog} first. */
     public synchronized AuditedRun getAuditedRun() {
         return audit.getAcceptedRun();
+    }
+
+    /** The rounds so far, and the verifier's reading of them. */
+    public record Snapshot(List<RoundReport> reports, AuditedRun auditedRun) {}
+
+    /** There must be a round. */
+    public synchronized Snapshot getSnapshot() {
+        return new Snapshot(getReports(), getAuditedRun());
     }
 
     /** Returns the certificate of the root that proves the bound of the last round, if there is one. */

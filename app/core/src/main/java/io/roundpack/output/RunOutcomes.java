@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** The condition of each {@link Outcome} for one run. */
 public final class RunOutcomes {
@@ -24,15 +25,8 @@ public final class RunOutcomes {
 
     /** Returns whether no task of the search for fewer hosts has completed. Those of the migration phase do not count. */
     public static boolean isSearchMissing(List<RoundReport> rounds) {
-        long previousTaskCount = 0;
-        for (RoundReport round : rounds) {
-            if (round.totalCompleteTaskCount() > previousTaskCount
-                    && !round.refinement().getOwnRound()) {
-                return false;
-            }
-            previousTaskCount = round.totalCompleteTaskCount();
-        }
-        return true;
+        return IntStream.range(1, rounds.size())
+                .noneMatch(index -> rounds.get(index).hasSearchResult(rounds.get(index - 1)));
     }
 
     /** Returns whether the run's options ask for no further search for fewer hosts. */

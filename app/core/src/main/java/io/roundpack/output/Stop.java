@@ -18,6 +18,10 @@ public record Stop(StopReason reason, String cause) {
             StopReason.DETACHED,
             "The deadline passed before all rounds were copied from the cluster. Fetch the run for its last result.");
 
+    public static final Stop LATE_OUTPUT = new Stop(
+            StopReason.DEADLINE,
+            "The deadline came before the last result was complete, so this one was prepared earlier. A resume writes that of any later round.");
+
     public static Stop fromStatus(RunStatus status) {
         if (!status.hasStop()) {
             return new Stop(StopReason.DETACHED);
@@ -33,6 +37,11 @@ public record Stop(StopReason reason, String cause) {
     /** Returns whether the run was cancelled, but not by the command that reports it. */
     public boolean isRemoteCancellation() {
         return equals(REMOTE_CANCELLATION);
+    }
+
+    /** Returns whether a staged result has replaced a late one. */
+    public boolean isLateOutput() {
+        return cause.equals(LATE_OUTPUT.cause);
     }
 
     /** Returns the value of stop_reason in result.json. */

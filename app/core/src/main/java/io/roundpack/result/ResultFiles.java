@@ -3,6 +3,7 @@ package io.roundpack.result;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.MapMaker;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.roundpack.engine.CommittedRun;
 import io.roundpack.engine.RoundReport;
@@ -36,9 +37,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Renders a result as the files of its directory. A file that already has its content is not written. */
 public final class ResultFiles {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ResultFiles.class);
+
     public static final String RESULT_FILE_NAME = "result.json";
     public static final List<String> FILE_NAMES = List.of(
             RESULT_FILE_NAME,
@@ -60,6 +65,17 @@ public final class ResultFiles {
     private @Nullable Publication publication;
 
     private record Publication(ResultRecord record, SiteFiles.ClusterFiles files) {}
+
+    /** The results of {@link #prepareFiles}, by the identity of their records. */
+    private final Map<ResultRecord, FormattedFiles> preparedFiles =
+            new MapMaker().weakKeys().makeMap();
+
+    private record FormattedFiles(
+            Map<String, byte[]> tables,
+            Optional<byte[]> schedule,
+            byte[] rootPrices,
+            Map<String, Object> fields,
+            Supplier<byte[]> report) {}
 
     interface ReportFormatter {
         byte[] formatReport(RunReport report) throws IOException;
@@ -102,6 +118,54 @@ public final class ResultFiles {
             return publication.files();
         }
         Path path = directory.getPath();
+        Plan plan = delivered.result().plan();
+        FormattedFiles prepared = preparedFiles.get(delivered.record());
+        FormattedFiles files = prepared == null ? formatFiles(delivered) : prepared;
+        Map<String, byte[]> tables = files.tables();
+        Map<String, Object> fields = files.fields();
+        for (Map.Entry<String, byte[]> table : tables.entrySet()) {
+            transaction.stageFile(path.resolve(table.getKey()), table.getValue());
+        }
+        // A site has one such file for all its clusters.
+        if (plan.getWorkload().hasCurrentHosts()
+                && plan.getWorkload().getSource().clusterCount() == 1) {
+            NextHostsFile.stageFile(
+                    transaction, path, List.of(plan), hasSamePlan(delivered.record()) || holdsTables(path, tables));
+        }
+        if (files.schedule().isPresent()) {
+            transaction.stageFile(
+                    path.resolve(ScheduleCsv.FILE_NAME), files.schedule().get());
+        }
+        transaction.stageFile(path.resolve(RootPrices.FILE_NAME), files.rootPrices());
+        transaction.stageFile(
+                path.resolve(RESULT_FILE_NAME), Json.formatDocument(fields).getBytes(UTF_8));
+        directory.stageRunFile(transaction);
+        boolean isNew = ResultStore.stageRecord(transaction, path, delivered.record());
+        ReportFile.stageReport(
+                transaction,
+                path,
+                isNew,
+                () -> AppliedReport.addStoredResult(
+                        files.report().get(), path, Set.of(DeliveredResult.computeId(delivered.record()))));
+        return new SiteFiles.ClusterFiles(fields, tables);
+    }
+
+    /** Formats the files of {@code delivery} in memory, so that its publication only writes them. Thread-safe. */
+    @CanIgnoreReturnValue
+    public Delivery prepareFiles(Delivery delivery) throws IOException {
+        if (!delivery.keepsEarlierResult()) {
+            FormattedFiles files = formatFiles(delivery.delivered());
+            try {
+                var unused = files.report().get();
+            } catch (RuntimeException | OutOfMemoryError e) {
+                LOGGER.debug("The publication will omit the report, and log the cause", e);
+            }
+            preparedFiles.put(delivery.delivered().record(), files);
+        }
+        return delivery;
+    }
+
+    private FormattedFiles formatFiles(DeliveredResult delivered) throws IOException {
         RunResult result = delivered.result();
         Plan plan = result.plan();
         NodeCertificate rootCertificate = new CommittedRun(directory.getStore())
@@ -114,36 +178,12 @@ public final class ResultFiles {
                 plan.getWorkload(),
                 () -> result.moves().map(moves -> ScheduleCsv.formatSchedule(moves.getSchedule(plan))));
         Map<String, byte[]> tables = formatTables(plan);
-        for (Map.Entry<String, byte[]> table : tables.entrySet()) {
-            transaction.stageFile(path.resolve(table.getKey()), table.getValue());
-        }
-        // A site has one such file for all its clusters.
-        if (plan.getWorkload().hasCurrentHosts()
-                && plan.getWorkload().getSource().clusterCount() == 1) {
-            NextHostsFile.stageFile(
-                    transaction, path, List.of(plan), hasSamePlan(delivered.record()) || holdsTables(path, tables));
-        }
-        if (schedule.get().isPresent()) {
-            transaction.stageFile(
-                    path.resolve(ScheduleCsv.FILE_NAME), schedule.get().orElseThrow());
-        }
-        transaction.stageFile(path.resolve(RootPrices.FILE_NAME), rootPrices.get());
         Map<String, Object> fields = ResultJson.describeResult(
                 delivered,
                 directory.getRunFile().getDefinition(),
                 directory.getStore(),
                 requireNonNull(tables.get(PlanCsv.PLACEMENT_FILE_NAME)));
-        transaction.stageFile(
-                path.resolve(RESULT_FILE_NAME), Json.formatDocument(fields).getBytes(UTF_8));
-        directory.stageRunFile(transaction);
-        boolean isNew = ResultStore.stageRecord(transaction, path, delivered.record());
-        ReportFile.stageReport(
-                transaction,
-                path,
-                isNew,
-                () -> AppliedReport.addStoredResult(
-                        report.get(), path, Set.of(DeliveredResult.computeId(delivered.record()))));
-        return new SiteFiles.ClusterFiles(fields, tables);
+        return new FormattedFiles(tables, schedule.get(), rootPrices.get(), fields, report);
     }
 
     /** Returns whether {@code directory} has had a result, even if some of its files are lost. */

@@ -16,6 +16,7 @@ import io.roundpack.execution.cluster.ClusterExecution;
 import io.roundpack.model.Outcome;
 import io.roundpack.model.Workload;
 import io.roundpack.output.OutputDirectory;
+import io.roundpack.output.RoundLog;
 import io.roundpack.output.Stop;
 import io.roundpack.records.ledger.RunSpec;
 import io.roundpack.result.ResultBuilder.CheckedPlan;
@@ -42,7 +43,7 @@ public final class ResultProducer {
 
     private final Workload workload;
     private final OutputDirectory directory;
-    private final RunDeadlines deadlines;
+    private volatile RunDeadlines deadlines;
     private final @Nullable ClusterClient client;
     /** Whether the command started after the deadline, which it therefore cannot miss. */
     private final boolean isCollectedLate;
@@ -72,6 +73,38 @@ public final class ResultProducer {
     public void prepareResult() {
         if (ParallelSteps.isLarge(workload)) {
             directory.getRoundLog().findRootClaim().ifPresent(earlyCheck::startCheck);
+        }
+    }
+
+    /** Replaces the deadlines for the result of the last round. */
+    public void setDeadlines(RunDeadlines newDeadlines) {
+        deadlines = newDeadlines;
+    }
+
+    /**
+     * Returns the result that stands in for a late one: that of the latest round so far, with the shortest search for moves.
+     * A bound that only a search could prove is owed.
+     */
+    public Delivery buildStagedResult() throws IOException {
+        RoundLog.Snapshot snapshot = directory.getRoundLog().getSnapshot();
+        List<RoundReport> rounds = snapshot.reports();
+        AuditedRun auditedRun = snapshot.auditedRun();
+        RoundReport round = rounds.get(rounds.size() - 1);
+        ResultBuilder builder = new ResultBuilder(directory, workload, rounds);
+        try (CpuPermit unused = acquirePermit();
+                BoundCheck check = new BoundCheck(
+                        workload,
+                        auditedRun,
+                        round.lowerBound(),
+                        builder.findEarlierVerdict(round.lowerBound()).isPresent(),
+                        new EarlyProofCheck(),
+                        ProofBudget.forDeadline(Duration.ZERO, 1, Duration.ZERO),
+                        Optional.empty())) {
+            return builder.buildResult(
+                    builder.preparePlan(Duration.ZERO),
+                    Stop.LATE_OUTPUT,
+                    check.awaitBound(() -> true),
+                    measureWallTime(round).plus(RunDeadlines.getRemainingTime(deadlines.result())));
         }
     }
 

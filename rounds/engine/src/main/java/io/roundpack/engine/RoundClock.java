@@ -1,6 +1,7 @@
 package io.roundpack.engine;
 
 import com.google.common.base.Ticker;
+import com.google.common.math.LongMath;
 import com.google.common.primitives.Longs;
 import io.roundpack.records.ledger.RoundTimings;
 import io.roundpack.search.Refinement.Reserve;
@@ -15,8 +16,14 @@ import java.util.concurrent.TimeUnit;
 final class RoundClock {
     /** A round is planned for this share of the remaining time, which leaves room for slow and retried tasks. */
     private static final double DEADLINE_SHARE = 0.5;
+    /** A phase's first round is shortened to this share. Its code is cold and its speed unknown, and a late task yields nothing. */
+    private static final double FIRST_DEADLINE_SHARE = 0.25;
+    /** The refinement's first round may withhold this share of the time limit, even if all its rounds together get less. */
+    private static final double MAX_FIRST_REFINEMENT_SHARE = 0.5;
     /** A round is planned for this share of the remaining worker time, which leaves room for duplicate attempts. */
     private static final double WORKER_TIME_SHARE = 0.6;
+
+    private static final double INITIAL_NANOS_PER_UNIT = 2;
 
     /** A job may take this multiple of its predicted time. */
     private static final double TIME_LIMIT_FACTOR = 10;
@@ -31,7 +38,7 @@ final class RoundClock {
 
     private final Ticker ticker;
     private final long startNanos;
-    private final long timeLimitNanos;
+    private long timeLimitNanos;
     private final RunLimits limits;
     private final long maxWorkerNanos;
     private final long configuredLaunchNanos;
@@ -45,7 +52,8 @@ final class RoundClock {
     private long firstLaunchNanos;
 
     private long finishNanos;
-    private double nanosPerUnit = 2;
+    private double nanosPerUnit = INITIAL_NANOS_PER_UNIT;
+    private boolean hasMeasuredSpeed;
     private int timeoutCount;
     private long refinementNanos;
     private long refinementWorkerNanos;
@@ -68,6 +76,14 @@ final class RoundClock {
         return measurementStartNanos - previousNanos;
     }
 
+    void applyForecast(TimeForecast forecast) {
+        timeLimitNanos = LongMath.saturatedAdd(
+                ticker.read() - startNanos, TimeUnit.NANOSECONDS.convert(forecast.remainingTime()));
+        if (!hasMeasuredSpeed) {
+            nanosPerUnit = INITIAL_NANOS_PER_UNIT * forecast.slowdown();
+        }
+    }
+
     /** Withholds from both limits what the rounds of {@code reserve} need to run with their whole budget. */
     void reserveRounds(Reserve reserve, int workerCount) {
         int roundCount = reserve.roundCount();
@@ -75,11 +91,15 @@ final class RoundClock {
         int slotCount = reserve.slotCount();
         // The last of them is planned for only a share of what remains, and the first runs cold code.
         double budgetCount = roundCount == 0 ? 0 : roundCount + 1 / DEADLINE_SHARE;
-        refinementNanos = (long) Math.min(
-                reserve.maxShare() * timeLimitNanos,
-                (double) roundCount * (launchNanos + getCommitReserveNanos())
-                        + (roundCount == 0 ? 0 : firstLaunchNanos)
-                        + budgetCount * predictNanos(budget, slotCount, workerCount));
+        double budgetNanos = predictNanos(budget, slotCount, workerCount);
+        double overheadNanos = launchNanos + getCommitReserveNanos();
+        double firstRoundNanos = firstLaunchNanos + overheadNanos + budgetNanos / DEADLINE_SHARE;
+        double allRoundsNanos = firstLaunchNanos + roundCount * overheadNanos + budgetCount * budgetNanos;
+        refinementNanos = roundCount == 0
+                ? 0
+                : (long) Math.max(
+                        Math.min(MAX_FIRST_REFINEMENT_SHARE * timeLimitNanos, firstRoundNanos),
+                        Math.min(reserve.maxShare() * timeLimitNanos, allRoundsNanos));
         refinementWorkerNanos =
                 (long) Math.min(reserve.maxShare() * maxWorkerNanos, budgetCount * predictNanos(budget, slotCount, 1));
     }
@@ -106,12 +126,16 @@ final class RoundClock {
         return searchNanos < MIN_SEARCH_NANOS ? 0 : searchNanos;
     }
 
-    /** Returns the greatest budget with which {@code slotCount} slots are expected to finish before the deadline. */
-    long getAffordableBudget(int slotCount, int workerCount) {
-        // Workers may still be starting before the first job.
-        int expectedWorkerCount = last.getWorkerCount() == 0 || workerCount == 0 ? slotCount : workerCount;
-        return Math.max(
-                1, (long) (DEADLINE_SHARE * getSearchNanos() / predictNanos(1, slotCount, expectedWorkerCount)));
+    /**
+     * Returns the greatest budget with which {@code slotCount} slots are expected to finish before the deadline.
+     *
+     * @param firstBudget what the round needs if no task of its phase has completed, or else 0
+     */
+    long getAffordableBudget(int slotCount, int workerCount, long firstBudget) {
+        // A backend without workers is expected to get all that it needs.
+        double maxBudget = getSearchNanos() / predictNanos(1, slotCount, workerCount == 0 ? slotCount : workerCount);
+        double share = firstBudget > DEADLINE_SHARE * maxBudget ? FIRST_DEADLINE_SHARE : DEADLINE_SHARE;
+        return Math.max(1, (long) (share * maxBudget));
     }
 
     /** Returns whether a run that has used {@code workerNanos} may have another round. */
@@ -153,6 +177,7 @@ final class RoundClock {
         finishNanos = Math.max(
                 finishNanos * 7 / 8, Math.min(maxFinishNanos, timings.getMergeNanos() + timings.getCommitNanos()));
         if (completeTaskCount > 0) {
+            hasMeasuredSpeed = true;
             // The previous estimate counts as 10 ms of work per task, which damps the fixed costs of tiny tasks.
             double priorUnits = completeTaskCount * (WorkBudget.UNITS_PER_SECOND / 100.0);
             nanosPerUnit = Math.max(

@@ -39,6 +39,14 @@ final class RoundExecutor {
 
     private long lastCommitNanos;
 
+    /** What the search, or its refinement, has achieved before a round. Without a result, the job has priority on a cluster. */
+    enum PhaseProgress {
+        NO_TASK,
+        /** A task of the refinement has completed, but no round with its whole budget. */
+        PARTIAL_RESULT,
+        RESULT
+    }
+
     interface ResultMerger {
         MergedRound mergeResults(RoundSchedule schedule, JobResult result, boolean shortened) throws IOException;
     }
@@ -95,25 +103,28 @@ final class RoundExecutor {
     /**
      * Schedules as much of {@code request} as the limits allow.
      *
+     * @param optionalLength the part of the length of {@code request} that only follow-ups would use
      * @param replacesSearchRound whether a run with more time would search instead. The manifest then marks the round as
      *     shortened, although it may have its whole budget.
-     * @param lacksResult whether the round's phase has no complete round yet, which gives its job priority on a cluster
      */
     RunningRound startRound(
             RoundState state,
             RoundRequest request,
+            long optionalLength,
             boolean replacesSearchRound,
-            boolean lacksResult,
+            PhaseProgress progress,
             Function<RoundRequest, RoundSchedule> scheduler,
             ResultMerger merger) {
         long workerNanos = log.getLastManifest().getTimings().getTotalWorkerNanos();
         long affordableBudget = Math.min(
                 clock.getAffordableBudget(
-                        request.countSlots(), environment.workerCount().getAsInt()),
+                        request.countSlots(),
+                        environment.workerCount().getAsInt(),
+                        progress == PhaseProgress.NO_TASK ? request.getLength() - optionalLength : 0),
                 clock.getWorkerTimeBudget(request.countSlots(), workerNanos));
         boolean shortened = affordableBudget < request.getLength();
         RoundSchedule schedule = scheduler.apply(request.limitLength(affordableBudget));
-        Job job = createJob(schedule, new SlotLimit(slotCount, state.feedback()), lacksResult);
+        Job job = createJob(schedule, new SlotLimit(slotCount, state.feedback()), progress != PhaseProgress.RESULT);
         RoundTimings.Builder timings = RoundTimings.newBuilder()
                 .setTotalWorkerNanos(workerNanos)
                 .setShortenedForDeadline(shortened || replacesSearchRound)
@@ -135,7 +146,9 @@ final class RoundExecutor {
 
         SlotLimit slotLimit = new SlotLimit(slotCount, state.feedback());
         boolean lacksWorkers = slotLimit.lacksWorkers(
-                schedule.request().countSlots(), workerCount, result.status() != JobResult.Status.COMPLETE);
+                schedule.request().countSlots(),
+                workerCount,
+                result.status() != JobResult.Status.COMPLETE || running.shortened());
         MergedRound round = running.merger().mergeResults(schedule, result, running.shortened() || lacksWorkers);
         round = round.withFeedback(slotLimit.updateFeedback(round.state().feedback(), workerCount, lacksWorkers));
         timings.setWorkUnits(round.getWorkUnits()).setMergeNanos(clock.measureElapsedNanos());

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.roundpack.batch.JobResult;
+import io.roundpack.engine.RoundExecutor.PhaseProgress;
 import io.roundpack.engine.RoundExecutor.RunningRound;
 import io.roundpack.engine.merge.CertificateChecker;
 import io.roundpack.engine.merge.RoundMerger;
@@ -68,6 +69,9 @@ public final class RoundLoop implements Closeable {
     /** Whether the refinement must count its rounds from 1 again, because an earlier driver counted one that lost tasks. */
     private boolean restartsRefinement;
 
+    /** Whether a task of the search has completed. Those of the refinement do not count. */
+    private boolean isSearched;
+
     private @Nullable RunningRound runningRound;
 
     /** Fences the run's earlier drivers, and starts the commit of round 0 unless the store holds it. See {@link RunDriver#startRun}. */
@@ -109,9 +113,22 @@ public final class RoundLoop implements Closeable {
         this.jobChecker = new JobChecker(environment.runId(), log.getEpoch());
         this.executor = new RoundExecutor(environment, options.slotCount(), spec, clock, log, writer, jobChecker);
         this.restartsRefinement = !log.isEmpty() && hasCountedPartialRound(store, log.getLastManifest());
+        this.isSearched = !log.isEmpty() && hasSearchRound(store, log.getLastManifest());
         this.state = log.isEmpty()
                 ? executor.commitInitialRound(RoundMerger.createInitialRound(problem, checker, options.planning()))
                 : log.readLastState();
+    }
+
+    private static boolean hasSearchRound(RunStore store, Manifest last) throws IOException {
+        RoundReport round = RoundReport.fromManifest(last);
+        while (round.totalCompleteTaskCount() > 0) {
+            RoundReport previous = RoundReport.fromManifest(new CommittedRun(store).readManifest(round.round() - 1));
+            if (round.hasSearchResult(previous)) {
+                return true;
+            }
+            round = previous;
+        }
+        return false;
     }
 
     private static boolean hasCountedPartialRound(RunStore store, Manifest last) throws IOException {
@@ -184,8 +201,14 @@ public final class RoundLoop implements Closeable {
             cancellation.cancel();
         }
         if (!cancellation.isCancelled()) {
+            RoundReport previous = RoundReport.fromManifest(log.getLastManifest());
             state = executor.finishRound(state, round, result);
+            isSearched |= RoundReport.fromManifest(log.getLastManifest()).hasSearchResult(previous);
         }
+    }
+
+    void applyForecast(TimeForecast forecast) {
+        clock.applyForecast(forecast);
     }
 
     /** Returns when the last commit is durable and reported. */
@@ -200,7 +223,7 @@ public final class RoundLoop implements Closeable {
 
     /** The first round of the search gets all the time that there is: it gains the most. */
     private void reserveRefinementTime() {
-        if (refinementRounds.isPresent() && log.getLastManifest().getCompleteTaskCount() > 0) {
+        if (refinementRounds.isPresent() && isSearched) {
             Refinement.Reserve reserve = refinementRounds.get().estimateReserve(state);
             clock.reserveRounds(reserve, environment.workerCount().getAsInt());
         }
@@ -227,7 +250,7 @@ public final class RoundLoop implements Closeable {
     /** Returns whether the search has no question left, and a better incumbent would not change the refinement's result. */
     private boolean isIncumbentExcluded() {
         return state.round() >= MIN_EXCLUDED_ROUND_COUNT
-                && log.getLastManifest().getCompleteTaskCount() > 0
+                && isSearched
                 && Stream.of(
                                 options.planning().objectiveTarget(),
                                 options.planning().secondObjectiveTarget())
@@ -247,8 +270,8 @@ public final class RoundLoop implements Closeable {
         } else if (jobChecker.hasPersistentFailure()) {
             return Optional.of(StopReason.TASKS_FAILED);
         } else if (clock.getSearchNanos() == 0) {
-            boolean searched = log.getLastManifest().getCompleteTaskCount() > 0;
-            return Optional.of(searched ? StopReason.DEADLINE : StopReason.DEADLINE_WITHOUT_SEARCH);
+            boolean hasCompleteTask = log.getLastManifest().getCompleteTaskCount() > 0;
+            return Optional.of(hasCompleteTask ? StopReason.DEADLINE : StopReason.DEADLINE_WITHOUT_SEARCH);
         }
         return Optional.empty();
     }
@@ -272,8 +295,9 @@ public final class RoundLoop implements Closeable {
         return executor.startRound(
                 state,
                 request,
+                /* optionalLength= */ 0,
                 /* replacesSearchRound= */ false,
-                /* lacksResult= */ log.getLastManifest().getCompleteTaskCount() == 0,
+                isSearched ? PhaseProgress.RESULT : PhaseProgress.NO_TASK,
                 granted -> createScheduler(granted).scheduleRound(),
                 (schedule, result, shortened) -> mergeSearchRound(schedule, result));
     }
@@ -292,8 +316,9 @@ public final class RoundLoop implements Closeable {
         return executor.startRound(
                 state,
                 new RoundRequest(request.getLength() + ampleLength, List.of(), request.countSlots(), 0),
+                ampleLength,
                 /* replacesSearchRound= */ false,
-                /* lacksResult= */ true,
+                PhaseProgress.NO_TASK,
                 granted -> {
                     spareLength.set(granted.getLength() - request.getLength());
                     return createScheduler(request.limitLength(granted.getLength()))
@@ -340,8 +365,11 @@ public final class RoundLoop implements Closeable {
         return runRound(executor.startRound(
                 state,
                 requested,
+                /* optionalLength= */ 0,
                 replacesSearchRound,
-                /* lacksResult= */ previous.getCompletedRoundCount() == 0,
+                previous.getCompletedRoundCount() > 0
+                        ? PhaseProgress.RESULT
+                        : content.isEmpty() ? PhaseProgress.NO_TASK : PhaseProgress.PARTIAL_RESULT,
                 request -> new RoundScheduler(spec, options.seed(), options.planning(), refinedState, request)
                         .scheduleRefinementRound(),
                 (schedule, result, shortened) -> rounds.mergeResults(

@@ -135,6 +135,13 @@ public record RoundReport(
         return refinement.getDeliveredObjective() == 0 ? incumbentObjective : refinement.getDeliveredObjective();
     }
 
+    /** Returns whether this round has another plan than {@code previous}, or the first result of the search. */
+    public boolean changesResult(RoundReport previous) {
+        return incumbentObjective != previous.incumbentObjective
+                || !refinement.equals(previous.refinement)
+                || (totalCompleteTaskCount > 0 && previous.totalCompleteTaskCount == 0);
+    }
+
     public boolean isOptimal() {
         return lowerBound >= incumbentObjective;
     }
@@ -166,5 +173,10 @@ public record RoundReport(
     /** Returns whether this round lost tasks, and yet counts as a completed round of the refinement after {@code previous}. */
     public boolean isCountedPartialRound(RoundReport previous) {
         return cutShort && refinement.getCompletedRoundCount() > previous.refinement.getCompletedRoundCount();
+    }
+
+    /** Returns whether a task of the search completed in this round, which follows {@code previous}. Those of the refinement do not count. */
+    public boolean hasSearchResult(RoundReport previous) {
+        return totalCompleteTaskCount > previous.totalCompleteTaskCount && !refinement.getOwnRound();
     }
 }

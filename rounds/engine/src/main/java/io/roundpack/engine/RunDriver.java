@@ -54,17 +54,35 @@ public final class RunDriver {
      */
     public RunOutcome startRun(RunOptions options, RunLimits limits, Consumer<RoundReport> listener)
             throws IOException, InterruptedException {
+        return startRun(options, limits, listener, Optional.empty());
+    }
+
+    /** As {@link #startRun(RunOptions, RunLimits, Consumer)}, with a time limit that {@code forecasts} changes between rounds. */
+    public RunOutcome startRun(
+            RunOptions options,
+            RunLimits limits,
+            Consumer<RoundReport> listener,
+            Optional<TimeForecast.Source> forecasts)
+            throws IOException, InterruptedException {
         try (RoundLoop loop = new RoundLoop(environment, options, limits, listener, cancellation)) {
-            DriverStep step = loop.planStep();
+            DriverStep step = planStep(loop, forecasts);
             while (step instanceof DriverStep.RunJob next) {
                 Optional<JobResult> result = cancellation.runCancellable(() -> backend.runJob(next.job()));
                 if (result.isPresent()) {
                     loop.finishRound(result.get());
                 }
-                step = loop.planStep();
+                step = planStep(loop, forecasts);
             }
             return ((DriverStep.Stop) step).outcome();
         }
+    }
+
+    private DriverStep planStep(RoundLoop loop, Optional<TimeForecast.Source> forecasts)
+            throws IOException, InterruptedException {
+        if (forecasts.isPresent()) {
+            cancellation.runCancellable(forecasts.get()::awaitForecast).ifPresent(loop::applyForecast);
+        }
+        return loop.planStep();
     }
 
     /** Like {@link #startRun}, with the options that round 0 stored. */

@@ -12,6 +12,9 @@ final class StopText {
     private StopText() {}
 
     static String explainStop(Stop stop) {
+        if (stop.isLateOutput()) {
+            return stop.cause();
+        }
         return switch (stop.reason()) {
             case OPTIMAL -> "The placement is proven optimal.";
             case DEADLINE -> "The deadline was reached.";
@@ -46,20 +49,21 @@ final class StopText {
 
     /** Returns whether {@code stop} needs an operator's attention. */
     static boolean isAbnormal(Stop stop) {
-        return switch (stop.reason()) {
-            case DEADLINE_WITHOUT_SEARCH, TASKS_FAILED, FAILED, CLUSTER_UNREACHABLE -> true;
-            case CANCELLED -> stop.isRemoteCancellation();
-            case DETACHED -> stop.equals(Stop.INCOMPLETE_COPY);
-            case OPTIMAL,
-                    DEADLINE,
-                    MAX_ROUNDS,
-                    MAX_WORKER_SECONDS,
-                    TARGET_DECIDED,
-                    STALLED,
-                    MAX_MOVES,
-                    EXISTING_HOSTS,
-                    ROUNDED_DEMANDS -> false;
-        };
+        return stop.isLateOutput()
+                || switch (stop.reason()) {
+                    case DEADLINE_WITHOUT_SEARCH, TASKS_FAILED, FAILED, CLUSTER_UNREACHABLE -> true;
+                    case CANCELLED -> stop.isRemoteCancellation();
+                    case DETACHED -> stop.equals(Stop.INCOMPLETE_COPY);
+                    case OPTIMAL,
+                            DEADLINE,
+                            MAX_ROUNDS,
+                            MAX_WORKER_SECONDS,
+                            TARGET_DECIDED,
+                            STALLED,
+                            MAX_MOVES,
+                            EXISTING_HOSTS,
+                            ROUNDED_DEMANDS -> false;
+                };
     }
 
     /** Returns whether a resumed run would stop at once for the same {@code reason}. */

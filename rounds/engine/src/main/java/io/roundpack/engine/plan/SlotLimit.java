@@ -4,7 +4,7 @@ import io.roundpack.engine.proto.PlanFeedback;
 
 /**
  * Narrows the rounds of a run that gets far fewer workers than it was planned for. The limit is committed with the
- * feedback and first set by a round that is cut short, so all earlier rounds are independent of the worker count. See
+ * feedback and first set by a round that is cut short or shortened, so all earlier rounds are independent of the worker count. See
  * journal/slurm.md.
  */
 public final class SlotLimit {
@@ -34,7 +34,7 @@ public final class SlotLimit {
         return (Math.min(usedSlotCount, getSlotCount()) + MAX_SLOTS_PER_WORKER - 1) / MAX_SLOTS_PER_WORKER;
     }
 
-    /** Returns whether a round of {@code usedSlotCount} slots was cut short for lack of workers. */
+    /** Returns whether a round of {@code usedSlotCount} slots was cut short or shortened for lack of workers. */
     public boolean lacksWorkers(int usedSlotCount, int workerCount, boolean isCutShort) {
         return isCutShort && workerCount > 0 && workerCount < getMinWorkerCount(usedSlotCount);
     }

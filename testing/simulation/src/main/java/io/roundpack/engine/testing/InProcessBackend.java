@@ -41,6 +41,7 @@ public final class InProcessBackend implements BatchBackend {
     private final Faults faults;
     private final SplittableRandom random;
     private long clockNanos;
+    private int slowdown = 1;
 
     /**
      * The probabilities of faults, per task.
@@ -58,6 +59,11 @@ public final class InProcessBackend implements BatchBackend {
         this.workerCount = workerCount;
         this.faults = faults;
         this.random = new SplittableRandom(faults.seed());
+    }
+
+    /** Makes each work unit take {@code factor} nanoseconds. */
+    public void setSlowdown(int factor) {
+        slowdown = factor;
     }
 
     /** Returns a driver that runs on this backend and its virtual clock. */
@@ -88,7 +94,7 @@ public final class InProcessBackend implements BatchBackend {
             int index = results.size();
             TaskOutput output = function.runTask(task.input(), reader);
             Duration start = idleTimes.remove();
-            Duration end = start.plus(output.referenceDuration());
+            Duration end = start.plus(output.referenceDuration().multipliedBy(slowdown));
             Attempt.Outcome outcome = Attempt.Outcome.SUCCEEDED;
             if (random.nextDouble() < faults.hangProbability() || end.compareTo(job.timeLimit()) > 0) {
                 outcome = Attempt.Outcome.CANCELLED;
