@@ -238,7 +238,11 @@ class Host:
         elif self.off_file.exists():
             # It is still shutting down.
             return [self.name, "off", *size], []
-        return [self.name, "maintenance" if self.disabled_file.exists() else "on", *size], domains
+        if not self.disabled_file.exists():
+            return [self.name, "on", *size], domains
+        # A pin on a host in maintenance would refuse the whole cluster.
+        is_stuck = any(domain.pin_reason and domain.is_active for domain in domains)
+        return [self.name, "disconnected" if is_stuck else "maintenance", *size], domains
 
     def may_be_shutting_down(self) -> bool:
         return any(file.exists() and time.time() - file.stat().st_mtime < SHUTDOWN_SECONDS

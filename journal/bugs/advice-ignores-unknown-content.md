@@ -16,6 +16,8 @@ Lists of words searched for rules, and everything else counted as descriptive. N
 
 It costs more decisions for a first export. Free text under a descriptive header, such as a rule in the column `Owner`, is still found only by its words.
 
+A second model then found that the first list was too wide: `Disk used (GB)` was ignored although it was the only demand, and so was a host's `Usage` of `dmz`. A usage now needs numbers and a resource that other columns plan.
+
 ## Tests
 
 `AdviceTest.adviceDoesNotIgnoreAPossibleRestriction`, `draftLeavesSamplesBesideAPlainColumnOpen` and `KnownInputIssueTest.columnThatRestrictsThePlanIsNotAdvisedToBeIgnored`.

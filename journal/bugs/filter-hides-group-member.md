@@ -16,6 +16,8 @@ The rows on hosts that are not planned were dropped before the groups were read.
 
 The restriction is an `allowed_hosts`, so such a partner also neither restarts in that domain nor gets an added host.
 
+A second model found that the list lost a host while `apply` had it disabled, and that two filtered hosts of one name shared a domain. Both are fixed. The restarts remain a known issue: they need a restriction that binds only the final placement.
+
 ## Tests
 
 `FailureRuleInputTest.partnerOfAMemberThatIsLeftAloneAvoidsItsDomain`, `groupThatAFilteredMemberBreaksIsRefused` and `filteredMemberThatCannotConflictRestrictsNothing`.

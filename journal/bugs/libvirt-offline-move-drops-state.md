@@ -17,6 +17,8 @@ A managed save image, a snapshot or a checkpoint pins any domain. The inventory 
 
 It costs hosts: a stopped domain on an NFS mount that libvirt knows only as a pool of the type `dir` is pinned, since nothing shows that the mount is shared. An inventory needs two more calls of virsh for each host, and one for each stopped domain.
 
+A second model found three stopped domains that moved and then could not start: one with a local backing image, which an inactive definition omits, one whose secret the target lacked, and one whose pool had another server there. All three are now checked.
+
 ## Tests
 
 `LibvirtExampleTest.domainWhoseStateWouldStayBehindIsPinnedAndNotMoved`, `domainWhoseStateFollowsItIsMoved` and `stoppedDomainDoesNotMoveToAHostWithoutItsPool`.

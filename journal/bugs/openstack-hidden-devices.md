@@ -14,6 +14,8 @@ Only the flavor and the allocation on the compute node could pin a server. Ports
 
 A port of any type but `normal`, and an allocation on any child provider, pin their server. Each inventory now lists all ports, with three fields, because Neutron cannot filter by the type.
 
+A second model found that a port which is deleted between two pages, or a catalogue address that ends in `/v2.0`, failed the export. Both are fixed.
+
 ## Tests
 
 `OpenStackDriverTest.serverWithADeviceThatItsFlavorDoesNotShowIsPinned`.

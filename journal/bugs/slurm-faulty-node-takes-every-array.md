@@ -16,6 +16,8 @@ A node was blamed only for errors that an attempt wrote, only beside a success o
 
 A task that fails everywhere now costs up to three more arrays, and makes healthy nodes suspects. So a suspect is used again if no other node has been free for half of the job's time limit.
 
+The first version left the blamed nodes out of that rule. A second model showed that an outage of 25 s then excluded the only free node for a whole round (`suspectIsUsedAgainIfNoOtherNodeBecomesFree`).
+
 ## Tests
 
 `SlurmBackendTest.nodeOnWhichEveryTaskFailsIsAvoidedInThisJobAndTheNext`.

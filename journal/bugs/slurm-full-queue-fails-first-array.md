@@ -14,6 +14,8 @@ A rejection of a run's first array counted as a wrong option, also if other jobs
 
 A rejection that names a limit on submitted jobs is temporary, like an unreachable controller. Other limits of an account still fail at once.
 
+A second model showed that a limit of 0 then used up the deadline. Three rejections by a user's limit beside an empty queue now fail the command (`aSubmitLimitThatNoJobFillsFailsTheCommand`).
+
 ## Tests
 
 `SlurmRunTest.aFirstArrayWaitsWhileMaxSubmitJobsIsReached`.

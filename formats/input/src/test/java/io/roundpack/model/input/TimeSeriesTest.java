@@ -166,8 +166,9 @@ class TimeSeriesTest {
     void advisesToIgnoreNoPossibleSample(String headers, @Nullable String pattern) {
         ReadOptions.Builder reading = pattern == null ? new ReadOptions.Builder() : declareSeries(pattern);
 
-        assertThatThrownBy(() -> readVms("name,Asset," + headers + "|a,7,1,1,1,6|b,8,1,2,1,6", reading))
+        assertThatThrownBy(() -> readVms("name,Asset,vlan2," + headers + "|a,5,7,1,1,1,6|b,6,8,1,2,1,6", reading))
                 .hasMessageContaining("Needs a decision: it may be a sample of cpu")
+                .hasMessageContaining("\"7\", \"8\"\n    Needs a decision: its header is not known")
                 .extracting(error -> error.getMessage()
                         .lines()
                         .filter(line -> line.startsWith("  --"))

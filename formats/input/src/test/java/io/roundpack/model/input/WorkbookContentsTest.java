@@ -253,9 +253,7 @@ class WorkbookContentsTest {
 
         assertThat(catchThrowable(() -> readWorkbook(file, "")).getMessage()).contains("Needs a decision");
         assertThat(draft).contains("Other");
-        assertThat(
-                        catchThrowable(() -> readWorkbook(file, draft.replace("!unresolved", "")))
-                                instanceof BadInputException)
-                .isTrue();
+        assertThatThrownBy(() -> readWorkbook(file, draft.replace("!unresolved", "")))
+                .hasMessageContainingAll("sheet \"Other\"", "Needs a decision");
     }
 }

@@ -135,6 +135,15 @@ class LibvirtExampleTest extends CommandTestBase {
         assertThat(readInventory("hosts.csv")).contains("kvm1,disconnected,16,65536");
     }
 
+    @ParameterizedTest
+    @CsvSource({"active, maintenance", "active checkpoint, disconnected"})
+    void disabledHostIsEvacuatedOnlyIfItsDomainsCanMove(String flags, String expectedState) throws IOException {
+        createDomain(flags, null);
+        startDriver("disable", "kvm1").expectExit(0);
+
+        assertThat(readInventory("hosts.csv")).contains("kvm1," + expectedState + ",16,65536");
+    }
+
     @Test
     void powerOnAwaitsTheEndOfAShutdown() throws IOException {
         startDriver("power-off", "kvm1").expectExit(0);
