@@ -2,14 +2,20 @@ package io.roundpack.apply;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.primitives.Doubles;
 import io.roundpack.drivers.Action;
 import io.roundpack.drivers.PlatformDriver;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.input.WorkloadReader;
+import io.roundpack.model.schema.ClusterPolicy;
+import io.roundpack.model.schema.InputSchema;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -28,6 +34,7 @@ record DriverPlatform(
             Set<Action> runningActions = driver.writeInventory(directory, inventoryTimeout);
             InputOptions options = inputOptions.withReading(inputOptions.reading().toBuilder()
                     .setIsObservation(true)
+                    .setSchema(limitOvercommit())
                     .setSheet(null)
                     .setHostsSheet(null)
                     .setHostsFile(
@@ -41,6 +48,36 @@ record DriverPlatform(
         } finally {
             MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
         }
+    }
+
+    /** Returns the run's schema with each overcommit that the platform has lowered since. */
+    private InputSchema limitOvercommit() {
+        InputSchema schema = inputOptions.reading().schema();
+        InputSchema.Builder builder = schema.toBuilder();
+        driver.getMaxOvercommit().forEach((cluster, maxFactors) -> {
+            ClusterPolicy policy = schema.clusters()
+                    .getOrDefault(cluster, new ClusterPolicy(Map.of(), Map.of(), null, null, null, null));
+            Map<String, String> factors = new LinkedHashMap<>(policy.overcommit());
+            maxFactors.forEach((resource, maxFactor) -> {
+                Double factor = Doubles.tryParse(
+                        factors.getOrDefault(resource, inputOptions.overcommit().getOrDefault(resource, "1")));
+                if (factor != null && factor > maxFactor) {
+                    factors.put(resource, BigDecimal.valueOf(maxFactor).toPlainString());
+                }
+            });
+            if (!factors.equals(policy.overcommit())) {
+                builder.setClusterPolicy(
+                        cluster,
+                        new ClusterPolicy(
+                                factors,
+                                policy.headroom(),
+                                policy.minHosts(),
+                                policy.spareHosts(),
+                                policy.toleratedFailures(),
+                                policy.objective()));
+            }
+        });
+        return builder.build();
     }
 
     @Override

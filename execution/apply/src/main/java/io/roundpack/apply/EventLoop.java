@@ -180,7 +180,7 @@ final class EventLoop {
                 cluster.abandonInventory(message);
             } else {
                 isRepeated = true;
-                if (failure instanceof BadInputException && failureCount > 1) {
+                if (failureCount > 1) {
                     cluster.undoDisabling();
                 }
             }

@@ -436,7 +436,7 @@ final class HostClusterExecution {
     }
 
     /**
-     * Enables the disabled hosts after a refused inventory, each only once. They must not stay disabled during
+     * Enables the disabled hosts after unusable inventories, each only once. They must not stay disabled during
      * a long outage.
      */
     void undoDisabling() {

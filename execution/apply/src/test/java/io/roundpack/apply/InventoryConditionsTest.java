@@ -11,7 +11,9 @@ import io.roundpack.formats.output.ApplyResult.Status;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -108,6 +110,27 @@ class InventoryConditionsTest extends NightTestBase {
 
         assertThat(joinProblems(applyPlan())).isEmpty();
         assertThat(platform.getVm("tenant").host).isEqualTo("a");
+    }
+
+    @Test
+    void anOvercommitThatThePlatformHasLoweredHolds() throws IOException, InterruptedException {
+        platform.hosts.values().forEach(host -> host.cluster = "zone");
+        platform.vms.values().forEach(vm -> vm.cpu = 12);
+        solveNight();
+        platform.maxOvercommit = Map.of("zone", Map.of("cpu", 1.0, "memory", 1.5));
+
+        assertThat(joinProblems(applyPlan())).doesNotContain("inventory").contains("Still on: \"b\"");
+        assertThat(platform.calls).isEmpty();
+    }
+
+    @Test
+    void aDisabledHostIsEnabledAfterTwoFailedInventories() throws IOException, InterruptedException {
+        solveNight();
+        AtomicInteger failureCount = new AtomicInteger();
+        platform.failsInventory = () -> !platform.getHost("b").isEnabled && failureCount.incrementAndGet() <= 2;
+
+        assertThat(applyPlan().getStatus()).isEqualTo(Status.ALL);
+        assertThat(platform.listCalls()).endsWith("disable b", "enable b", "disable b", "power-off b");
     }
 
     @Test

@@ -3,12 +3,25 @@ package io.roundpack.apply;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.roundpack.api.SolveOptions;
 import io.roundpack.apply.SimulatedPlatform.Fate;
 import io.roundpack.drivers.Action;
 import io.roundpack.drivers.Action.HostChange;
 import io.roundpack.drivers.Action.Migration;
+import io.roundpack.model.InputOptions;
+import io.roundpack.model.Outcome;
+import io.roundpack.model.ReadOptions;
+import io.roundpack.model.ScheduleLimits;
+import io.roundpack.model.input.WorkloadReader;
+import io.roundpack.output.DirectoryBusyException;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 
@@ -56,5 +69,138 @@ class KnownApplyIssueTest extends NightTestBase {
                         .as("hosts that are off")
                         .containsExactly("b"),
                 "hosts that are off");
+    }
+
+    @Test
+    void aVmThatArrivesAfterTheInventoryPreventsAMove() throws IOException, InterruptedException {
+        solveNight();
+        platform.beforeAction = action -> platform.addVm("arrival", "a", 40);
+        options.setMaxReplans(0);
+
+        applyPlan();
+        List<String> violations = List.copyOf(platform.violations);
+        platform.violations.clear();
+
+        expectFailure(() -> assertThat(violations).isEmpty(), "the target is full");
+    }
+
+    @Test
+    void anIncompletePlanViolatesNoSpreadGroup() throws IOException, InterruptedException {
+        // "web" goes to the domain of "db", which then fails to leave it.
+        platform.addHost("c").domain = "a";
+        platform.addHost("d");
+        platform.getHost("d").labels = "role=db";
+        platform.getHost("c").labels = "role=db";
+        platform.getHost("a").labels = "role=web";
+        platform.getVm("web").requiredLabels = "role=web";
+        platform.addVm("db", "c", 4).requiredLabels = "role=db";
+        List.of("web", "db").forEach(id -> platform.getVm(id).spreadGroup = "replicas");
+        List.of("b", "c").forEach(name -> platform.getHost(name).isEnabled = false);
+        solveNight();
+        injectFault(new Migration("db", "c", "d"), Fate.FAIL, 0);
+        options.setMaxReplans(0);
+
+        String problems = joinProblems(applyPlan());
+
+        expectFailure(() -> assertThat(problems).doesNotContain("has several VMs"), "spread_group");
+    }
+
+    @Test
+    void theWindowAllowsForTheBootOfAHost() throws IOException, InterruptedException {
+        platform.getHost("b").isEnabled = false;
+        platform.getVm("base").memory = 60;
+        SimulatedPlatform.SimHost spare = platform.addHost("c");
+        spare.isOn = false;
+        spare.isEnabled = false;
+        solveNight(
+                Nights.INPUT,
+                new SolveOptions()
+                        .setScheduleLimits(new ScheduleLimits(
+                                Optional.of(Duration.ofMinutes(3)),
+                                OptionalInt.empty(),
+                                OptionalLong.of(1_250_000_000))));
+        injectFault(new HostChange(HostChange.Kind.POWER_ON, "c"), Fate.SUCCEED, 180_000);
+
+        String problems = joinProblems(applyPlan());
+
+        expectFailure(() -> assertThat(problems).isEmpty(), "within the window");
+    }
+
+    @Test
+    void aKilledApplyLeavesNoHostDisabled() throws IOException, InterruptedException {
+        solveNight();
+        killDuring(new HostChange(HostChange.Kind.DISABLE, "b"));
+        platform.finishActions();
+
+        expectFailure(
+                () -> assertThat(platform.getHost("b").isEnabled)
+                        .as("b is enabled")
+                        .isTrue(),
+                "b is enabled");
+    }
+
+    @Test
+    void theJournalStoresNoCredentialThatAProgramPrints() throws IOException, InterruptedException {
+        solveNight();
+        platform.failureMessage = "The program exited with status 1. Its output: login failed for password=hunter2";
+        injectFault(WEB_MOVE, Fate.FAIL, 0);
+        options.setMaxReplans(0);
+
+        applyPlan();
+
+        expectFailure(() -> assertThat(Journal.getFile(run)).content().doesNotContain("hunter2"), "hunter2");
+    }
+
+    @Test
+    void twoCopiesWithDifferentHomesExcludeEachOther() throws IOException, InterruptedException {
+        solveNight();
+        Path otherDirectory = Files.createDirectory(directory.resolve("other"));
+        assertThat(Nights.solveNight(platform, otherDirectory, Nights.INPUT, new SolveOptions()))
+                .isEqualTo(Outcome.EXECUTABLE);
+
+        try (Application unused = Application.open(
+                Nights.getRunDirectory(otherDirectory), platform.connect(), Nights.createOptions(otherDirectory))) {
+            expectFailure(
+                    () -> assertThatThrownBy(this::applyPlan).isInstanceOf(DirectoryBusyException.class),
+                    "raise a throwable");
+        }
+    }
+
+    @Test
+    void aLabelThatOnlyTheRunRequiresStaysRemovedFromAllHosts() throws IOException, InterruptedException {
+        platform.hosts.values().forEach(host -> host.labels = "licence=db");
+        platform.getVm("web").requiredLabels = "licence=db";
+        solveNight();
+        // This inventory equals that of a platform which has never had labels.
+        platform.hosts.values().forEach(host -> host.labels = "");
+        platform.getVm("web").requiredLabels = "";
+
+        applyPlan();
+
+        expectFailure(() -> assertThat(platform.calls).doesNotContain(WEB_MOVE), "not to contain");
+    }
+
+    @Test
+    void withRvtoolsATenantsVmWithTheNameOfAnAgentOccupiesItsHost() throws IOException {
+        Path vms = Files.writeString(directory.resolve("vms.csv"), """
+                VM,Powerstate,CPUs,Memory,Cluster,Host
+                web,poweredOn,2,4096,prod,a
+                vCLS-shop,poweredOn,8,32768,prod,b
+                """);
+        Path hosts = Files.writeString(
+                directory.resolve("hosts.csv"), "Host,Cluster,# Cores,# Memory\na,prod,16,65536\nb,prod,16,65536\n");
+        ReadOptions reading = new ReadOptions.Builder()
+                .setRvtools(true)
+                .setIsObservation(true)
+                .setHostsFile(hosts.toString())
+                .build();
+
+        List<VmRow> rows = VmRow.listRows(
+                WorkloadReader.readFleet(vms, InputOptions.NONE.withReading(reading))
+                        .get(0),
+                /* usesIds= */ false);
+
+        assertThat(rows).hasSize(2);
+        expectFailure(() -> assertThat(rows).as("occupants").allMatch(VmRow::occupiesHost), "occupants");
     }
 }

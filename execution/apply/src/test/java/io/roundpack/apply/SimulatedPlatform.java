@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -105,6 +106,9 @@ final class SimulatedPlatform {
     boolean showsRunningActions = true;
     boolean showsTargets = true;
     boolean showsIds = true;
+    Map<String, Map<String, Double>> maxOvercommit = Map.of();
+    BooleanSupplier failsInventory = () -> false;
+    String failureMessage = "Injected failure.";
     boolean derivesLabels;
     boolean showsPins;
     boolean listsAllMigrations;
@@ -222,6 +226,11 @@ final class SimulatedPlatform {
             }
 
             @Override
+            public Map<String, Map<String, Double>> getMaxOvercommit() {
+                return maxOvercommit;
+            }
+
+            @Override
             public boolean controlsPower() {
                 return controlsPower;
             }
@@ -231,6 +240,9 @@ final class SimulatedPlatform {
                 synchronized (SimulatedPlatform.this) {
                     advanceTime();
                     beforeInventory.run();
+                    if (failsInventory.getAsBoolean()) {
+                        throw new IOException(failureMessage);
+                    }
                     writeTables(directory, showsPins);
                     Set<Action> actions = new LinkedHashSet<>();
                     if (showsRunningActions) {
@@ -258,7 +270,7 @@ final class SimulatedPlatform {
                     Thread.sleep(1);
                 }
                 if (fate == Fate.FAIL) {
-                    throw new ActionFailedException("Injected failure.");
+                    throw new ActionFailedException(failureMessage);
                 }
             }
         };

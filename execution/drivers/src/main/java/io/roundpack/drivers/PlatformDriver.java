@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -55,6 +56,11 @@ public interface PlatformDriver extends Closeable {
     /** Returns whether the required labels of a VM include properties of its present host, so that each move may add some. */
     default boolean derivesLabelsFromHost() {
         return false;
+    }
+
+    /** Returns, by cluster and resource, the greatest overcommit that the capacities of the last inventory allow. */
+    default Map<String, Map<String, Double>> getMaxOvercommit() {
+        return Map.of();
     }
 
     @Override

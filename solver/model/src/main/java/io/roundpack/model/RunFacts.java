@@ -27,7 +27,7 @@ public final class RunFacts {
                 workload.getHosts().forEach(host -> clustersByHost.put(host.name(), cluster));
             }
             workload.getResources().forEach(resource -> unitsByResource.put(resource.name(), resource.unit()));
-            workload.getVms()
+            workload.getInputVms()
                     .forEach(vm ->
                             placedVms.put(selectKey(vm.id(), vm.name()), new PlacedVm(vm, workload.getResources())));
             workload.getUnplannedVms().forEach(vm -> vmKeys.add(selectKey(vm.id(), vm.name())));

@@ -12,6 +12,7 @@ import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.Reader;
+import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -88,6 +89,8 @@ public final class CommandDriver implements PlatformDriver {
                     actions.add(new Action.Migration(row.get(0), row.get(1), row.get(2)));
                 }
             }
+        } catch (UncheckedIOException e) {
+            throw new IOException(RUNNING_FILE_NAME + " is no valid CSV: " + e.getMessage(), e);
         }
     }
 

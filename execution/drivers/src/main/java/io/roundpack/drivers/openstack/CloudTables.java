@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import io.roundpack.drivers.openstack.Cloud.Compute;
 import io.roundpack.formats.output.PlanCsv;
@@ -48,7 +49,7 @@ final class CloudTables {
 
     private final List<List<String>> vmRows = new ArrayList<>();
     private final List<List<String>> hostRows = new ArrayList<>();
-    private final Map<String, Object> policies = new LinkedHashMap<>();
+    private final Map<String, Map<String, Double>> overcommitByZone = new LinkedHashMap<>();
 
     private record VmRow(Server server, Compute host, Optional<String> pinReason, Set<String> labels) {}
 
@@ -101,9 +102,9 @@ final class CloudTables {
             addHost(compute, zone, selectState(compute, rows), labels, ratios);
         });
         if (rowsByHost.values().stream().anyMatch(rows -> !rows.isEmpty())) {
-            Map<String, Object> overcommit = new LinkedHashMap<>();
+            Map<String, Double> overcommit = new LinkedHashMap<>();
             ratios.forEach((resource, ratio) -> overcommit.put(resource.resourceName, ratio.doubleValue()));
-            policies.put(zone, Map.of("overcommit", overcommit));
+            overcommitByZone.put(zone, overcommit);
         }
     }
 
@@ -219,11 +220,17 @@ final class CloudTables {
         return resources.stream().map(resource -> resource.header).toList();
     }
 
+    Map<String, Map<String, Double>> getOvercommit() {
+        return overcommitByZone;
+    }
+
     byte[] formatSchema() {
         Map<String, String> columns = new LinkedHashMap<>();
         VM_NOTE_HEADERS.forEach(header -> columns.put(header, "ignore"));
         Map<String, Object> schema = new LinkedHashMap<>(Map.of("vms", columns));
-        schema.put("clusters", policies);
+        schema.put(
+                "clusters",
+                new LinkedHashMap<>(Maps.transformValues(overcommitByZone, factors -> Map.of("overcommit", factors))));
         DumperOptions options = new DumperOptions();
         options.setDefaultFlowStyle(DumperOptions.FlowStyle.BLOCK);
         return (SCHEMA_COMMENT + formatReservations() + new Yaml(options).dump(schema)).getBytes(UTF_8);

@@ -42,6 +42,8 @@ public final class OpenStackDriver implements PlatformDriver {
      */
     private final Set<String> settledHosts = ConcurrentHashMap.newKeySet();
 
+    private volatile Map<String, Map<String, Double>> maxOvercommit = Map.of();
+
     /**
      * Authenticates at the cloud.
      *
@@ -92,7 +94,13 @@ public final class OpenStackDriver implements PlatformDriver {
         CloudTables tables = new CloudTables(cloud);
         Files.write(directory.resolve(VMS_FILE_NAME), tables.formatVms());
         Files.write(directory.resolve(HOSTS_FILE_NAME), tables.formatHosts());
+        maxOvercommit = tables.getOvercommit();
         return actions;
+    }
+
+    @Override
+    public Map<String, Map<String, Double>> getMaxOvercommit() {
+        return maxOvercommit;
     }
 
     @Override

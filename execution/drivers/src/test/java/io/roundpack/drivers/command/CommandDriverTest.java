@@ -67,6 +67,9 @@ class CommandDriverTest {
         assertThatThrownBy(() -> createDriver(script.replace("%s", "vm,to_host,from_host"))
                         .writeInventory(directory, TIMEOUT))
                 .hasMessageContaining("expected the columns");
+        assertThatThrownBy(() -> createDriver(script.replace("%s", "\"vm")).writeInventory(directory, TIMEOUT))
+                .isInstanceOf(IOException.class)
+                .hasMessageContaining("no valid CSV");
     }
 
     @Test
