@@ -14,7 +14,8 @@ moves most VMs. On one night of 10,000 VMs, 6,168 moves had status 5 and 6,156 h
 
 A phase without any search keeps a lower threshold, since nothing shows that its moves are needed. Release 0.8.0 demanded a gap below 10 moves after a signal,
 and accepted half of the VMs at a deadline. One threshold now serves both. A tenth was too low: it refused the command's own repair with 279 moves (bound 152) of 1,000 VMs
-and with 4,937 (bound 1,053) of 30,000, where searches found 196 and, on fewer hosts, 4,757. A fifth accepts those, and refuses the failed repairs, which had gaps of 80%.
+and with 4,937 (bound 1,053) of 30,000, where searches found 196 and, on fewer hosts, 4,757. A fifth still refused 30,768 moves (bound 8,730) of 100,000.
+A quarter accepts those, and refuses the failed repairs, which had gaps of over 80%.
 
 ## Consequences
 

@@ -283,9 +283,8 @@ public final class Run implements Closeable {
                 ? Optional.empty()
                 : StagingSchedule.create(
                         deadlines,
-                        setup.writeTime()
-                                .estimateSyncs(WriteTime.RESULT_SYNC_COUNT)
-                                .plus(estimateOtherOutputs()));
+                        setup.writeTime().estimateSyncs(WriteTime.RESULT_SYNC_COUNT),
+                        estimateOtherOutputs());
         try (Finisher finisher = schedule.isPresent()
                 ? new StagedFinisher(schedule.get(), producer, files.orElseThrow())
                 : () -> deadlines) {

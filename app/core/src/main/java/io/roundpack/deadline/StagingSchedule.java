@@ -34,13 +34,22 @@ public record StagingSchedule(RunDeadlines estimated, Duration availableTime, Du
     /** From the last commit until the driver has returned, and from the last formatted file until the first write. */
     private static final Duration HANDOVER_TIME = Duration.ofMillis(200);
 
-    /** Returns nothing if the output is a small share of the remaining time, or if the writes alone leave no time for a search. */
-    public static Optional<StagingSchedule> create(RunDeadlines estimated, Duration writeTime) {
+    /**
+     * Returns nothing if the output is a small share of the remaining time, or if the writes alone leave no time for a search.
+     *
+     * @param otherOutputTime that of the other runs of this process. If it is a large share, repeating them would delay all
+     */
+    public static Optional<StagingSchedule> create(
+            RunDeadlines estimated, Duration writeTime, Duration otherOutputTime) {
         StagingSchedule schedule = new StagingSchedule(
-                estimated, RunDeadlines.getRemainingTime(estimated.result()), writeTime.plus(HANDOVER_TIME));
-        return Optional.of(schedule)
-                .filter(unused -> schedule.getEstimatedReserve().compareTo(schedule.getShare(MIN_RESERVE_SHARE)) > 0
-                        && schedule.writeTime.compareTo(schedule.getShare(MAX_RESERVE_SHARE)) < 0);
+                estimated,
+                RunDeadlines.getRemainingTime(estimated.result()),
+                writeTime.plus(otherOutputTime).plus(HANDOVER_TIME));
+        Duration minReserve = schedule.getShare(MIN_RESERVE_SHARE);
+        boolean isUseful = schedule.getEstimatedReserve().compareTo(minReserve) > 0
+                && otherOutputTime.compareTo(minReserve) < 0
+                && schedule.writeTime.compareTo(schedule.getShare(MAX_RESERVE_SHARE)) < 0;
+        return isUseful ? Optional.of(schedule) : Optional.empty();
     }
 
     /** Returns when the first staging begins. It ends before the deadline even if it takes twice the estimated reserve. */

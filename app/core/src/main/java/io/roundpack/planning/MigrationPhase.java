@@ -23,9 +23,7 @@ public enum MigrationPhase {
 
     /** A plan whose gap is at most this share of the VMs needs no further search. */
     private static final double SMALL_GAP_SHARE = 0.1;
-    /** Without a task, the command's own repair leaves a gap of up to this share. A greater one shows that it has failed. */
-    private static final double REPAIRED_GAP_SHARE = 0.2;
-    /** A plan that moves most VMs needs one if its gap exceeds this share of them, whatever its trade-offs are. */
+    /** From this share on, a plan needs one if no task has searched or if it moves most VMs. A successful repair stays below it. */
     private static final double LARGE_GAP_SHARE = 0.25;
 
     /** A row with one more host, or up to this multiple of the objective, is an alternative to a plan. */
@@ -48,9 +46,8 @@ public enum MigrationPhase {
         if (this == COMPLETE || moveGap < MIN_UNSEARCHED_GAP || moveGap <= SMALL_GAP_SHARE * vmCount) {
             return false;
         }
-        return (this == NOT_RUN && moveGap > REPAIRED_GAP_SHARE * vmCount)
-                || (row.moveCount() > vmCount / 2 && moveGap > LARGE_GAP_SHARE * vmCount)
-                || hasCheapAlternative(moves, row);
+        boolean hasLargeGap = moveGap >= LARGE_GAP_SHARE * vmCount;
+        return (hasLargeGap && (this == NOT_RUN || row.moveCount() > vmCount / 2)) || hasCheapAlternative(moves, row);
     }
 
     /** A price of moves has already weighed the rows against each other. */

@@ -251,9 +251,15 @@ public final class ResultBuilder {
 
     /** Returns the published result with the best of its stored plans that has at most {@code maxMoves} moves, or else the fewest. */
     public DeliveredResult limitMoves(int maxMoves) throws IOException {
-        DeliveredResult base = readResult()
-                .orElseThrow(() -> new BadInputException("max-moves selects among the plans of a result, but "
-                        + directory.getPath() + " holds none. Resume the run without it first."));
+        return limitMoves(
+                readResult()
+                        .orElseThrow(() -> new BadInputException("max-moves selects among the plans of a result, but "
+                                + directory.getPath() + " holds none. Resume the run without it first.")),
+                maxMoves);
+    }
+
+    /** As {@link #limitMoves(int)}, for the plans of {@code base}. */
+    public DeliveredResult limitMoves(DeliveredResult base, int maxMoves) throws IOException {
         ResultRecord record = base.record();
         if (!createDecoder(record.getRound()).hasMigrationPhase()) {
             throw new BadInputException("max-moves requires current hosts, but the run has no plans with moves.");

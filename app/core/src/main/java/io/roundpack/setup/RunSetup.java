@@ -47,6 +47,7 @@ import org.slf4j.LoggerFactory;
  * A created or opened run before its search. Whoever receives it closes {@code client} and {@code directory}.
  *
  * @param startNanos when the command started
+ * @param startUnixMillis the same instant, by the wall clock as it was then
  * @param connectDeadline until then, a cluster that has not responded yet is not taken for unreachable
  * @param client present exactly if a cluster owns the run
  * @param unconfiguredRun present if {@code runFile} is provisional, because the cluster of a new run has not responded
@@ -57,6 +58,7 @@ public record RunSetup(
         Backend backend,
         StartMode mode,
         long startNanos,
+        long startUnixMillis,
         Deadline connectDeadline,
         @Nullable ClusterClient client,
         OutputDirectory directory,
@@ -73,7 +75,10 @@ public record RunSetup(
     public static RunSetup createRun(Workload workload, Path outputDirectory, SolveSettings options)
             throws IOException {
         long startNanos = System.nanoTime() - options.elapsedTime().toNanos();
-        long deadlineMillis = toUnixMillis(options.deadline().orElse(SolveOptions.DEFAULT_DEADLINE), options);
+        long startUnixMillis =
+                System.currentTimeMillis() - options.elapsedTime().toMillis();
+        long deadlineMillis = startUnixMillis
+                + options.deadline().orElse(SolveOptions.DEFAULT_DEADLINE).toMillis();
         JavaCommand.checkVectorModule();
         options.moveLimits().checkWorkload(workload);
         if (options.maxHosts().isPresent() && workload.getObjectiveUnit().isCost()) {
@@ -96,7 +101,8 @@ public record RunSetup(
             RunFile runFile = null;
             if (client != null) {
                 // Before the directory exists, so that wrong credentials or a refused run leave nothing behind.
-                Deadline search = RunDeadlines.create(deadlineMillis, workload, Duration.ZERO)
+                Deadline search = RunDeadlines.create(
+                                deadlineMillis + measureClockStep(startNanos, startUnixMillis), workload, Duration.ZERO)
                         .search();
                 // The first connection runs about as much cold code as the start-up, which shows this machine's load.
                 Deadline probe = ClusterExecution.createProbeDeadline()
@@ -131,6 +137,7 @@ public record RunSetup(
                         backend,
                         StartMode.CREATE,
                         startNanos,
+                        startUnixMillis,
                         connectDeadline,
                         client,
                         directory,
@@ -143,7 +150,9 @@ public record RunSetup(
     /** Implements {@code Run.open}. */
     public static RunSetup openRun(Path outputDirectory, SolveSettings options) throws IOException {
         long startNanos = System.nanoTime() - options.elapsedTime().toNanos();
-        Optional<Long> deadlineMillis = options.deadline().map(deadline -> toUnixMillis(deadline, options));
+        long startUnixMillis =
+                System.currentTimeMillis() - options.elapsedTime().toMillis();
+        Optional<Long> deadlineMillis = options.deadline().map(deadline -> startUnixMillis + deadline.toMillis());
         JavaCommand.checkVectorModule();
         DirectoryStatus status = DirectoryStatus.readStatus(outputDirectory);
         RunDefinition definition = status.runFile().getDefinition();
@@ -201,6 +210,7 @@ public record RunSetup(
                     backend,
                     startMode,
                     startNanos,
+                    startUnixMillis,
                     connectDeadline,
                     client,
                     directory,
@@ -258,7 +268,9 @@ public record RunSetup(
 
     public RunDeadlines createDeadlines() {
         return RunDeadlines.create(
-                runFile.getDeadlineUnixMillis(), workload, Duration.ofNanos(System.nanoTime() - startNanos));
+                runFile.getDeadlineUnixMillis() + measureClockStep(startNanos, startUnixMillis),
+                workload,
+                Duration.ofNanos(System.nanoTime() - startNanos));
     }
 
     private interface Factory {
@@ -279,9 +291,9 @@ public record RunSetup(
         }
     }
 
-    private static long toUnixMillis(Duration deadline, SolveSettings options) {
-        return System.currentTimeMillis()
-                + deadline.minus(options.elapsedTime()).toMillis();
+    /** Returns the milliseconds by which the wall clock has been set ahead since the command started. */
+    private static long measureClockStep(long startNanos, long startUnixMillis) {
+        return System.currentTimeMillis() - startUnixMillis - NANOSECONDS.toMillis(System.nanoTime() - startNanos);
     }
 
     public static Workload parseWorkload(RunDefinition definition) {

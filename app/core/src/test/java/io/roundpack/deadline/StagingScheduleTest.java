@@ -23,7 +23,8 @@ class StagingScheduleTest {
         Deadline search = result.offset(-reserveMillis, MILLISECONDS);
         return StagingSchedule.create(
                 new RunDeadlines(search, search, result, Duration.ofMillis(reserveMillis / 2)),
-                Duration.ofMillis(writeMillis));
+                Duration.ofMillis(writeMillis),
+                Duration.ZERO);
     }
 
     @Test

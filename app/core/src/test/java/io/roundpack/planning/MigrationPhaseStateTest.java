@@ -70,8 +70,8 @@ class MigrationPhaseStateTest {
     @CsvSource({
         "NOT_RUN, 9, 20, false",
         "NOT_RUN, 10, 20, true",
-        "NOT_RUN, 200, 1000, false",
-        "NOT_RUN, 201, 1000, true",
+        "NOT_RUN, 249, 1000, false",
+        "NOT_RUN, 250, 1000, true",
         "INCOMPLETE, 50, 100, false",
         "INCOMPLETE, 51, 100, true",
         "INCOMPLETE, 100, 100, true",

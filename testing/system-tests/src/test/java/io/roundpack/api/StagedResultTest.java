@@ -21,6 +21,8 @@ import io.roundpack.result.ResultFiles;
 import io.roundpack.result.ResultProducer;
 import io.roundpack.result.StagedFinisher;
 import io.roundpack.runtime.TaskCode;
+import io.roundpack.setup.RunSetup;
+import io.roundpack.system.harness.ExpectedFailure;
 import io.roundpack.system.harness.ProcessHarness;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -70,6 +72,45 @@ class StagedResultTest {
         }
     }
 
+    /** The run of each cluster of an input takes this path. */
+    @Test
+    @ExpectedFailure("the search must get its share of the time")
+    void anEstimateThatExceedsTheDeadlineLeavesTheSearchOfASiteItsTime() throws Exception {
+        try (Run run = createRun()) {
+            assertThat(run.produceResult(round -> {}, Duration.ofHours(1))
+                            .reported()
+                            .getOutcome())
+                    .as("the search must get its share of the time")
+                    .isEqualTo(Outcome.EXECUTABLE);
+        }
+    }
+
+    /** The setup is that of a command whose wall clock was an hour behind when it started. */
+    @Test
+    void aStepOfTheWallClockDuringTheSetupKeepsTheDeadline() throws Exception {
+        long stepMillis = Duration.ofHours(1).toMillis();
+        try (Run run = createRun()) {
+            RunSetup setup = run.getSetup();
+            RunSetup stepped = new RunSetup(
+                    setup.workload(),
+                    setup.runFile().toBuilder()
+                            .setDeadlineUnixMillis(setup.runFile().getDeadlineUnixMillis() - stepMillis)
+                            .build(),
+                    setup.backend(),
+                    setup.mode(),
+                    setup.startNanos(),
+                    setup.startUnixMillis() - stepMillis,
+                    setup.connectDeadline(),
+                    null,
+                    setup.directory(),
+                    setup.writeTime(),
+                    null);
+
+            assertThat(stepped.createDeadlines().result().timeRemaining(MINUTES))
+                    .isBetween(20L, 30L);
+        }
+    }
+
     /** Of 60 minutes, the writes take 10. The last round's result ends only once the staged one has not been selected. */
     @ParameterizedTest
     @CsvSource({"55, DEADLINE, true", "55, FAILED, false", "61, DEADLINE, false", "45, DEADLINE, false"})
@@ -84,7 +125,10 @@ class StagedResultTest {
             ResultProducer producer = new ResultProducer(run.getSetup(), estimated);
             commitRounds(run, Duration.ZERO);
             try (StagedFinisher finisher = new StagedFinisher(
-                    StagingSchedule.create(estimated, Duration.ofMinutes(10)).orElseThrow(), producer, files)) {
+                    StagingSchedule.create(estimated, Duration.ofMinutes(10), Duration.ZERO)
+                            .orElseThrow(),
+                    producer,
+                    files)) {
                 assertThat(finisher.awaitSearchTime()).isGreaterThanOrEqualTo(Duration.ofMinutes(20));
                 commitRounds(run, Duration.ofHours(1));
                 clockNanos.set(MINUTES.toNanos(elapsedMinutes));

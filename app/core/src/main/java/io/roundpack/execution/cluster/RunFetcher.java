@@ -7,6 +7,7 @@ import io.roundpack.deadline.RunDeadlines;
 import io.roundpack.deadline.WriteTime;
 import io.roundpack.engine.StopReason;
 import io.roundpack.execution.cluster.ClusterExecution.StartMode;
+import io.roundpack.formats.output.SiteIndex;
 import io.roundpack.model.Workload;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.RunResult;
@@ -48,9 +49,31 @@ public final class RunFetcher {
             try (CpuPermit unused = CpuPermit.acquire(
                     RunDeadlines.LATE_SPARE_TIME,
                     delivery.reported().plan().getWorkload().getVms().size())) {
-                return new ResultFiles(opened.get(0)).publishResult(delivery);
+                return new ResultFiles(opened.get(0)).publishResult(applyMoveShare(opened.get(0), delivery));
             }
         }
+    }
+
+    /**
+     * The run of one cluster has the whole limit on the moves of its input. Outside that input's directory nothing sums the
+     * clusters, so the run gets an equal share.
+     */
+    private static Delivery applyMoveShare(OutputDirectory directory, Delivery delivery) throws IOException {
+        Workload workload = delivery.reported().plan().getWorkload();
+        int clusterCount = workload.getSource().clusterCount();
+        OptionalInt maxMoves = delivery.reported()
+                .moves()
+                .map(moves -> moves.limits().maxMoves())
+                .orElse(OptionalInt.empty());
+        if (clusterCount == 1
+                || maxMoves.isEmpty()
+                || delivery.hasFailed()
+                || delivery.delivered().record().hasMaxMoves()
+                || SiteIndex.holdsFleet(directory.getPath().resolve("../.."))) {
+            return delivery;
+        }
+        return Delivery.of(new ResultBuilder(directory, workload)
+                .limitMoves(delivery.delivered(), maxMoves.getAsInt() / clusterCount));
     }
 
     /**
@@ -90,6 +113,7 @@ public final class RunFetcher {
                     cluster,
                     StartMode.RESUME,
                     System.nanoTime(),
+                    System.currentTimeMillis(),
                     client.createDeadline(),
                     client,
                     directory,

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.primitives.Ints;
+import io.roundpack.system.harness.Conditions;
+import io.roundpack.system.harness.ExpectedFailure;
 import io.roundpack.system.harness.RoundpackProcess;
 import io.roundpack.system.harness.RunOutput;
 import io.roundpack.system.harness.TestCluster;
@@ -174,6 +176,26 @@ class ExitStatusTest extends CommandTestBase {
                 .isGreaterThan(initial.get("lower_bound").intValue());
         assertThat(output.readResult().get("complete_tasks").intValue()).isPositive();
         harness.runCommand("verify", output);
+    }
+
+    /** The launch delay stands for a queue that outlasts the deadline. The client's own cores are idle meanwhile. */
+    @Test
+    @ExpectedFailure("the night must get a search")
+    void aNightOnASaturatedClusterIsExecutable() throws IOException {
+        Path input = writeSwappedPairs();
+        try (TestCluster cluster = new TestCluster(harness, 1)) {
+            cluster.startMasters("--launch-delay=1m");
+            cluster.startWorker(1);
+            cluster.waitUntilHealthy(1);
+            RoundpackProcess solve =
+                    startSmallSolve(input, "--host=cpu=10", cluster.getClusterOption(), "--deadline=3s");
+            Conditions.waitUntil("the end of solve", () -> !solve.getHandle().isAlive());
+        }
+
+        harness.runCommand("verify", output);
+        assertThat(output.readResult().get("outcome").asText())
+                .as("the night must get a search")
+                .isEqualTo("executable");
     }
 
     @Test

@@ -1,9 +1,11 @@
 package io.roundpack.system.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.google.protobuf.ByteString;
+import io.roundpack.api.Backend;
 import io.roundpack.api.Run;
 import io.roundpack.api.SolveOptions;
 import io.roundpack.batch.TaskFunction;
@@ -17,6 +19,7 @@ import io.roundpack.engine.proto.RoundInput;
 import io.roundpack.engine.proto.TaskInput;
 import io.roundpack.engine.proto.TaskResult;
 import io.roundpack.model.InputOptions;
+import io.roundpack.model.Outcome;
 import io.roundpack.model.Workload;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.output.RunResult;
@@ -25,6 +28,7 @@ import io.roundpack.runtime.WorkerTaskFunction;
 import io.roundpack.store.BlobId;
 import io.roundpack.store.BlobReader;
 import io.roundpack.store.DirectoryRunStore;
+import io.roundpack.system.harness.ExpectedFailure;
 import io.roundpack.verifier.ledger.LedgerAudit;
 import io.roundpack.verifier.proto.ProofResult;
 import java.io.IOException;
@@ -108,6 +112,22 @@ class FaultyWorkerTest extends InProcessMasterTestBase {
         assertThat(result.bound().status()).isEqualTo(CheckedBound.Status.FAILED);
         assertThat(result.bound().hostCount()).isEqualTo(2);
         assertThatIOException().isThrownBy(() -> readProofTasks().checkInJobs(client::runJob, TIME_LIMIT));
+    }
+
+    @Test
+    @ExpectedFailure("a refuted task must be repeated")
+    void soundWorkersRepeatATaskWhoseClaimWasRefuted() throws Exception {
+        startWorker("faulty", new FaultyFunction(new WorkerTaskFunction(), true));
+        assertThat(solveInput(TIGHT_INPUT).bound().status()).isEqualTo(CheckedBound.Status.FAILED);
+
+        assertThatCode(() -> {
+                    try (Run run =
+                            Run.open(output.directory(), new SolveOptions().setBackend(Backend.createDefault()))) {
+                        assertThat(run.solve(round -> {}).getOutcome()).isEqualTo(Outcome.EXECUTABLE);
+                    }
+                })
+                .as("a refuted task must be repeated")
+                .doesNotThrowAnyException();
     }
 
     @Test

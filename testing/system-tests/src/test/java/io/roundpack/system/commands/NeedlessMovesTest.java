@@ -15,6 +15,7 @@ import io.roundpack.output.RunResult;
 import io.roundpack.output.Stop;
 import io.roundpack.planning.MigrationPhase;
 import io.roundpack.planning.MoveText;
+import io.roundpack.system.harness.ExpectedFailure;
 import io.roundpack.system.harness.StoredResults;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -132,6 +133,24 @@ class NeedlessMovesTest extends ApiTestBase {
                 .expectExit(2);
 
         var unused = followAdvice(MoveText.describeSearchedTotal(results).orElseThrow());
+    }
+
+    @Test
+    @ExpectedFailure("a plan must exist while the search for hosts continues")
+    void aLargeNightHasAPlanBeforeItsSearchForHostsEnds() throws Exception {
+        SolveOptions options = createOptions().setMaxRounds(100);
+        try (Run run = createRunWithCurrentHosts(VM_COUNT, options)) {
+            RunResult result = run.solve(round -> {
+                if (round.round() == 3) {
+                    run.cancel();
+                }
+            });
+
+            assertThat(result.lastRound().isOptimal()).isFalse();
+            assertThat(output.readRounds())
+                    .as("a plan must exist while the search for hosts continues")
+                    .anyMatch(round -> round.has("migrations"));
+        }
     }
 
     @Test

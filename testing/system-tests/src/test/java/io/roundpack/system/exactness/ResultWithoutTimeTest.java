@@ -19,6 +19,7 @@ import io.roundpack.result.ResultBuilder;
 import io.roundpack.result.ResultFiles;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.store.DirectoryRunStore;
+import io.roundpack.system.harness.ExpectedFailure;
 import io.roundpack.system.harness.ProcessHarness;
 import io.roundpack.system.harness.StoredResults;
 import java.nio.file.Files;
@@ -100,6 +101,19 @@ class ResultWithoutTimeTest {
         assertThat(second.lastRound().round()).isEqualTo(first.lastRound().round());
         assertThat(placement).hasBinaryContent(expectedPlacement);
         run.auditFiles();
+    }
+
+    @Test
+    @ExpectedFailure("an unchecked bound must not be called optimal")
+    void aBoundWhoseCheckIsOwedProvesNoOptimum(@TempDir Path parent) throws Exception {
+        LocalRun run = LocalRun.readInput(parent, "name,cpu\na,6\nb,6\nc,7\nd,7\n", Map.of("cpu", "10"));
+        RunResult first = run.solveRun(new SolveOptions());
+
+        RunResult result = run.writeResult(CheckedBound.createUnchecked(first.getLowerBound()));
+
+        assertThat(result.bound().isOwed() && result.isOptimal())
+                .as("an unchecked bound must not be called optimal")
+                .isFalse();
     }
 
     @Test

@@ -36,6 +36,13 @@ public final class ProcessHarness implements AutoCloseable {
         return startProcess(createLauncher(arguments), arguments);
     }
 
+    /** Starts a command in a JVM without compilers, which is many times slower. */
+    public RoundpackProcess startInterpreted(Object... arguments) {
+        List<String> launcher = new ArrayList<>(createLauncher(arguments));
+        launcher.add(launcher.indexOf("-cp"), "-Xint");
+        return startProcess(launcher, arguments);
+    }
+
     /** Starts check_run.py on an output directory. */
     public RoundpackProcess startStandaloneChecker(Object outputDirectory) {
         Path script = Path.of("../../solver/verifier/standalone/check_run.py").toAbsolutePath();
