@@ -89,7 +89,8 @@ final class FairDispatcher {
         int countDemand() {
             int count = countAttempts();
             for (JobState job : jobs) {
-                count += job.isLaunched() ? job.queue.size() : 0;
+                // A suspect could not use the slots that it would preempt.
+                count += job.isLaunched() && !job.backoff.isSuspect() ? job.queue.size() : 0;
             }
             return count;
         }

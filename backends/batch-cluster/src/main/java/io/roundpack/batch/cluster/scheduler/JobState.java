@@ -44,6 +44,7 @@ final class JobState {
     final TaskQueue queue = new TaskQueue();
     final JobAttempts attempts;
     final TaskSelector selector;
+    final CrashBackoff backoff;
     final CompletableFuture<JobResult> result;
     /** The latest end of the job. For a round, it is the deadline of its run. */
     private final long maxDeadlineNanos;
@@ -59,13 +60,14 @@ final class JobState {
     private boolean hasAbandonedNode;
     private @Nullable Status abortStatus;
 
-    JobState(SchedulerContext context, Job job, CompletableFuture<JobResult> result) {
+    JobState(SchedulerContext context, Job job, CompletableFuture<JobResult> result, int inheritedLossCount) {
         this.context = context;
         this.job = job;
         this.result = result;
         group = context.workers.getGroup(job.codeVersion());
         attempts = new JobAttempts(context, job);
-        selector = new TaskSelector(context, group, queue, attempts);
+        backoff = new CrashBackoff(context, inheritedLossCount);
+        selector = new TaskSelector(context, group, queue, attempts, backoff);
         replicator = new SummaryReplicator(context, group);
         graph = new TaskGraph(job, context.options.isEnabled(Feature.TREE_MERGE));
         graph.tasks.forEach(queue::addTask);
@@ -105,6 +107,7 @@ final class JobState {
     void handleReport(AttemptState attempt, AttemptReport report) {
         TaskState task = attempt.task;
         if (report.hasOutput()) {
+            backoff.recordSuccess();
             handleOutput(attempt, report);
         } else if (attempt.stopOutcome != null) {
             attempts.endAttempt(attempt, attempt.stopOutcome, report);
@@ -208,6 +211,9 @@ final class JobState {
     void handleLostAttempt(AttemptState attempt) {
         attempts.endAttempt(attempt, Objects.requireNonNullElse(attempt.stopOutcome, Outcome.LOST), null);
         attempt.task.lossCount++;
+        if (attempt.stopOutcome == null) {
+            backoff.recordLoss(++attempt.task.workerLossCount);
+        }
         attempt.task.lastLossNanos = context.getNowNanos();
         retryTask(attempt.task);
     }

@@ -43,11 +43,10 @@ public final class Scheduler {
     private final RandomGenerator random;
     private final Set<JobState> jobs = new LinkedHashSet<>();
     private final Map<WorkerGroup, TeamDispatcher> dispatchers = new LinkedHashMap<>();
-    private final Map<String, Long> ownerEpochs = CacheBuilder.newBuilder()
-            .concurrencyLevel(1)
-            .maximumSize(MAX_OWNER_COUNT)
-            .<String, Long>build()
-            .asMap();
+    private final Map<String, Long> ownerEpochs = createOwnerMap();
+    /** The {@link CrashBackoff#getLossCount} of the owners whose last jobs were not complete. */
+    private final Map<String, Integer> ownerLossCounts = createOwnerMap();
+
     private final Map<Attempt.Outcome, Long> attemptCounts = new EnumMap<>(Attempt.Outcome.class);
     private final Map<JobResult.Status, Long> jobCounts = new EnumMap<>(JobResult.Status.class);
     private long lastWorkerCheckNanos;
@@ -63,7 +62,7 @@ public final class Scheduler {
      * actions of {@code result} must not call the scheduler.
      */
     public void submitJob(Job job, CompletableFuture<JobResult> result) {
-        JobState state = new JobState(context, job, result);
+        JobState state = new JobState(context, job, result, ownerLossCounts.getOrDefault(job.owner(), 0));
         jobs.add(state);
         getDispatcher(state).addJob(state);
         long previousEpoch = ownerEpochs.getOrDefault(job.owner(), job.epoch());
@@ -120,6 +119,9 @@ public final class Scheduler {
             }
             workers.checkLeases(nowNanos).forEach(this::removeWorker);
             killWorkers(nowNanos, Math.min(intervalNanos, MASTER_PAUSE_NANOS));
+        }
+        if (jobs.size() > 1) {
+            context.lastSharedNanos = nowNanos;
         }
         dispatchers.values().forEach(TeamDispatcher::enforceShares);
         for (JobState job : jobs) {
@@ -200,12 +202,22 @@ public final class Scheduler {
             job.tryClose().ifPresent(result -> {
                 jobs.remove(job);
                 getDispatcher(job).removeJob(job);
+                int lossCount = result.status() == JobResult.Status.COMPLETE ? 0 : job.backoff.getLossCount();
+                ownerLossCounts.compute(job.job.owner(), (owner, previous) -> lossCount == 0 ? null : lossCount);
                 job.result.complete(result);
                 jobCounts.merge(result.status(), 1L, Long::sum);
                 result.attempts().forEach(attempt -> attemptCounts.merge(attempt.outcome(), 1L, Long::sum));
             });
         }
         dispatchers.values().forEach(TeamDispatcher::dispatchTasks);
+    }
+
+    private static <V> Map<String, V> createOwnerMap() {
+        return CacheBuilder.newBuilder()
+                .concurrencyLevel(1)
+                .maximumSize(MAX_OWNER_COUNT)
+                .<String, V>build()
+                .asMap();
     }
 
     private TeamDispatcher getDispatcher(JobState job) {

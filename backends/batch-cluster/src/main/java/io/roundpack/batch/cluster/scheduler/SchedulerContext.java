@@ -8,6 +8,9 @@ final class SchedulerContext {
     final WorkerRegistry workers;
     final long masterId;
 
+    /** The last tick at which there was more than one job. */
+    long lastSharedNanos = Long.MIN_VALUE;
+
     private final Ticker ticker;
     private final long originNanos;
     private long lastId;

@@ -37,6 +37,7 @@ final class TaskSelector {
     private final WorkerGroup group;
     private final TaskQueue queue;
     private final JobAttempts attempts;
+    private final CrashBackoff backoff;
     /** The candidates for speculation, latest predicted end first. */
     private final List<TaskState> stragglers = new ArrayList<>();
 
@@ -49,11 +50,13 @@ final class TaskSelector {
     /** The recent mean of the time that a complete attempt spent in queues, on the network and waiting for inputs. */
     private double meanDelayNanos;
 
-    TaskSelector(SchedulerContext context, WorkerGroup group, TaskQueue queue, JobAttempts attempts) {
+    TaskSelector(
+            SchedulerContext context, WorkerGroup group, TaskQueue queue, JobAttempts attempts, CrashBackoff backoff) {
         this.context = context;
         this.group = group;
         this.queue = queue;
         this.attempts = attempts;
+        this.backoff = backoff;
     }
 
     void setSlotShare(double slotCount) {
@@ -61,7 +64,7 @@ final class TaskSelector {
     }
 
     boolean hasCandidates() {
-        return queue.size() > 0 || !stragglers.isEmpty();
+        return (queue.size() > 0 || !stragglers.isEmpty()) && backoff.allowsAttempt(attempts.active.size());
     }
 
     /** Returns the task that the caller must start on {@code worker}, if any. */
@@ -79,7 +82,7 @@ final class TaskSelector {
 
     /** Keeps retries off failing workers and duplicates off the original's worker, unless there is no other choice. */
     private boolean isEligible(TaskState task, WorkerState worker) {
-        if (task.hasVoteFrom(worker)) {
+        if (task.hasVoteFrom(worker) || mixesSuspects(task, worker)) {
             return false;
         }
         if (task.failureCount + task.lossCount > 0 && worker.consecutiveFailureCount > 0) {
@@ -92,6 +95,16 @@ final class TaskSelector {
             return false;
         }
         return !task.hasAttemptOn(worker) || group.countHealthyWorkers(2) < 2;
+    }
+
+    /** A task that has lost a worker shares none with another job that is suspected of crashing them. */
+    private boolean mixesSuspects(TaskState task, WorkerState worker) {
+        boolean isSuspect = backoff.isSuspect();
+        return (isSuspect || task.workerLossCount > 0)
+                && worker.attempts.values().stream()
+                        .filter(other -> other.job.attempts != attempts)
+                        .anyMatch(other ->
+                                (isSuspect && other.task.workerLossCount > 0) || other.job.backoff.isSuspect());
     }
 
     private Optional<TaskState> takeStraggler(WorkerState worker) {

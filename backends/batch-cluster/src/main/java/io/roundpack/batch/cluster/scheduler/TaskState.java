@@ -50,6 +50,9 @@ final class TaskState {
     boolean wasPreempted;
     int failureCount;
     int lossCount;
+    /** The part of {@link #lossCount} in which the worker was lost while it ran the task. */
+    int workerLossCount;
+
     long lastLossNanos;
 
     TaskState(CombineTree.Node node, ByteString input, long expectedNanos, List<TaskState> children) {

@@ -26,10 +26,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One machine with its worker process. An attempt runs the real task function at once, and is reported after its
- * {@link io.roundpack.batch.TaskOutput#referenceDuration()} times the machine's slowdown.
+ * {@link io.roundpack.batch.TaskOutput#referenceDuration()} times the machine's slowdown. An {@link OutOfMemoryError} of the
+ * function crashes the process a few seconds later.
  */
 public final class SimulatedWorker {
     private static final long RESTART_NANOS = Duration.ofSeconds(2).toNanos();
+    private static final long HEAP_EXHAUSTION_NANOS = Duration.ofSeconds(3).toNanos();
     private static final long MIN_ATTEMPT_NANOS = Duration.ofMillis(5).toNanos();
     private static final double MAX_RUN_TIME_NOISE = 0.1;
 
@@ -208,7 +210,12 @@ public final class SimulatedWorker {
                 }
             }
             if (report.getUnavailableBlobIdsCount() == 0) {
-                executeAttempt(start, inputs, report);
+                try {
+                    executeAttempt(start, inputs, report);
+                } catch (OutOfMemoryError e) {
+                    exhaustHeap(start.getAttemptId());
+                    return;
+                }
             }
             report.setInputNanos(runStartNanos - events.read());
             runStartNanosByAttempt.put(start.getAttemptId(), runStartNanos);
@@ -217,6 +224,17 @@ public final class SimulatedWorker {
                             * slowdown
                             * (1 + context.random().nextDouble(MAX_RUN_TIME_NOISE));
             events.scheduleAt(runStartNanos + (long) runNanos, () -> runInProcess(() -> sendReport(report)));
+        }
+
+        private void exhaustHeap(long attemptId) {
+            runStartNanosByAttempt.put(attemptId, events.read());
+            events.scheduleAfter(
+                    HEAP_EXHAUSTION_NANOS,
+                    () -> runInProcess(() -> {
+                        if (runStartNanosByAttempt.containsKey(attemptId)) {
+                            crashProcess();
+                        }
+                    }));
         }
 
         private void executeAttempt(StartAttempt start, Map<BlobId, ByteString> inputs, AttemptReport.Builder report) {
