@@ -5,6 +5,7 @@ import io.roundpack.service.proto.RunDefinition;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.OptionalInt;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
@@ -12,6 +13,15 @@ import java.util.zip.InflaterInputStream;
 /** Converts between a definition and the form in which a cluster stores it. The attachment is most of a run's bytes. */
 public final class RunDefinitions {
     private RunDefinitions() {}
+
+    /** Returns the size of {@code definition} on a cluster, if that exceeds {@code maxByteCount}. */
+    public static OptionalInt findExcessiveSize(RunDefinition definition, long maxByteCount) throws IOException {
+        // A small definition need not be compressed twice.
+        int byteCount = definition.getSerializedSize() <= maxByteCount / 2
+                ? 0
+                : compressAttachment(definition).getSerializedSize();
+        return byteCount > maxByteCount ? OptionalInt.of(byteCount) : OptionalInt.empty();
+    }
 
     static RunDefinition compressAttachment(RunDefinition definition) throws IOException {
         ByteString.Output compressed = ByteString.newOutput();

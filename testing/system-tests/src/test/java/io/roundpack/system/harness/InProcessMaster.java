@@ -16,19 +16,24 @@ public final class InProcessMaster {
 
     /** Returns the master once it leads. The caller closes it. */
     public static MasterNode startMaster(TestCluster cluster) throws IOException {
-        return startMaster(cluster, ReplicaOptions.StartMode.CREATE);
+        return startMaster(cluster, RunPolicy.DEFAULT);
+    }
+
+    public static MasterNode startMaster(TestCluster cluster, RunPolicy policy) throws IOException {
+        return startMaster(cluster, ReplicaOptions.StartMode.CREATE, policy);
     }
 
     /** As {@link #startMaster(TestCluster)}, on the data of an earlier master. */
     public static MasterNode restartMaster(TestCluster cluster) throws IOException {
-        return startMaster(cluster, ReplicaOptions.StartMode.JOIN);
+        return startMaster(cluster, ReplicaOptions.StartMode.JOIN, RunPolicy.DEFAULT);
     }
 
-    private static MasterNode startMaster(TestCluster cluster, ReplicaOptions.StartMode mode) throws IOException {
+    private static MasterNode startMaster(TestCluster cluster, ReplicaOptions.StartMode mode, RunPolicy policy)
+            throws IOException {
         Backend.Cluster backend = cluster.getBackend();
         ReplicaOptions replica = new ReplicaOptions(cluster.getDataDirectory(0), backend.masters(), 0, mode, 0);
         MasterNode master = MasterNode.start(
-                new MasterNode.Options(backend.masters().get(0), replica, SchedulerOptions.DEFAULT, RunPolicy.DEFAULT),
+                new MasterNode.Options(backend.masters().get(0), replica, SchedulerOptions.DEFAULT, policy),
                 Credentials.readFiles(backend.credentialsDirectory()),
                 TaskCode.createTaskFunction(),
                 new SimpleMeterRegistry());
