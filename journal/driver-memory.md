@@ -27,6 +27,6 @@ Java cannot stop a thread, so a driver that never returns to the engine still co
 before anything fails. `-XX:+ExitOnOutOfMemoryError` exits before a run can be closed, so a cleared soft reference detects the
 exhaustion instead, and the exit follows 5 s later.
 
-The error may hit any thread, so the run to fail is the one whose driver allocated the most in its current or previous round.
+The error may hit any thread, so the run to fail was at first the one whose driver had allocated the most. It is now [measured by unloading it](bugs/wrong-run-fails-for-the-heap.md).
 
 Still open: a runaway in a later round that fills the heap before the watchdog has closed it is repeated on the next leader, at most until its deadline.

@@ -3,6 +3,7 @@ package io.roundpack.service.master;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.roundpack.batch.Job;
 import io.roundpack.batch.JobResult;
@@ -43,7 +44,7 @@ import org.slf4j.MDC;
  * the next and writes a commit. After a storage failure, such as a lost quorum or a full disk, the run is queued again
  * until its deadline. A run that exhausts the heap is closed.
  */
-final class HostedDriver {
+final class HostedDriver implements HeapAccounts.Driver {
     private static final Logger LOGGER = LoggerFactory.getLogger(HostedDriver.class);
     /** The decoded problem, the verifier's copy of it and a round's state. See journal/admission.md. */
     static final int HEAP_BYTES_PER_SPEC_BYTE = 200;
@@ -56,6 +57,9 @@ final class HostedDriver {
      * result, which its first round of moves may be.
      */
     private static final double ASSUMED_IMPROVEMENT_FRACTION = 0.25;
+
+    /** A run that was unloaded to measure its memory must not load again during the measurements of the others. */
+    private static final long MEASUREMENT_DELAY_NANOS = Duration.ofSeconds(5).toNanos();
 
     private static final String MEMORY_ADVICE =
             "Give the masters more memory and resume it, or solve it without a cluster.";
@@ -73,6 +77,10 @@ final class HostedDriver {
     private final boolean suspected;
     private final AtomicInteger runningStepCount = new AtomicInteger();
 
+    /** The run's state while it waits for its job. A step that held it would keep it alive in the executor. */
+    private volatile @Nullable RoundLoop waitingLoop;
+
+    private volatile boolean unloadRequested;
     private volatile int commitCount;
     private volatile int specBytes;
     /** When the run's last job ended, or else when this driver was created. */
@@ -193,6 +201,33 @@ final class HostedDriver {
         requestStop();
     }
 
+    @Override
+    public boolean isWaitingForJob() {
+        return waitingLoop != null;
+    }
+
+    @Override
+    public void requestUnload() {
+        unloadRequested = true;
+        if (isWaitingForJob()) {
+            cancelPendingResult();
+        }
+    }
+
+    @Override
+    public boolean isUnloaded() {
+        return account == null && runningStepCount.get() == 0;
+    }
+
+    @Override
+    public void failRun() {
+        closeOrRetry(HEAP_EXHAUSTED);
+    }
+
+    private HeapAccounts.RunKey getRunKey() {
+        return new HeapAccounts.RunKey(run.runId(), metadata.getReopenCount());
+    }
+
     private void startStep(Step step) {
         context.executor().accept(Duration.ZERO, () -> runStep(step));
     }
@@ -208,10 +243,10 @@ final class HostedDriver {
         runningStepCount.incrementAndGet();
         MDC.put("run_id", run.runId());
         if (account == null) {
-            account = context.heapAccounts().openAccount(run.runId(), () -> closeOrRetry(HEAP_EXHAUSTED));
+            account = context.heapAccounts().openAccount(getRunKey(), this);
         }
         try (HeapAccounts.Usage unused = requireNonNull(account).startStep()) {
-            if (context.heapAccounts().hasExhaustedHeap(run.runId())) {
+            if (context.heapAccounts().hasExhaustedHeap(getRunKey())) {
                 closeRun(HEAP_EXHAUSTED);
             }
             if (stopped) {
@@ -325,7 +360,11 @@ final class HostedDriver {
             pendingResult = result;
         }
         if (result != null) {
-            continueAfter(result, () -> finishRound(loop, result.get()));
+            waitingLoop = loop;
+            continueAfter(result, () -> finishRound(result));
+            if (unloadRequested) {
+                result.cancel(false);
+            }
         } else if (step instanceof DriverStep.Stop stop) {
             finishRun(
                     new CloseReason(stop.outcome().stopReason(), stop.outcome().lastTaskError()));
@@ -334,7 +373,15 @@ final class HostedDriver {
         }
     }
 
-    private void finishRound(RoundLoop loop, JobResult result) throws IOException {
+    private void finishRound(Future<JobResult> job) throws IOException, InterruptedException, ExecutionException {
+        RoundLoop loop = requireNonNull(waitingLoop);
+        waitingLoop = null;
+        if (unloadRequested) {
+            long remainingNanos = deadlineNanos - context.ticker().read();
+            requeueRun(Duration.ofNanos(Longs.constrainToRange(remainingNanos / 4, 0, MEASUREMENT_DELAY_NANOS)));
+            return;
+        }
+        JobResult result = job.get();
         if (result.status() == JobResult.Status.CANCELLED) {
             // The pool has withdrawn the job.
             requeueRun(Duration.ZERO);
@@ -398,7 +445,7 @@ final class HostedDriver {
 
     private void finishRun(CloseReason reason) {
         unloadRun();
-        closeOrRetry(context.heapAccounts().hasExhaustedHeap(run.runId()) ? HEAP_EXHAUSTED : reason);
+        closeOrRetry(context.heapAccounts().hasExhaustedHeap(getRunKey()) ? HEAP_EXHAUSTED : reason);
     }
 
     /** Callable from any thread, because a step may be allocating until the master fails. */
@@ -415,7 +462,7 @@ final class HostedDriver {
     private synchronized void closeRun(CloseReason reason) throws IOException {
         if (!stopped) {
             context.host().closeRun(run.runId(), reason);
-            context.heapAccounts().clearRun(run.runId());
+            context.heapAccounts().clearRun(getRunKey());
             requestStop();
         }
     }
@@ -423,6 +470,8 @@ final class HostedDriver {
     private void unloadRun() {
         cancelPendingResult();
         pendingResult = null;
+        waitingLoop = null;
+        unloadRequested = false;
         Optional.ofNullable(account).ifPresent(HeapAccounts.Account::close);
         account = null;
     }

@@ -287,6 +287,23 @@ class OverloadSimulationTest {
                 .containsOnly(new CloseReason(StopReason.MAX_ROUNDS, ""));
     }
 
+    @Test
+    void aRunThatIsUnloadedToMeasureItsMemoryRepeatsItsRound() throws IOException {
+        startCluster(AMPLE_HEAP_BYTES, 1);
+        submitShortRun("clean", DEADLINE);
+        submitShortRun("unloaded", DEADLINE);
+        cluster.advanceTime(SHORT_BUDGET.dividedBy(2));
+
+        leader.getDriver("unloaded").requestUnload();
+        cluster.advanceTime(SimulatedLeader.STEP_TIME.multipliedBy(2));
+        assertThat(leader.getDriver("unloaded").isUnloaded()).isTrue();
+        cluster.advanceTime(Duration.ofSeconds(10));
+
+        assertThat(leader.driverStartCount).isEqualTo(3);
+        assertThat(leader.runs.get("unloaded").closeReason).isEqualTo(new CloseReason(StopReason.MAX_ROUNDS, ""));
+        assertThat(readDigests(leader.runs.get("unloaded"))).isEqualTo(readDigests(leader.runs.get("clean")));
+    }
+
     private void startCluster(long driverHeapBytes, long seed) {
         cluster = new SimulatedCluster(
                 FUNCTION, SchedulerOptions.DEFAULT, HardwareModel.ofSize(WORKER_COUNT, 1), FaultModel.NONE, seed);

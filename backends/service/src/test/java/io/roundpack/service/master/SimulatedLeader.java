@@ -113,6 +113,10 @@ final class SimulatedLeader implements DriverHost, AutoCloseable {
         });
     }
 
+    HostedDriver getDriver(String runId) {
+        return pool.findDriver(runId).orElseThrow();
+    }
+
     private void addRun(String runId) {
         StoredRun run = runs.get(runId);
         if (leading && run.closeReason == null) {
