@@ -226,7 +226,11 @@ class BackupTest extends ReplicaFixture {
     void directoryWithADamagedLogSnapshotOrPackIsRefused(Damage damage) throws IOException {
         startCluster(1);
         commitRounds(SNAPSHOT_INTERVAL);
-        ReplicaCluster.waitUntil(() -> !listFiles(0, SNAPSHOTS).isEmpty());
+        // While the log has its first segment, it is complete without a snapshot.
+        ReplicaCluster.waitUntil(() -> {
+            commitRounds(1);
+            return listFiles(0, "log_0-.*|log_inprogress_0").isEmpty();
+        });
         commitRounds(2);
         cluster.stopAll();
         Path directory = cluster.getDirectory(0);
