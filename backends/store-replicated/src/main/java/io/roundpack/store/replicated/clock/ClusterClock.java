@@ -241,7 +241,8 @@ public final class ClusterClock {
             // Either clock may be wrong, so an outage counts as far as both show it.
             return Math.max(minMillis, Math.min(millis, uptimeMillis.get()));
         }
-        if (isSingleMachine() || record.getRestored()) {
+        // A record with a boot id is from one machine, so one clock has measured the start of the outage.
+        if (isSingleMachine() || record.getRestored() || !record.getBootId().isEmpty()) {
             unconfirmedOutageMillis = millis - history.lastMillis().orElse(millis);
         }
         return millis;
