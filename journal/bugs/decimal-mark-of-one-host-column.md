@@ -12,7 +12,7 @@ The capacities, the cost and the link speed each looked only at their own cells.
 
 ## Fix
 
-`HostsTable.inferDecimalMark` looks at all of them. The test then showed that `next-hosts.csv` copied a cost verbatim beside rewritten capacities, so the next night misread it. All its planned numbers now have one notation.
+`HostsTable.inferDecimalMark` looks at the capacities and the costs together. The link speeds were included at first, until a second model showed that `2.5GbE` then decided the mark. The test then showed that `next-hosts.csv` copied a cost verbatim beside rewritten capacities, so the next night misread it. All its planned numbers now have one notation.
 
 ## Tests
 

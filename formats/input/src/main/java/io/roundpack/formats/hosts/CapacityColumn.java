@@ -65,7 +65,7 @@ final class CapacityColumn {
         columnUnit = declaredUnit.orElse(Header.findUnit(column.header()));
         ownUnit = findOwnUnit(cells, columnUnit);
         FormatUnits.checkColumn(hosts.table(), column.index(), columnUnit, hosts.errors());
-        shownMark = hosts.inferDecimalMark();
+        shownMark = hosts.inferDecimalMark(column.field());
         hasWholeNumbers = column.origin() == BoundColumn.Origin.SOURCE_FORMAT;
     }
 

@@ -145,16 +145,17 @@ record HostsTable(InputFile file, HeaderMatch match, Table table, Binding bindin
                 .forEach(errors::addError);
     }
 
-    /** Returns the decimal mark that the numbers of all columns show, or null. */
+    /**
+     * Returns the decimal mark of the numbers of {@code field}, or null. The capacities and the costs show it to each other. A link
+     * speed such as 2.5GbE has a point in every locale, so it stands alone.
+     */
     @Nullable
-    DecimalMark inferDecimalMark() {
+    DecimalMark inferDecimalMark(Field field) {
+        Stream<BoundColumn> columns = field.equals(HostFields.LINK_SPEED)
+                ? binding.listColumns(field).stream()
+                : Stream.concat(binding.resourceColumns().stream(), binding.listColumns(HostFields.COST).stream());
         return NumberParser.inferDecimalMark(
-                Stream.of(
-                                binding.resourceColumns(),
-                                binding.listColumns(HostFields.COST),
-                                binding.listColumns(HostFields.LINK_SPEED))
-                        .flatMap(List::stream)
-                        .flatMap(column -> column.readCells(table).stream())
+                columns.flatMap(column -> column.readCells(table).stream())
                         .filter(cell -> !cell.isNumeric())
                         .toList(),
                 table.getDelimiter());

@@ -26,7 +26,7 @@ final class NumberColumn {
         this.optionMark = optionMark;
         column = table.binding().listColumns(field).stream().findFirst();
         cells = table.readColumns(field).stream().findFirst().orElse(List.of());
-        parser = new NumberParser(optionMark != null ? optionMark : table.inferDecimalMark());
+        parser = new NumberParser(optionMark != null ? optionMark : table.inferDecimalMark(field));
     }
 
     Optional<BoundColumn> findColumn() {

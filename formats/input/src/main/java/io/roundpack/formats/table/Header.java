@@ -16,7 +16,7 @@ public record Header(String name, Unit unit) {
             Pattern.compile("(?:Memory|MemoryTotal|ProvisionedSpace|UsedSpace)([MG])B|CpuTotalMhz");
 
     private static final Pattern PERCENT =
-            Pattern.compile("[%\\uFF05]|(?i:per.?cent|prozent|(?<![a-z])pct(?![a-z]))|Pct");
+            Pattern.compile("[%\\uFF05]|(?i:per.?cent(?!ile)|prozent|(?<![a-z])pct(?![a-z]))|Pct");
 
     /** Returns whether a header says that its numbers are percentages, which is no unit that converts to another. */
     public static boolean statesPercent(String text) {

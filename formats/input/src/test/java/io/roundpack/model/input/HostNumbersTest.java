@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -43,6 +44,12 @@ class HostNumbersTest {
         });
     }
 
+    @Test
+    void nameOfALinkSpeedShowsNoDecimalMark() {
+        assertThatThrownBy(() -> fixture.readWorkload(VMS, "name;memory;cost;link_speed / h1;64;1.200;2.5GbE", null))
+                .hasMessageContaining("\"1.200\" is ambiguous");
+    }
+
     @ParameterizedTest
     @CsvSource({"Load (%), Size", "load_pct, Size", "LoadPercent, Size", "Load, Size %"})
     void percentagesBesideAmountsAreRefused(String vmHeader, String hostHeader) {
@@ -50,8 +57,9 @@ class HostNumbersTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"Load (%), Size (%), ''", "Load (%), Size, %"})
-    void percentagesOfOneAmountAreRead(String vmHeader, String hostHeader, String literalValue) throws IOException {
+    @CsvSource({"Load (%), Size (%), ''", "Load (%), Size, %", "CPU 95th percentile, Size, ''"})
+    void amountsAndPercentagesOfOneAmountAreRead(String vmHeader, String hostHeader, String literalValue)
+            throws IOException {
         assertThat(readLoad(vmHeader, hostHeader, List.of(literalValue)).getVms())
                 .hasSize(1);
     }
