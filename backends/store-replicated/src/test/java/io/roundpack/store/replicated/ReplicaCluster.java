@@ -96,7 +96,7 @@ public final class ReplicaCluster implements AutoCloseable {
     private final Map<Integer, Integer> machineByMaster = new ConcurrentHashMap<>();
     private final AtomicInteger bootCount = new AtomicInteger();
     private final AtomicLong uptimeOffsetMillis = new AtomicLong();
-    private final AtomicLong suspendedMillis = new AtomicLong();
+    private final Map<Integer, Long> suspendedMillisByMaster = new ConcurrentHashMap<>();
     private final AtomicInteger announcementCount = new AtomicInteger();
 
     private record Link(int caller, int callee) {}
@@ -175,8 +175,9 @@ public final class ReplicaCluster implements AutoCloseable {
         List<HostAndPort> listedAddresses = listedMastersByMaster.containsKey(index)
                 ? listAddresses(listedMastersByMaster.get(index))
                 : addresses.subList(0, initialMasterCount);
-        InstantSource wallClock = () ->
-                Instant.now().plusMillis(suspendedMillis.get()).plus(clockOffsets.getOrDefault(index, Duration.ZERO));
+        InstantSource wallClock = () -> Instant.now()
+                .plusMillis(suspendedMillisByMaster.getOrDefault(index, 0L))
+                .plus(clockOffsets.getOrDefault(index, Duration.ZERO));
         Replica replica = new Replica(
                 new ReplicaOptions(getDirectory(index), listedAddresses, addresses.get(index), mode, reservedBytes),
                 address -> Rpc.openChannel(
@@ -185,7 +186,9 @@ public final class ReplicaCluster implements AutoCloseable {
                 wallClock,
                 () -> Optional.of(new Uptime(
                         "boot-" + bootCount + "-" + machineByMaster.getOrDefault(index, index),
-                        System.nanoTime() / 1_000_000 + uptimeOffsetMillis.get() + suspendedMillis.get())),
+                        System.nanoTime() / 1_000_000
+                                + uptimeOffsetMillis.get()
+                                + suspendedMillisByMaster.getOrDefault(index, 0L))),
                 address -> isListening(new Link(index, addresses.indexOf(address))),
                 path -> {
                     if (mastersWithFailingSyncs.contains(index)) {
@@ -346,7 +349,12 @@ public final class ReplicaCluster implements AutoCloseable {
 
     /** Advances every wall clock and uptime in one step. */
     public void simulateSuspension(Duration duration) {
-        suspendedMillis.addAndGet(duration.toMillis());
+        IntStream.range(0, masterCount).forEach(index -> simulateSuspension(index, duration));
+    }
+
+    /** Advances the wall clock and the uptime of one master in one step. */
+    public void simulateSuspension(int index, Duration duration) {
+        suspendedMillisByMaster.merge(index, duration.toMillis(), Long::sum);
     }
 
     /** Returns how often a master was told that it leads. */
@@ -450,6 +458,10 @@ public final class ReplicaCluster implements AutoCloseable {
 
     private HostAndPort getAddress(Link link) {
         return HostAndPort.fromParts("127.0.0.1", servers.get(link).getPort());
+    }
+
+    public Replica getReplica(int index) {
+        return replicas.get(index);
     }
 
     public ReplicaStatus getStatus(int index) {

@@ -23,31 +23,6 @@ class SuspendedClockTest {
 
     /** A suspension advances the wall clock and the uptime, but not the monotonic clock. */
     @Test
-    @ExpectedFailure("the cluster clock after the suspension")
-    void suspensionOfALeaderOfThreeThatIsNotReplacedCountsForDeadlines() throws NotLeaderException {
-        AtomicLong elapsedMillis = new AtomicLong();
-        ClusterClock clock = new ClusterClock(
-                new ReplicaOptions(
-                        Path.of("unused"),
-                        List.of(
-                                HostAndPort.fromParts("127.0.0.1", 1),
-                                HostAndPort.fromParts("127.0.0.1", 2),
-                                HostAndPort.fromParts("127.0.0.1", 3)),
-                        0,
-                        StartMode.JOIN),
-                () -> Instant.ofEpochMilli(elapsedMillis.get()),
-                () -> Optional.of(new Uptime("boot", elapsedMillis.get())));
-        ClockHistory history = new ClockHistory(0, ClockRecord.getDefaultInstance(), OptionalLong.empty());
-        long startMillis = clock.readMillis(history);
-
-        elapsedMillis.set(DAY_MILLIS);
-
-        assertThat(clock.readMillis(history))
-                .as("the cluster clock after the suspension")
-                .isGreaterThanOrEqualTo(startMillis + DAY_MILLIS);
-    }
-
-    @Test
     @ExpectedFailure("the time that ages no run")
     void suspensionOfASingleMasterAgesItsRuns() throws NotLeaderException {
         AtomicLong elapsedMillis = new AtomicLong();

@@ -43,6 +43,9 @@ public final class ClusterClock {
     /** Bounds the running time that is mistaken for a part of an outage. */
     private static final long MAX_RECORD_AGE_MILLIS = Duration.ofMinutes(10).toMillis();
 
+    /** Covers one probe that the suspension has interrupted, and the next one. */
+    private static final long WITNESS_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
+
     private final InstantSource wallClock;
     private final String bootId;
     private final Supplier<Optional<Uptime>> uptimeClock;
@@ -58,8 +61,13 @@ public final class ClusterClock {
     /** The part of the last outage that only one wall clock has measured, until the log has it. */
     private long unconfirmedOutageMillis;
 
-    /** Only for a single master. One of several must not move the clock of the others. */
-    private Optional<SuspensionDetector> suspensionDetector = Optional.empty();
+    private final SuspensionDetector suspensionDetector;
+    /** A suspension that only this machine has measured. One hardware clock must not move the clock of several machines. */
+    private long unwitnessedSuspensionMillis;
+
+    private long suspensionDetectionNanos = System.nanoTime();
+    /** The offsets from before that suspension, of the peers that have not been probed since. */
+    private final Map<Integer, Long> earlierWallOffsetByPeer = new HashMap<>();
 
     private long suspensionCount;
     /** The part of {@code unconfirmedOutageMillis} for which this machine was suspended. */
@@ -72,7 +80,7 @@ public final class ClusterClock {
         recordMachine(masterIndex, bootId);
         this.wallClock = wallClock;
         voterIndexes = ContiguousSet.closedOpen(0, options.masterAddresses().size());
-        setAlone(options.isSingleMaster());
+        suspensionDetector = new SuspensionDetector(wallClock, uptimeClock, ClusterClock::readMonotonicMillis);
     }
 
     /** Only the clocks of voters count. */
@@ -83,7 +91,6 @@ public final class ClusterClock {
         wallOffsetByPeer.remove(masterIndex);
         machineByMaster.keySet().retainAll(wallOffsetByPeer.keySet());
         recordMachine(masterIndex, bootId);
-        setAlone(view.isAlone());
     }
 
     public synchronized void observeProbe(Peer.Probe probe) {
@@ -98,21 +105,24 @@ public final class ClusterClock {
         if (roundTripMillis > MAX_ROUND_TRIP_MILLIS && wallOffsetByPeer.containsKey(reply.getMasterIndex())) {
             return;
         }
+        detectSuspension();
         long replyMillis = NANOSECONDS.toMillis(probe.sentNanos()) + roundTripMillis / 2;
         wallOffsetByPeer.put(reply.getMasterIndex(), reply.getWallClockMillis() - replyMillis);
         recordMachine(reply.getMasterIndex(), reply.getBootId());
         if (reply.hasClusterClockMillis()
                 && (clusterOffset == null
                         || (reply.getLog().getLeader() && reply.getLog().getTerm() >= highestPeerTerm))) {
-            clusterOffset = reply.getClusterClockMillis() - replyMillis;
-            unconfirmedOutageMillis = 0;
+            adoptClusterOffset(reply.getClusterClockMillis() - replyMillis);
+        } else if (probe.sentNanos() - suspensionDetectionNanos > 0) {
+            witnessSuspension(reply.getMasterIndex(), reply.getWallClockMillis() - replyMillis);
         }
     }
 
     /** The delay of a request is unknown, so it only sets a missing clock. The next probe of the leader corrects it. */
     public synchronized void observeRequest(RaftMessage request) {
         if (clusterOffset == null && request.hasClusterClockMillis()) {
-            clusterOffset = request.getClusterClockMillis() - readMonotonicMillis();
+            detectSuspension();
+            adoptClusterOffset(request.getClusterClockMillis() - readMonotonicMillis());
         }
     }
 
@@ -130,17 +140,17 @@ public final class ClusterClock {
 
     /** Only the leader reads the clock, since only its {@code history} is known to be current. */
     public synchronized long readMillis(ClockHistory history) throws NotLeaderException {
-        long offset = resolveClusterOffset(history);
-        if (unconfirmedOutageMillis > 0) {
+        if (hasUnrecordedOutage(history)) {
             throw new NotLeaderException("The leader has not yet recorded the last outage");
         }
-        return readMonotonicMillis() + offset;
+        return readMonotonicMillis() + Objects.requireNonNull(clusterOffset);
     }
 
     /** No call may read the age of a run until the log says how much of the outage is confirmed. Only for the leader. */
     public synchronized boolean hasUnrecordedOutage(ClockHistory history) {
         var unused = resolveClusterOffset(history);
-        return unconfirmedOutageMillis > 0;
+        // A deadline that is set before a peer has witnessed the suspension would lose that time.
+        return unconfirmedOutageMillis > 0 || !earlierWallOffsetByPeer.isEmpty();
     }
 
     /** Returns the command that records the relation of this clock to the masters' clocks. */
@@ -173,7 +183,7 @@ public final class ClusterClock {
                 Math.max(0, suspensionMillis - command.getClockRecord().getSuspensionMillis());
     }
 
-    /** Returns how often this clock has advanced by a suspension, which outdates every deadline in monotonic time. */
+    /** Returns how often this machine was suspended, which outdates every deadline in monotonic time. */
     public synchronized long getSuspensionCount() {
         return suspensionCount;
     }
@@ -188,32 +198,65 @@ public final class ClusterClock {
                                         > SKEW_TOLERANCE_MILLIS);
     }
 
-    private void setAlone(boolean isAlone) {
-        if (!isAlone) {
-            suspensionDetector = Optional.empty();
-        } else if (suspensionDetector.isEmpty()) {
-            suspensionDetector =
-                    Optional.of(new SuspensionDetector(wallClock, uptimeClock, ClusterClock::readMonotonicMillis));
+    private long resolveClusterOffset(ClockHistory history) {
+        detectSuspension();
+        long monotonicMillis = readMonotonicMillis();
+        long offset =
+                clusterOffset == null ? estimateMillis(history, monotonicMillis) - monotonicMillis : clusterOffset;
+        ClockRecord record = history.record();
+        if (record.getSuspensionMillis() > 0
+                && record.getClockMillis() > monotonicMillis + offset + SKEW_TOLERANCE_MILLIS) {
+            // The previous leader has recorded a suspension, and failed before its next probe.
+            offset = record.getClockMillis() - monotonicMillis;
+            adoptClusterOffset(offset);
+        }
+        clusterOffset = offset;
+        return offset;
+    }
+
+    /** Takes the clock of a leader, which decides on every suspension so far. */
+    private void adoptClusterOffset(long offset) {
+        clusterOffset = offset;
+        unconfirmedOutageMillis = 0;
+        suspensionMillis = 0;
+        earlierWallOffsetByPeer.clear();
+    }
+
+    private void detectSuspension() {
+        if (System.nanoTime() - suspensionDetectionNanos > WITNESS_TIMEOUT_NANOS) {
+            earlierWallOffsetByPeer.clear();
+        }
+        long suspendedMillis = suspensionDetector.pollSuspendedMillis();
+        // A clock that is yet to be received or estimated will include it.
+        if (suspendedMillis == 0 || clusterOffset == null) {
+            return;
+        }
+        suspensionCount++;
+        if (isSingleMachine()) {
+            countSuspension(suspendedMillis);
+        } else {
+            unwitnessedSuspensionMillis = suspendedMillis;
+            suspensionDetectionNanos = System.nanoTime();
+            earlierWallOffsetByPeer.putAll(wallOffsetByPeer);
         }
     }
 
-    private long resolveClusterOffset(ClockHistory history) {
-        if (clusterOffset == null) {
-            long monotonicMillis = readMonotonicMillis();
-            clusterOffset = estimateMillis(history, monotonicMillis) - monotonicMillis;
-            // The estimate includes every suspension so far.
-            var unused = suspensionDetector.map(SuspensionDetector::pollSuspendedMillis);
+    /** Counts the suspension as far as the wall clock of another machine has advanced during it. */
+    private void witnessSuspension(int peerIndex, long wallOffset) {
+        Long earlierWallOffset = earlierWallOffsetByPeer.remove(peerIndex);
+        if (earlierWallOffset != null
+                && wallOffset - earlierWallOffset > MAX_ROUND_TRIP_MILLIS
+                && !Objects.equals(machineByMaster.get(peerIndex), machineByMaster.get(masterIndex))) {
+            countSuspension(Math.min(unwitnessedSuspensionMillis, wallOffset - earlierWallOffset));
+            earlierWallOffsetByPeer.clear();
         }
-        long suspendedMillis =
-                suspensionDetector.map(SuspensionDetector::pollSuspendedMillis).orElse(0L);
-        if (suspendedMillis > 0) {
-            clusterOffset += suspendedMillis;
-            // The kernel may take this time from one hardware clock, for both the wall clock and the uptime.
-            unconfirmedOutageMillis += suspendedMillis;
-            suspensionMillis += suspendedMillis;
-            suspensionCount++;
-        }
-        return clusterOffset;
+    }
+
+    private void countSuspension(long suspendedMillis) {
+        clusterOffset = Objects.requireNonNull(clusterOffset) + suspendedMillis;
+        // The kernel may take this time from one hardware clock, for both the wall clock and the uptime.
+        unconfirmedOutageMillis += suspendedMillis;
+        suspensionMillis += suspendedMillis;
     }
 
     /** Returns the time after a restart of all masters. In doubt the outage is the shorter one, and never negative. */

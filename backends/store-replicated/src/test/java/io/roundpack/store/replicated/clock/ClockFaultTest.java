@@ -3,6 +3,7 @@ package io.roundpack.store.replicated.clock;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.roundpack.store.replicated.ReplicaCluster;
 import io.roundpack.store.replicated.ReplicaFixture;
@@ -132,6 +133,37 @@ class ClockFaultTest extends ReplicaFixture {
         cluster.stopAll();
         cluster.startAll(StartMode.JOIN);
         assertElapsedTime(Duration.ofMinutes(20), Duration.ZERO);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void suspensionOfAllMastersCountsOnceForDeadlines(boolean sharesMachine) throws IOException {
+        cluster = new ReplicaCluster(root, 3, SNAPSHOT_INTERVAL);
+        IntStream.range(0, 3).forEach(index -> cluster.setMachine(index, sharesMachine ? 0 : index));
+        int leader = startMasters();
+        createClosedRun();
+        int announcementCount = cluster.getAnnouncementCount();
+
+        cluster.simulateSuspension(Duration.ofMinutes(12));
+
+        ReplicaCluster.waitUntil(() -> cluster.getAnnouncementCount() > announcementCount);
+        assertElapsedTime(Duration.ofMinutes(12), Duration.ZERO);
+        cluster.stopMaster(leader);
+        assertElapsedTime(Duration.ofMinutes(12), Duration.ZERO);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void jumpOfOneHardwareClockOfThreeShortensNoRun(boolean isLeader) throws IOException {
+        int leader = startCluster(3);
+        createClosedRun();
+
+        cluster.simulateSuspension(isLeader ? leader : (leader + 1) % 3, Duration.ofMinutes(12));
+
+        Uninterruptibles.sleepUninterruptibly(ELECTION_WINDOW);
+        assertElapsedTime(Duration.ZERO, Duration.ZERO);
+        cluster.stopMaster(leader);
+        assertElapsedTime(Duration.ZERO, Duration.ZERO);
     }
 
     /** The kernel adds the jump to both the wall clock and the uptime. */
