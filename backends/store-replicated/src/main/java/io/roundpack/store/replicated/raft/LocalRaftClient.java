@@ -28,11 +28,13 @@ import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 /** Sends requests to this master's own Ratis server. Its id names the writer of each entry. Thread-safe. */
 public final class LocalRaftClient {
     private final RaftServer server;
+    private final RatisInternals internals;
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong callCount = new AtomicLong();
 
-    LocalRaftClient(RaftServer server) {
+    LocalRaftClient(RaftServer server, RatisInternals internals) {
         this.server = server;
+        this.internals = internals;
     }
 
     /** Returns once {@code successor} leads. Ratis refuses every write meanwhile. */
@@ -44,11 +46,15 @@ public final class LocalRaftClient {
                 callCount.incrementAndGet(),
                 RaftSettings.getPeerId(successor.getMasterIndex()),
                 timeout.toMillis());
-        awaitReply(server.transferLeadershipAsync(request), () -> {
-            if (successor.getLastProbe().isEmpty()) {
-                throw new IOException(successor.getProbeError());
-            }
-        });
+        try {
+            awaitReply(server.transferLeadershipAsync(request), () -> {
+                if (successor.getLastProbe().isEmpty()) {
+                    throw new IOException(successor.getProbeError());
+                }
+            });
+        } finally {
+            internals.forgetFailedTransfer();
+        }
     }
 
     /** Returns once {@code entry} is on a majority of the masters and applied here, or {@code check} ends the wait. */

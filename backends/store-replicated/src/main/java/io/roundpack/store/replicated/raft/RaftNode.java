@@ -202,7 +202,7 @@ public final class RaftNode implements Closeable {
         entryReceiver = new EntryReceiver(division, this::checkNoFailure, this::recordFailure);
         snapshotReceiver =
                 new SnapshotReceiver(division, stateMachine, storage, this::checkNoFailure, this::recordFailure);
-        client = new LocalRaftClient(server);
+        client = new LocalRaftClient(server, internals);
         scrubber = new LogScrubber(storage, stateMachine, division.getRaftLog(), snapshotTransferLock);
         hasReplacedDisk = isUnconfirmed || getLastEntry().getIndex() < 0;
         boundsFinder = new BoundsFinder(this, guard, members);

@@ -13,13 +13,21 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.util.AwaitToRun;
 
 /**
- * The private members of Ratis 3.3.0 for which it has no API. The constructor resolves most of them, so a version that lacks
+ * The private members of Ratis 3.3.0 for which it has no API. The constructor resolves all of them, so a version that lacks
  * one loads no log. Thread-safe.
  */
 final class RatisInternals {
     private final RaftServer.Division division;
     private final AtomicBoolean usesFirstElectionTimeout;
+    private final Object role;
+    private final AtomicBoolean hasPausedElections;
+    private final AtomicReference<?> leaderElection;
+    private final Method electionMethod;
     private final AtomicReference<?> followerState;
+    private final Field pendingRequestCountField;
+    private final AtomicReference<?> leaderId;
+    private final AtomicReference<?> pendingTransfer;
+    private final Field transferReplyField;
     private final Object logWriter;
     private final Field runningField;
     private final Future<?> logWriterExit;
@@ -28,21 +36,24 @@ final class RatisInternals {
     RatisInternals(RaftServer.Division division) {
         this.division = division;
         usesFirstElectionTimeout = (AtomicBoolean) readField(division, "firstElectionSinceStartup");
-        followerState = (AtomicReference<?>) readField(readField(division, "role"), "followerState");
+        role = readField(division, "role");
+        hasPausedElections = findElectionPause(division);
+        leaderElection = (AtomicReference<?>) readField(role, "leaderElection");
+        electionMethod = findMethod(role, "startLeaderElection", division.getClass(), boolean.class);
+        followerState = (AtomicReference<?>) readField(role, "followerState");
+        pendingRequestCountField = findField(findServerClass("FollowerState"), "outstandingOp");
+        leaderId = (AtomicReference<?>) readField(readField(division, "state"), "leaderId");
+        pendingTransfer = (AtomicReference<?>) readField(readField(division, "transferLeadership"), "pending");
+        transferReplyField = findField(findServerClass("TransferLeadership$PendingRequest"), "replyFuture");
         logWriter = readField(division.getRaftLog(), "fileLogWorker");
-        runningField = findField(logWriter, "running");
+        runningField = findField(logWriter.getClass(), "running");
         // The executor has one thread, and the writer's loop is its only other task.
         logWriterExit = ((ExecutorService) readField(logWriter, "workerThreadExecutor")).submit(() -> {});
-        try {
-            evictionMethod = division.getRaftLog().getClass().getDeclaredMethod("checkAndEvictCache");
-            evictionMethod.setAccessible(true);
-        } catch (NoSuchMethodException e) {
-            throw new LinkageError("The log of Ratis lacks the method checkAndEvictCache", e);
-        }
+        evictionMethod = findMethod(division.getRaftLog(), "checkAndEvictCache");
         try {
             // One setting gives this time and the tolerated pause, which is unlimited for a single master that may
             // grow.
-            findField(division, "leaderStepDownWaitTime").set(division, RaftSettings.STEP_DOWN_WAIT_TIME);
+            findField(division.getClass(), "leaderStepDownWaitTime").set(division, RaftSettings.STEP_DOWN_WAIT_TIME);
         } catch (IllegalAccessException e) {
             throw new LinkageError("Cannot write the field leaderStepDownWaitTime of " + division.getClass(), e);
         }
@@ -52,32 +63,32 @@ final class RatisInternals {
 
     /** Must precede the start of Ratis, or a request that can change its configuration. A follower still becomes a candidate. */
     static void pauseElections(RaftServer.Division division) {
-        ((AtomicBoolean) readField(readField(division, "role"), "pauseLeaderElection")).set(true);
+        findElectionPause(division).set(true);
     }
 
     /** Also starts the election of a master that has become a candidate during the pause. */
     void resumeElections() {
         synchronized (division) {
-            Object role = readField(division, "role");
-            ((AtomicBoolean) readField(role, "pauseLeaderElection")).set(false);
-            if (division.getInfo().isCandidate()
-                    && ((AtomicReference<?>) readField(role, "leaderElection")).get() == null) {
+            hasPausedElections.set(false);
+            if (division.getInfo().isCandidate() && leaderElection.get() == null) {
                 try {
-                    Method method = role.getClass()
-                            .getDeclaredMethod("startLeaderElection", division.getClass(), boolean.class);
-                    method.setAccessible(true);
-                    method.invoke(role, division, /* force= */ false);
+                    electionMethod.invoke(role, division, /* force= */ false);
                 } catch (ReflectiveOperationException e) {
-                    throw new LinkageError("Cannot call startLeaderElection of " + role.getClass(), e);
+                    throw new LinkageError("Cannot call " + electionMethod, e);
                 }
             }
         }
     }
 
     /** Ratis refuses every other leader of the present term. */
-    void forgetLeader(RaftPeerId leaderId) {
-        ((AtomicReference<?>) readField(readField(division, "state"), "leaderId"))
-                .updateAndGet(current -> leaderId.equals(current) ? null : current);
+    void forgetLeader(RaftPeerId id) {
+        leaderId.updateAndGet(current -> id.equals(current) ? null : current);
+    }
+
+    /** Ratis keeps a transfer of the leadership that has failed at once, and refuses every write meanwhile (RATIS-2834). */
+    void forgetFailedTransfer() {
+        pendingTransfer.updateAndGet(transfer ->
+                transfer != null && ((Future<?>) readField(transfer, transferReplyField)).isDone() ? null : transfer);
     }
 
     /** Bounds the cache of log entries, in place of the thread that the constructor has ended. */
@@ -111,7 +122,7 @@ final class RatisInternals {
     void clearPendingRequestCount() {
         Object state = followerState.get();
         if (state != null) {
-            ((AtomicInteger) readField(state, "outstandingOp")).set(0);
+            ((AtomicInteger) readField(state, pendingRequestCountField)).set(0);
         }
     }
 
@@ -125,21 +136,47 @@ final class RatisInternals {
         }
     }
 
+    private static AtomicBoolean findElectionPause(RaftServer.Division division) {
+        return (AtomicBoolean) readField(readField(division, "role"), "pauseLeaderElection");
+    }
+
     private static Object readField(Object owner, String name) {
+        return readField(owner, findField(owner.getClass(), name));
+    }
+
+    private static Object readField(Object owner, Field field) {
         try {
-            return Objects.requireNonNull(findField(owner, name).get(owner));
+            return Objects.requireNonNull(field.get(owner));
         } catch (IllegalAccessException e) {
-            throw new LinkageError("Cannot read the field " + name + " of " + owner.getClass(), e);
+            throw new LinkageError("Cannot read " + field, e);
         }
     }
 
-    private static Field findField(Object owner, String name) {
+    private static Field findField(Class<?> type, String name) {
         try {
-            Field field = owner.getClass().getDeclaredField(name);
+            Field field = type.getDeclaredField(name);
             field.setAccessible(true);
             return field;
         } catch (NoSuchFieldException e) {
-            throw new LinkageError(owner.getClass() + " lacks the field " + name, e);
+            throw new LinkageError(type + " lacks the field " + name, e);
+        }
+    }
+
+    private static Method findMethod(Object owner, String name, Class<?>... parameterTypes) {
+        try {
+            Method method = owner.getClass().getDeclaredMethod(name, parameterTypes);
+            method.setAccessible(true);
+            return method;
+        } catch (NoSuchMethodException e) {
+            throw new LinkageError(owner.getClass() + " lacks the method " + name, e);
+        }
+    }
+
+    private static Class<?> findServerClass(String name) {
+        try {
+            return Class.forName("org.apache.ratis.server.impl." + name);
+        } catch (ClassNotFoundException e) {
+            throw new LinkageError("Ratis lacks the class " + name, e);
         }
     }
 }
