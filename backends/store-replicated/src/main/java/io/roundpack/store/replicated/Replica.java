@@ -92,6 +92,9 @@ public final class Replica implements Closeable {
     private final OriginVerifier originVerifier;
     private final LagMonitor lagMonitor;
     private final WriteWatchdog writeWatchdog;
+    /** One pass of the scrubber reads the snapshot and the whole log. */
+    private final ReadWatchdog logReadWatchdog = new ReadWatchdog("the log", Duration.ofSeconds(15));
+
     private final CatalogLog catalogLog;
     private final MemberChanger memberChanger;
     private final PackStore store;
@@ -219,11 +222,15 @@ public final class Replica implements Closeable {
                             .findNode()
                             .filter(node -> !members.get().isAlone() && node.isElected())
                             .ifPresent(node -> node.recordFailure(error)));
+            // Ratis serves the log from memory, so a hung read of it is only reported.
+            var unused = logReadWatchdog.pollTimeout();
             return ReadWatchdog.CHECK_INTERVAL;
         });
         startLoop("scrub the log", () -> {
             Optional<RaftNode> node = supervisor.findNode();
-            return node.isPresent() ? node.get().getScrubber().scrubLog() : MAINTENANCE_INTERVAL;
+            return node.isPresent()
+                    ? logReadWatchdog.watchRead(node.get().getScrubber()::scrubLog)
+                    : MAINTENANCE_INTERVAL;
         });
         startLoop("evict log entries from the cache", () -> {
             supervisor.findNode().ifPresent(RaftNode::evictLogCache);
@@ -310,7 +317,6 @@ public final class Replica implements Closeable {
             problems.add(lagMonitor.getProblem());
             problems.add(writeWatchdog.getProblem());
             problems.add(store.getWriteMonitor().getProblem());
-            problems.add(store.getReadWatchdog().getProblem());
             problems.add(originVerifier.getProblem());
             for (Peer peer : view.peers()) {
                 if (peer.isUnreachable() && !MasterExclusion.excludesMaster(log, peer.getMasterIndex())) {
@@ -318,6 +324,8 @@ public final class Replica implements Closeable {
                 }
             }
         }
+        problems.add(store.getReadWatchdog().getProblem());
+        problems.add(logReadWatchdog.getProblem());
         if (node != null) {
             node.getScrubber().findDamage().ifPresent(damage -> problems.add(damage.description()));
         }

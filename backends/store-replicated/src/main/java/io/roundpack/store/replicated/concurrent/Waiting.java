@@ -90,7 +90,7 @@ public final class Waiting {
         }
     }
 
-    private static InterruptedIOException restoreInterrupt() {
+    public static InterruptedIOException restoreInterrupt() {
         Thread.currentThread().interrupt();
         return new InterruptedIOException("Interrupted while waiting for a disk or another master");
     }

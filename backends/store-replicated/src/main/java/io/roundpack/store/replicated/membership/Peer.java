@@ -41,6 +41,7 @@ import io.roundpack.store.replicated.proto.ReplicationGrpc;
 import io.roundpack.store.replicated.recovery.ClusterIdentity;
 import io.roundpack.store.replicated.recovery.TermHistory;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
@@ -55,6 +56,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -67,6 +69,9 @@ public final class Peer implements AutoCloseable {
 
     private static final long PROBE_TIMEOUT_SECONDS = 2;
     private static final long RAFT_TIMEOUT_SECONDS = 5;
+    /** After a reply that has taken longer, a probe may take as long as a Raft call. */
+    private static final long SLOW_PROBE_NANOS = SECONDS.toNanos(1);
+
     private static final long PACK_TIMEOUT_SECONDS = 30;
     private static final long RESPONSIVE_NANOS = MILLISECONDS.toNanos(500);
     /** A master whose process or log is down needs both others to rejoin anyway, so its exclusion costs nothing. */
@@ -115,6 +120,8 @@ public final class Peer implements AutoCloseable {
     private volatile String reportedAddress;
     private volatile String probeError = "";
     private volatile boolean absent;
+    /** A silent peer is noticed after the short timeout, and one that is only slow stays a member. */
+    private volatile long probeTimeoutSeconds = PROBE_TIMEOUT_SECONDS;
     /** Whether the last reply with a log was from a copy of this cluster. A failed probe does not reset it. */
     private volatile boolean diverged;
     /** Whether any reply has had a log, without which the two histories have not been compared. */
@@ -244,12 +251,10 @@ public final class Peer implements AutoCloseable {
     }
 
     /** Probes the peer and keeps both connections open. Only one thread calls this method. */
-    private void refreshProbe() {
+    private void refreshProbe() throws InterruptedIOException {
         long sentNanos = System.nanoTime();
         try {
-            ProbeReply reply = checkReply(ReplicationGrpc.newBlockingStub(controlChannel)
-                    .withDeadlineAfter(PROBE_TIMEOUT_SECONDS, SECONDS)
-                    .probe(createProbeRequest()));
+            ProbeReply reply = checkReply(callProbe(sentNanos));
             Probe probe = new Probe(identity.filterReply(reply), reply, sentNanos, System.nanoTime());
             lastReplyNanos = probe.receivedNanos();
             // Publishing the probe can end this master's recovery, by which time it must have the peer's clocks.
@@ -285,11 +290,42 @@ public final class Peer implements AutoCloseable {
         }
     }
 
-    public CompletableFuture<ProbeReply> sendProbe() {
-        ListenableFuture<ProbeReply> call = ReplicationGrpc.newFutureStub(controlChannel)
+    /** The call outlasts its timeout, since only a late reply tells a slow peer from a silent one. */
+    private ProbeReply callProbe(long sentNanos) throws InterruptedIOException {
+        long timeoutSeconds = probeTimeoutSeconds;
+        ListenableFuture<ProbeReply> call = Futures.transform(
+                startProbe(RAFT_TIMEOUT_SECONDS),
+                reply -> {
+                    probeTimeoutSeconds = System.nanoTime() - sentNanos > SLOW_PROBE_NANOS
+                            ? RAFT_TIMEOUT_SECONDS
+                            : PROBE_TIMEOUT_SECONDS;
+                    return reply;
+                },
+                MoreExecutors.directExecutor());
+        try {
+            return requireNonNull(call.get(timeoutSeconds, SECONDS));
+        } catch (TimeoutException | ExecutionException e) {
+            if (timeoutSeconds == RAFT_TIMEOUT_SECONDS) {
+                probeTimeoutSeconds = PROBE_TIMEOUT_SECONDS;
+            }
+            throw (e instanceof TimeoutException
+                            ? Status.DEADLINE_EXCEEDED.withDescription("no reply within " + timeoutSeconds + " s")
+                            : Status.fromThrowable(e))
+                    .asRuntimeException();
+        } catch (InterruptedException e) {
+            throw Waiting.restoreInterrupt();
+        }
+    }
+
+    private ListenableFuture<ProbeReply> startProbe(long timeoutSeconds) {
+        return ReplicationGrpc.newFutureStub(controlChannel)
                 .withExecutor(MoreExecutors.directExecutor())
-                .withDeadlineAfter(PROBE_TIMEOUT_SECONDS, SECONDS)
+                .withDeadlineAfter(timeoutSeconds, SECONDS)
                 .probe(createProbeRequest());
+    }
+
+    public CompletableFuture<ProbeReply> sendProbe() {
+        ListenableFuture<ProbeReply> call = startProbe(probeTimeoutSeconds);
         CompletableFuture<ProbeReply> reply = new CompletableFuture<>();
         call.addListener(
                 () -> {

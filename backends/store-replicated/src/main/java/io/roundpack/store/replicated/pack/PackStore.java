@@ -25,6 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -61,7 +62,7 @@ public final class PackStore {
     private final Path segmentDirectory;
     private final PackTable table = new PackTable();
     private final FileVersions versions = new FileVersions();
-    private final ReadWatchdog readWatchdog = new ReadWatchdog();
+    private final ReadWatchdog readWatchdog = new ReadWatchdog("a pack", Duration.ofSeconds(5));
     private final PackWriteMonitor writeMonitor = new PackWriteMonitor(Ticker.systemTicker());
     /** The intact packs whose damaged header waits for a write to succeed. */
     private final Set<StoredEntry> deferredRepairs = ConcurrentHashMap.newKeySet();
@@ -212,7 +213,7 @@ public final class PackStore {
         for (Path segment : listUnreadableSegments()) {
             List<StoredEntry> entries = new ArrayList<>();
             try {
-                SegmentFile.readEntries(segment, entries::add);
+                readWatchdog.watchRead(() -> SegmentFile.readEntries(segment, entries::add));
                 AtomicFiles.syncPath(segment);
             } catch (IOException e) {
                 LOGGER.debug("Cannot read {}: {}", segment, e.toString());
@@ -306,7 +307,8 @@ public final class PackStore {
 
     public long getPackBytes(long runNumber, PackId id) throws IOException {
         PackLocation location = new RunSource(runNumber).locatePack(id);
-        return Math.min(location.maxLength(), Files.size(location.file()) - location.offset());
+        return Math.min(
+                location.maxLength(), readWatchdog.watchRead(() -> Files.size(location.file())) - location.offset());
     }
 
     /** The length of a pack of format 1 is unknown, and its file was renamed into place when it was complete. */
@@ -322,7 +324,7 @@ public final class PackStore {
 
     private Pack readEntry(StoredEntry entry) throws IOException {
         try {
-            Pack pack = entry.location().readPack(entry.id());
+            Pack pack = readWatchdog.watchRead(() -> entry.location().readPack(entry.id()));
             repairHeader(entry, pack);
             return pack;
         } catch (IOException e) {
@@ -357,7 +359,10 @@ public final class PackStore {
     /** A pack of format 1 has no header. */
     private void checkHeader(StoredEntry entry) throws IOException {
         if (entry.location().file().startsWith(segmentDirectory)) {
-            SegmentFile.checkHeader(entry);
+            readWatchdog.watchRead(() -> {
+                SegmentFile.checkHeader(entry);
+                return true;
+            });
         }
     }
 
@@ -468,7 +473,7 @@ public final class PackStore {
             return Optional.of(readEntry(entry).content());
         } catch (IOException damage) {
             try {
-                return Optional.of(entry.location().readContent());
+                return Optional.of(readWatchdog.watchRead(entry.location()::readContent));
             } catch (IOException e) {
                 return Optional.empty();
             }
@@ -554,7 +559,7 @@ public final class PackStore {
     private boolean isIntact(StoredEntry entry) {
         try {
             checkHeader(entry);
-            entry.location().readPack(entry.id());
+            readWatchdog.watchRead(() -> entry.location().readPack(entry.id()));
             return true;
         } catch (IOException e) {
             return false;

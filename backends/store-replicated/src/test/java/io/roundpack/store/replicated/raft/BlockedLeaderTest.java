@@ -9,6 +9,7 @@ import io.roundpack.store.replicated.ReplicaFixture;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import io.roundpack.store.replicated.ReplicaStatus.Role;
 import io.roundpack.store.replicated.proto.ReplicationGrpc;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -18,11 +19,12 @@ import java.time.Duration;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The elected master sends heartbeats, but cannot serve its packs. */
+/** A master sends or answers heartbeats, but cannot serve its packs. */
+@SuppressWarnings("try") // A pipe is only closed.
 class BlockedLeaderTest extends ReplicaFixture {
-    /** Opening a named pipe blocks until it has a writer. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void leaderWhoseReadHangsGivesWay(boolean isBackup) throws IOException, InterruptedException {
@@ -30,13 +32,8 @@ class BlockedLeaderTest extends ReplicaFixture {
         IntStream.range(0, 3).forEach(this::waitForPacks);
         int leader = cluster.waitForLeader();
         RunStore store = openLeaderStore();
-        Path segment = Iterables.getOnlyElement(listFiles(leader, SEGMENTS));
-        Path pipe = root.resolve("pipe");
-        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
-                .isZero();
-        Files.move(pipe, segment, StandardCopyOption.ATOMIC_MOVE);
 
-        try {
+        try (Closeable pipe = blockReads(Iterables.getOnlyElement(listFiles(leader, SEGMENTS)))) {
             new Thread(new FutureTask<Object>(() ->
                             isBackup ? cluster.downloadBackup(leader, root.resolve("backup")) : store.readCommit(0)))
                     .start();
@@ -44,16 +41,27 @@ class BlockedLeaderTest extends ReplicaFixture {
             ReplicaCluster.waitUntil(() -> cluster.waitForLeader() != leader);
             waitForProblem(leader, "A read of a pack took over");
             assertNoCommitIsLost();
-        } finally {
-            RandomAccessFile writer = new RandomAccessFile(segment.toFile(), "rw");
-            Files.delete(segment);
-            writer.close();
         }
     }
 
-    /** A probe that takes over 300 ms leaves a gap in which its peer has no recent reply. */
+    /** No call reads these files, so only the checks in the background can hang on them. */
     @ParameterizedTest
-    @ValueSource(ints = {0, 700})
+    @CsvSource({SEGMENTS + ", A read of a pack took over", "log_inprogress_.*, A read of the log took over"})
+    void followerWhoseReadHangsReportsIt(String filePattern, String expectedProblem)
+            throws IOException, InterruptedException {
+        int follower = (startCluster(3) + 1) % 3;
+        waitForPacks(follower);
+
+        try (Closeable pipe = blockReads(Iterables.getOnlyElement(listFiles(follower, filePattern)))) {
+            waitForProblem(follower, expectedProblem);
+        }
+
+        ReplicaCluster.waitUntil(() -> !cluster.getStatus(follower).problem().contains(expectedProblem));
+    }
+
+    /** A probe that takes over 300 ms leaves a gap in which its peer has no recent reply. One of 2,100 ms exceeds the usual timeout. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 700, 2100})
     void restoringMasterWithTheNewestLogGivesWayOnceAnotherHasThatLog(int probeDelayMillis) throws IOException {
         int leader = startCluster(3);
         int restoring = (leader + 1) % 3;
@@ -79,5 +87,18 @@ class BlockedLeaderTest extends ReplicaFixture {
         assertThat(cluster.waitForLeader()).isEqualTo(lagging);
         assertThat(cluster.getStatus(restoring).role()).isEqualTo(Role.RECOVERING);
         assertNoCommitIsLost();
+    }
+
+    /** Replaces {@code file} by a named pipe, whose opening blocks until the result is closed. */
+    private Closeable blockReads(Path file) throws IOException, InterruptedException {
+        Path pipe = root.resolve("pipe");
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
+        Files.move(pipe, file, StandardCopyOption.ATOMIC_MOVE);
+        return () -> {
+            RandomAccessFile writer = new RandomAccessFile(file.toFile(), "rw");
+            Files.delete(file);
+            writer.close();
+        };
     }
 }

@@ -1,6 +1,7 @@
 package io.roundpack.store.replicated.recovery;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
 import io.roundpack.store.replicated.ReplicaFixture;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import io.roundpack.store.replicated.proto.ReplicationGrpc;
@@ -8,6 +9,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -27,17 +30,57 @@ class ProgressTest extends ReplicaFixture {
                 injectFault(random, masterCount);
                 Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(random.nextInt(1200)));
             }
-            cluster.healNetwork();
-            for (int index = 0; index < masterCount; index++) {
-                if (!cluster.isRunning(index)) {
-                    cluster.startMaster(index, StartMode.JOIN);
-                }
-            }
-
-            cluster.waitForRecovery();
-            commitRounds(1);
-            assertNoCommitIsLost();
+            assertProgressAfterRepair(masterCount);
         }
+    }
+
+    /** The writes leave logs that differ and end in uncommitted entries. */
+    @ParameterizedTest
+    @CsvSource({"3, 1", "3, 2", "5, 1"})
+    void commitSucceedsAfterPausesAndHandoversDuringWrites(int masterCount, int seed) throws IOException {
+        startCluster(masterCount);
+        Random random = new Random(2000L * seed + masterCount);
+        ExecutorService writers = Executors.newCachedThreadPool();
+
+        try {
+            for (int count = 0; count < PHASE_COUNT * FAULTS_PER_PHASE; count++) {
+                String runId = "run-" + count;
+                for (int leader : cluster.getLeaders()) {
+                    var unused = writers.submit(
+                            () -> cluster.getCatalog(leader).createRun(runId, ByteString.EMPTY, List.of(), TIME_LIMIT));
+                }
+                int index = random.nextInt(masterCount);
+                switch (random.nextInt(6)) {
+                    case 0 -> cluster.pauseMaster(index);
+                    case 1 -> cluster.healNetwork();
+                    case 2 -> cluster.dropEntries(index, entry -> true);
+                    case 3 -> {
+                        if (cluster.isRunning(index)) {
+                            cluster.stopMasterGracefully(index);
+                        }
+                        cluster.startMaster(index, StartMode.JOIN);
+                    }
+                    default -> injectFault(random, masterCount);
+                }
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(random.nextInt(1200)));
+            }
+            assertProgressAfterRepair(masterCount);
+        } finally {
+            writers.shutdownNow();
+        }
+    }
+
+    private void assertProgressAfterRepair(int masterCount) throws IOException {
+        cluster.healNetwork();
+        for (int index = 0; index < masterCount; index++) {
+            if (!cluster.isRunning(index)) {
+                cluster.startMaster(index, StartMode.JOIN);
+            }
+        }
+
+        cluster.waitForRecovery();
+        commitRounds(1);
+        assertNoCommitIsLost();
     }
 
     private void injectFault(Random random, int masterCount) throws IOException {
