@@ -13,7 +13,7 @@ It did not open its log below 2 MiB, and the other two needed the state of that 
 ## Fix
 
 While no master leads, it opens its log with 32 KiB free. That lets the others elect a leader, who excludes it if its next write fails.
-With less it still blocks a restart: `ExhaustedReserveTest` is the expected failure.
+With less it still blocked a restart, until [full-disk-restart.md](../full-disk-restart.md).
 
 ## Test
 

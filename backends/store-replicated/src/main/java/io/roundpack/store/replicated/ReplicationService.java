@@ -107,6 +107,12 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
                     .ifPresent(current -> reply.setLog(current.describeLog())
                             .addAllRecentTerms(current.getTermHistory().listRecentRecords())
                             .setContradictsCaller(contradictsCaller));
+            supervisor
+                    .findStoredLog()
+                    .filter(log -> !reply.hasLog() && log.generation() == view.generation())
+                    .ifPresent(log -> reply.setStoredLog(log.state())
+                            .addAllRecentTerms(log.history().listRecentRecords())
+                            .setContradictsCaller(log.history().contradictsRecords(request.getRecentTermsList())));
             reply.setHoldsUnloadedLog(
                     !reply.hasLog() && identity.getClusterId().isEmpty() && directory.holdsLogSegments());
             members.findChangedList().ifPresent(reply::setMemberList);
@@ -189,7 +195,8 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
         sendReply(observer, () -> {
             long runNumber = request.getRunNumber();
             List<PackId> candidates = request.hasBlobId()
-                    ? store.getBlobs(runNumber).findPacks(new BlobId(request.getBlobId()))
+                    ? store.getReadWatchdog()
+                            .watchRead(() -> store.getBlobs(runNumber).findPacks(new BlobId(request.getBlobId())))
                     : List.of(PackId.parseName(request.getPackName()));
             for (PackId id : candidates) {
                 try {

@@ -164,12 +164,17 @@ public final class LogStorage {
      * files, which the loaded log must hold.
      */
     public TermIndex beginLoad() throws IOException {
-        rollBackLoad();
-        restoreSnapshotDirectory();
-        TermIndex lastEntry = readLastEntry();
+        TermIndex lastEntry = readStoredEntry();
         rebuildMetadataFiles(lastEntry.getTerm());
         checkpoint.createLinks(Comparators.max(lastEntry, readRecordedEntry()));
         return lastEntry;
+    }
+
+    /** Undoes an interrupted load or installation of a snapshot, and returns the last entry in the files. */
+    public TermIndex readStoredEntry() throws IOException {
+        rollBackLoad();
+        restoreSnapshotDirectory();
+        return readLastEntry();
     }
 
     public void commitLoad() throws IOException {

@@ -95,6 +95,15 @@ public final class VoteFile {
         return storedTerm.find() && VOTE_PATTERN.matcher(content).find() ? Long.parseLong(storedTerm.group(1)) : -1;
     }
 
+    /** Returns the term with which a load would start. Fails if neither file has one. */
+    public long readHighestTerm() throws IOException {
+        long term = findTermToRestore().orElse(readTerm());
+        if (term < 0) {
+            throw new IOException(file + " lacks the term or the vote");
+        }
+        return term;
+    }
+
     private boolean isEmpty() throws IOException {
         return Files.exists(file) && Files.size(file) == 0;
     }

@@ -19,6 +19,7 @@ import io.roundpack.store.replicated.proto.LogState;
 import io.roundpack.store.replicated.proto.ProbeReply;
 import io.roundpack.store.replicated.recovery.ClusterIdentity;
 import io.roundpack.store.replicated.recovery.RecoveryGuard;
+import io.roundpack.store.replicated.recovery.StoredLog;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -51,6 +52,9 @@ public final class RaftSupervisor implements Closeable {
     private final Members members;
     private final int snapshotInterval;
     private volatile @Nullable RaftNode node;
+    /** Present from a load that a full disk has prevented until the next load begins. */
+    private volatile Optional<StoredLog> storedLog = Optional.empty();
+
     private volatile String failure = LOADING;
     private long nextStartNanos = System.nanoTime();
     private OptionalLong firstLoadFailureNanos = OptionalLong.empty();
@@ -81,6 +85,10 @@ public final class RaftSupervisor implements Closeable {
 
     public Optional<RaftNode> findNode() {
         return Optional.ofNullable(node);
+    }
+
+    public Optional<StoredLog> findStoredLog() {
+        return storedLog;
     }
 
     /** Returns why {@link #findNode} is empty. */
@@ -228,11 +236,15 @@ public final class RaftSupervisor implements Closeable {
 
     private void startNode() throws IOException {
         // Without a leader, the others may need this log to restart, or to change the members.
-        directory.checkWritable(
-                syncer,
-                /* mayUseReserve= */ !members.get().isAlone()
-                        && listRepliesWithLog().stream()
-                                .noneMatch(reply -> reply.getLog().getLeader()));
+        boolean isNeeded = !members.get().isAlone()
+                && listRepliesWithLog().stream()
+                        .noneMatch(reply -> reply.getLog().getLeader());
+        try {
+            directory.checkWritable(syncer, /* mayUseReserve= */ isNeeded);
+        } catch (IOException e) {
+            storedLog = isNeeded && !directory.hasSpaceForLog() ? readStoredLog() : Optional.empty();
+            throw e;
+        }
         try {
             openNode();
         } catch (IOException e) {
@@ -254,7 +266,17 @@ public final class RaftSupervisor implements Closeable {
         firstLoadFailureNanos = OptionalLong.empty();
     }
 
+    private Optional<StoredLog> readStoredLog() {
+        try {
+            return Optional.of(StoredLog.readFiles(new LogStorage(directory, syncer, members), generation));
+        } catch (IOException e) {
+            LOGGER.warn("Cannot read the log in {} without loading it: {}", directory, e.toString());
+            return Optional.empty();
+        }
+    }
+
     private void openNode() throws IOException {
+        storedLog = Optional.empty();
         RaftNode newNode = new RaftNode(
                 options, directory, identity.getBinding().isUnconfirmed(), syncer, members, snapshotInterval);
         node = newNode;

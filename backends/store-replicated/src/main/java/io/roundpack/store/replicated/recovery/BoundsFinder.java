@@ -63,6 +63,13 @@ public final class BoundsFinder {
         }
         Map<Integer, LogState> logByIndex = new HashMap<>(Map.of(node.getMasterIndex(), ownLog));
         replies.forEach(reply -> logByIndex.put(reply.getMasterIndex(), reply.getLog()));
+        if (MasterExclusion.appliesTo(view) && replies.size() == 1) {
+            // The third master may be a member whose full disk keeps it from loading its log.
+            probes.stream()
+                    .map(Peer.Probe::reply)
+                    .filter(ProbeReply::hasStoredLog)
+                    .forEach(reply -> logByIndex.put(reply.getMasterIndex(), reply.getStoredLog()));
+        }
         List<LogState> logs = List.copyOf(logByIndex.values());
         Set<Integer> emptyIndexes = Maps.filterValues(logByIndex, log -> log.getLastEntryIndex() < 0)
                 .keySet();

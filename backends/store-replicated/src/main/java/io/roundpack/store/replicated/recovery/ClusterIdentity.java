@@ -68,6 +68,10 @@ public final class ClusterIdentity {
         if (peerOrigin != DirectoryOrigin.ORIGIN_VERIFIED) {
             filtered.clearLog().clearClusterClockMillis();
         }
+        // Its sender has compared its directory with no other, so only the id and the history vouch for it.
+        if (clusterId.isEmpty() || !clusterId.equals(reply.getClusterId()) || reply.getContradictsCaller()) {
+            filtered.clearStoredLog();
+        }
         return filtered.build();
     }
 

@@ -263,16 +263,29 @@ public final class OriginVerifier {
     private boolean isForkConfirmed() {
         long forkTerm = identity.getBinding().getForkTerm();
         return options.startMode() == StartMode.TRUST_DISK
-                || peers.stream()
-                                .flatMap(peer -> peer.getLastProbe().stream())
-                                .map(Peer.Probe::unfilteredReply)
-                                .filter(reply -> reply.getLog().getTerm() >= forkTerm
-                                        && !identity.namesOtherCluster(reply.getClusterId()))
+                || listPeerLogs().stream()
+                                .filter(log -> log.getTerm() >= forkTerm)
                                 .count()
                         >= quorum.getRequiredPeerCount();
     }
 
+    /** Has the default instance for a peer that has answered without a log. */
+    private List<LogState> listPeerLogs() {
+        return peers.stream()
+                .flatMap(peer -> peer.getLastProbe().stream())
+                .map(Peer.Probe::unfilteredReply)
+                .filter(reply -> !identity.namesOtherCluster(reply.getClusterId()))
+                .map(ProbeReply::getLog)
+                .toList();
+    }
+
+    /** A new cluster has a fork term too, so only a log from before it shows a copy. Otherwise too few masters answer. */
     private String describeUnconfirmedFork() {
+        if (listPeerLogs().stream()
+                .noneMatch(log -> log.getLastEntryTerm() > 0
+                        && log.getTerm() < identity.getBinding().getForkTerm())) {
+            return "";
+        }
         return "The log in " + options.dataDirectory() + " continues a cluster that was started from copies of the data"
                 + " directories in term " + identity.getBinding().getForkTerm()
                 + ", and no majority of the masters that answer"
