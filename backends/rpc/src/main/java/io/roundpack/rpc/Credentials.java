@@ -3,8 +3,11 @@ package io.roundpack.rpc;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.Collection;
 import java.util.HexFormat;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,6 +95,19 @@ public final class Credentials {
     /** Reloads the files if that is due, and returns why they are not in effect. */
     public Optional<String> findProblem() {
         return getTlsSource().map(TlsSource::getProblem).filter(problem -> !problem.isEmpty());
+    }
+
+    /** Returns the serial numbers that this process refuses. */
+    public Set<String> listRevokedSerials() {
+        return tlsSource == null ? Set.of() : tlsSource.getSnapshot().revokedSerials();
+    }
+
+    /** Refuses {@code serials} from now on, as if revoked.txt had them. Each must be hexadecimal. */
+    public void addRevokedSerials(Collection<String> serials) {
+        if (tlsSource != null && !listRevokedSerials().containsAll(serials)) {
+            tlsSource.addRevokedSerials(
+                    serials.stream().map(TlsSnapshot::normalizeSerial).collect(Collectors.toSet()));
+        }
     }
 
     Optional<TlsSource> getTlsSource() {

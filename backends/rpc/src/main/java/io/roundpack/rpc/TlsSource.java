@@ -68,6 +68,11 @@ final class TlsSource {
         requiredRoles.add(role);
     }
 
+    synchronized void addRevokedSerials(Set<String> serials) {
+        revocations.addSerials(serials);
+        reloadChangedFiles();
+    }
+
     /** Repeats a failed reload, whose cause need not be in the files. */
     synchronized void reloadChangedFiles() {
         String nextProblem = "";

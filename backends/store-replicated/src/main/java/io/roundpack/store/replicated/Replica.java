@@ -83,6 +83,7 @@ public final class Replica implements Closeable {
     private static final long CLOSE_TIMEOUT_SECONDS = 30;
 
     private final ReplicaOptions options;
+    private final Credentials credentials;
     private final DataDirectory directory;
     private final Members members;
     private final Function<HostAndPort, ManagedChannel> channelFactory;
@@ -112,6 +113,7 @@ public final class Replica implements Closeable {
 
     Replica(
             ReplicaOptions options,
+            Credentials credentials,
             Function<HostAndPort, ManagedChannel> channelFactory,
             InstantSource wallClock,
             Supplier<Optional<Uptime>> uptimeClock,
@@ -121,6 +123,7 @@ public final class Replica implements Closeable {
             int snapshotInterval)
             throws IOException {
         this.options = options;
+        this.credentials = credentials;
         directory = new DataDirectory(options, freeSpaceReader);
         this.channelFactory = channelFactory;
         try {
@@ -152,6 +155,7 @@ public final class Replica implements Closeable {
     public static Replica open(ReplicaOptions options, Credentials credentials) throws IOException {
         return new Replica(
                 options,
+                credentials,
                 address -> Rpc.openChannel(address, credentials),
                 InstantSource.system(),
                 Uptime::readUptime,
@@ -162,7 +166,8 @@ public final class Replica implements Closeable {
     }
 
     public BindableService getService() {
-        return new ReplicationService(options, supervisor, directory, store, clock, identity, members, maintenance);
+        return new ReplicationService(
+                options, credentials, supervisor, directory, store, clock, identity, members, maintenance);
     }
 
     public BindableService getBackupService() {
@@ -245,6 +250,13 @@ public final class Replica implements Closeable {
                     .findNode()
                     .filter(node -> node.getGuard().isCaughtUp())
                     .isEmpty());
+            return MAINTENANCE_INTERVAL;
+        });
+        startLoop("copy the revocations of the other masters", () -> {
+            // Only a member's address is asked, so the holder of a stolen certificate cannot revoke the others.
+            members.getPeers().stream()
+                    .filter(peer -> peer.getLastProbe().isPresent())
+                    .forEach(peer -> credentials.addRevokedSerials(peer.listRevokedSerials()));
             return MAINTENANCE_INTERVAL;
         });
         startLoop("raise the fence term", this::raiseFenceTerm);

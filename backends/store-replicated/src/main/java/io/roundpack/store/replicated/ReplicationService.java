@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.grpc.StatusException;
 import io.grpc.stub.StreamObserver;
+import io.roundpack.rpc.Credentials;
 import io.roundpack.store.BlobId;
 import io.roundpack.store.PackId;
 import io.roundpack.store.replicated.clock.ClusterClock;
@@ -20,6 +21,7 @@ import io.roundpack.store.replicated.pack.RunPack;
 import io.roundpack.store.replicated.proto.CopyPacksReply;
 import io.roundpack.store.replicated.proto.CopyPacksRequest;
 import io.roundpack.store.replicated.proto.FetchPackRequest;
+import io.roundpack.store.replicated.proto.ListRevocationsRequest;
 import io.roundpack.store.replicated.proto.LogHistory;
 import io.roundpack.store.replicated.proto.PackBatch;
 import io.roundpack.store.replicated.proto.PackContent;
@@ -29,6 +31,7 @@ import io.roundpack.store.replicated.proto.PutPackReply;
 import io.roundpack.store.replicated.proto.RaftMessage;
 import io.roundpack.store.replicated.proto.ReadHistoryRequest;
 import io.roundpack.store.replicated.proto.ReplicationGrpc;
+import io.roundpack.store.replicated.proto.RevocationList;
 import io.roundpack.store.replicated.raft.RaftNode;
 import io.roundpack.store.replicated.raft.RaftSupervisor;
 import io.roundpack.store.replicated.recovery.ClusterIdentity;
@@ -49,6 +52,7 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicationService.class);
 
     private final ReplicaOptions options;
+    private final Credentials credentials;
     private final RaftSupervisor supervisor;
     private final DataDirectory directory;
     private final PackStore store;
@@ -64,6 +68,7 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
 
     ReplicationService(
             ReplicaOptions options,
+            Credentials credentials,
             RaftSupervisor supervisor,
             DataDirectory directory,
             PackStore store,
@@ -73,6 +78,7 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
             PackMaintenance maintenance) {
         this.identity = identity;
         this.options = options;
+        this.credentials = credentials;
         this.supervisor = supervisor;
         this.directory = directory;
         this.store = store;
@@ -216,6 +222,15 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
     @Override
     public void readHistory(ReadHistoryRequest request, StreamObserver<LogHistory> observer) {
         sendReply(observer, () -> getNode().readHistory());
+    }
+
+    @Override
+    public void listRevocations(ListRevocationsRequest request, StreamObserver<RevocationList> observer) {
+        sendReply(
+                observer,
+                () -> RevocationList.newBuilder()
+                        .addAllSerials(credentials.listRevokedSerials())
+                        .build());
     }
 
     private RaftNode getNode() throws IOException {

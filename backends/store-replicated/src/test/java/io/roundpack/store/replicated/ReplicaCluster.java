@@ -180,6 +180,7 @@ public final class ReplicaCluster implements AutoCloseable {
                 .plus(clockOffsets.getOrDefault(index, Duration.ZERO));
         Replica replica = new Replica(
                 new ReplicaOptions(getDirectory(index), listedAddresses, addresses.get(index), mode, reservedBytes),
+                credentials,
                 address -> Rpc.openChannel(
                         addresses.contains(address) ? getAddress(new Link(index, addresses.indexOf(address))) : address,
                         credentials),

@@ -29,6 +29,7 @@ import io.roundpack.store.replicated.pack.PackReplicator;
 import io.roundpack.store.replicated.pack.RunPack;
 import io.roundpack.store.replicated.proto.CopyPacksRequest;
 import io.roundpack.store.replicated.proto.FetchPackRequest;
+import io.roundpack.store.replicated.proto.ListRevocationsRequest;
 import io.roundpack.store.replicated.proto.LogHistory;
 import io.roundpack.store.replicated.proto.LogState;
 import io.roundpack.store.replicated.proto.PackBatch;
@@ -413,6 +414,18 @@ public final class Peer implements AutoCloseable {
     public LogHistory readHistory() throws IOException {
         return Waiting.awaitResult(
                 trackTransfer(createPackStub().readHistory(ReadHistoryRequest.getDefaultInstance())));
+    }
+
+    /** Returns the serial numbers that the peer refuses; none if it does not answer, or is of release 0.8.0. */
+    public List<String> listRevokedSerials() {
+        try {
+            return ReplicationGrpc.newBlockingStub(controlChannel)
+                    .withDeadlineAfter(probeTimeoutSeconds, SECONDS)
+                    .listRevocations(ListRevocationsRequest.getDefaultInstance())
+                    .getSerialsList();
+        } catch (StatusRuntimeException e) {
+            return List.of();
+        }
     }
 
     @Override

@@ -1,0 +1,92 @@
+package io.roundpack.service.master;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.io.Closer;
+import com.google.common.net.HostAndPort;
+import com.google.protobuf.Empty;
+import io.grpc.ManagedChannel;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.roundpack.batch.cluster.scheduler.SchedulerOptions;
+import io.roundpack.rpc.CertificateAuthority;
+import io.roundpack.rpc.Credentials;
+import io.roundpack.rpc.Role;
+import io.roundpack.rpc.Rpc;
+import io.roundpack.service.proto.RunServiceGrpc;
+import io.roundpack.store.replicated.ReplicaOptions;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SharedRevocationTest {
+    @TempDir
+    private Path directory;
+
+    @Test
+    void mastersThatTheOperatorHasMissedRefuseARevokedCertificate() throws IOException {
+        CertificateAuthority authority = new CertificateAuthority(directory.resolve("authority"));
+        assertThat(authority.createIfMissing()).isTrue();
+        var unused = authority.issueIdentity(directory.resolve("admin"), "admin", Role.ADMIN, "default");
+        Credentials admin = Credentials.readFiles(directory.resolve("admin"));
+        String serial = admin.getHolder().serial();
+        try (Closer closer = Closer.create()) {
+            List<HostAndPort> addresses = startMasters(authority, closer);
+            addresses.forEach(address -> requestStatus(address, admin));
+
+            var unusedRevocation = authority.revokeCertificate(serial);
+            Files.copy(
+                    authority.getRevocationFile(),
+                    directory.resolve("master-0/revoked.txt"),
+                    StandardCopyOption.REPLACE_EXISTING);
+
+            for (HostAndPort address : addresses) {
+                await().atMost(MasterFixture.TIMEOUT)
+                        .untilAsserted(() -> assertThatThrownBy(() -> requestStatus(address, admin))
+                                .hasMessageContaining(serial + " is revoked"));
+            }
+        }
+        assertThat(Credentials.readFiles(directory.resolve("master-2")).listRevokedSerials())
+                .containsExactly(serial);
+    }
+
+    private List<HostAndPort> startMasters(CertificateAuthority authority, Closer closer) throws IOException {
+        List<HostAndPort> addresses = new ArrayList<>();
+        for (int index = 0; index < 3; index++) {
+            Socket portReservation = closer.register(new Socket());
+            portReservation.setReuseAddress(true);
+            portReservation.bind(new InetSocketAddress("127.0.0.1", 0));
+            addresses.add(HostAndPort.fromParts("127.0.0.1", portReservation.getLocalPort()));
+        }
+        for (int index = 0; index < 3; index++) {
+            String name = "master-" + index;
+            var unused = authority.issueIdentity(directory.resolve(name), name, Role.MASTER, "default");
+            ReplicaOptions replica = new ReplicaOptions(
+                    directory.resolve("data-" + index), addresses, index, ReplicaOptions.StartMode.CREATE);
+            MasterNode master = MasterNode.start(
+                    new MasterNode.Options(addresses.get(index), replica, SchedulerOptions.DEFAULT, RunPolicy.DEFAULT),
+                    Credentials.readFiles(directory.resolve(name)),
+                    MasterFixture.createFunction(),
+                    new SimpleMeterRegistry());
+            closer.register(master::close);
+        }
+        return addresses;
+    }
+
+    private static void requestStatus(HostAndPort master, Credentials credentials) {
+        ManagedChannel channel = Rpc.openChannel(master, credentials);
+        try {
+            var unused = RunServiceGrpc.newBlockingStub(channel).getMasterStatus(Empty.getDefaultInstance());
+        } finally {
+            channel.shutdownNow();
+        }
+    }
+}
