@@ -70,6 +70,6 @@ class AuctionTest {
 
         assertThat(exchange.getTemporaryHostCount()).isEqualTo(1);
         assertThat(chain.getTemporaryHostCount()).isZero();
-        assertThat(chain.getMovesCount()).isBetween(3, 4);
+        assertThat(chain.getMovesCount()).isEqualTo(3);
     }
 }

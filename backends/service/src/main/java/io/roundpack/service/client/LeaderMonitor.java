@@ -36,6 +36,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -69,7 +70,7 @@ final class LeaderMonitor {
     final UploadLimiter uploadLimiter = new UploadLimiter(this::isLeaderReachable);
 
     private final Key key;
-    private final Credentials credentials;
+    private final Function<HostAndPort, ManagedChannel> channelFactory;
     private final KnownMasterLists knownLists;
     private final ScheduledExecutorService timer = DaemonThreads.createPool("leader-monitor", 1);
     /** Not guarded by this, because the first channel of a process takes a second to open, which no query may wait for. */
@@ -97,9 +98,9 @@ final class LeaderMonitor {
     private Deadline silenceStart = nextProbeTime;
     private Throwable lastFailure = Status.DEADLINE_EXCEEDED.asException();
 
-    private LeaderMonitor(Key key, Credentials credentials) {
+    private LeaderMonitor(Key key, Credentials credentials, Function<HostAndPort, ManagedChannel> channelFactory) {
         this.key = key;
-        this.credentials = credentials;
+        this.channelFactory = channelFactory;
         knownLists = new KnownMasterLists(credentials.findDirectory());
         List<HostAndPort> lastMasters = LAST_MASTERS.getIfPresent(key);
         hasChangedMasters = lastMasters != null;
@@ -109,10 +110,16 @@ final class LeaderMonitor {
 
     /** Returns the monitor of the cluster, which the caller must release once with {@link #releaseMonitor}. */
     static LeaderMonitor acquireMonitor(List<HostAndPort> masters, Credentials credentials) {
+        return acquireMonitor(masters, credentials, address -> Rpc.openChannel(address, credentials));
+    }
+
+    /** @param channelFactory is used only if the cluster has no monitor yet */
+    static LeaderMonitor acquireMonitor(
+            List<HostAndPort> masters, Credentials credentials, Function<HostAndPort, ManagedChannel> channelFactory) {
         synchronized (MONITORS) {
             LeaderMonitor monitor = MONITORS.computeIfAbsent(
                     new Key(List.copyOf(masters), credentials.getSharingKey()),
-                    key -> new LeaderMonitor(key, credentials));
+                    key -> new LeaderMonitor(key, credentials, channelFactory));
             if (monitor.userCount++ == 0) {
                 var unused = monitor.timer.scheduleWithFixedDelay(monitor::probeMasters, 0, TICK_MILLIS, MILLISECONDS);
             }
@@ -213,7 +220,7 @@ final class LeaderMonitor {
 
     /** Also completes the list of masters if the caller gave only some of them. */
     ListenableFuture<MasterStatus> requestStatus(HostAndPort master, long timeoutMillis) {
-        ManagedChannel channel = channels.computeIfAbsent(master, address -> Rpc.openChannel(address, credentials));
+        ManagedChannel channel = channels.computeIfAbsent(master, channelFactory);
         if (timer.isShutdown()) {
             channel.shutdownNow();
             return Futures.immediateCancelledFuture();

@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.Test;
 
 /** All durations here are virtual. A task takes between 1 and 2.2 s on a normal worker. */
@@ -41,6 +42,28 @@ class SchedulingPolicyTest {
     void aSaturatedClusterDuplicatesOnlyTheTasksOfAVerySlowWorker() {
         assertThat(countDuplicatesOfSmallJobs(3)).isZero();
         assertThat(countDuplicatesOfSmallJobs(50)).isPositive();
+    }
+
+    @Test
+    void slowFirstSamplesOfAWorkerCauseNoDuplicateBeforeItsAttemptIsOverdue() {
+        SimulatedCluster cluster = createCluster(ECHO, DEFAULT, 3);
+        cluster.getWorkers().forEach(worker -> worker.setSlowdown(1));
+        SimulatedWorker coldWorker = cluster.getWorkers().get(0);
+        coldWorker.setSlowdown(1.9);
+        assertThat(cluster.runJob(ECHO.createJob(3)).status()).isEqualTo(Status.COMPLETE);
+        coldWorker.setSlowdown(200);
+        Duration taskDuration = Duration.ofSeconds(20);
+        Job job = new EchoFunction(ECHO.codeVersion(), taskDuration, 0, input -> false)
+                .createJob("second", 1, 3, ONE_HOUR);
+
+        // The other two tasks end after 1 s, and leave their workers idle.
+        List<Attempt> attempts = cluster.runJob(job).attempts();
+
+        assertThat(attempts)
+                .filteredOn(Attempt::speculative)
+                .singleElement()
+                .extracting(Attempt::start, InstanceOfAssertFactories.DURATION)
+                .isGreaterThanOrEqualTo(taskDuration);
     }
 
     /** Counts them in the first half of 100 jobs, while the others wait for slots. */

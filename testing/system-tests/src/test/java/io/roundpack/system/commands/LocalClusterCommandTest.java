@@ -198,6 +198,28 @@ class LocalClusterCommandTest extends CommandTestBase {
         assertThat(harness.runCommand("cluster", "add-master").readStdout()).contains("2 masters");
     }
 
+    /** The interrupted command may have made a stored master a voter. The third one cannot start, which causes the refusal. */
+    @Test
+    void refusedRetryOfAnAdditionKeepsTheStoredMastersRunning() throws IOException {
+        HostAndPort first = TestCluster.reserveAddress();
+        HostAndPort second = TestCluster.reserveAddress();
+        HostAndPort third = TestCluster.reserveAddress();
+        harness.runCommand("cluster", "start", "--workers=0", "--port", first.getPort());
+        Files.createFile(harness.resolvePath("home/cluster/growth-pending"));
+        Files.createFile(harness.resolvePath("home/cluster/master-at-" + third.getPort()));
+        Files.write(
+                harness.resolvePath("home/cluster/masters"),
+                List.of(
+                        first.toString(),
+                        second + " master-at-" + second.getPort(),
+                        third + " master-at-" + third.getPort()));
+
+        assertThat(harness.startCommand("cluster", "add-master").expectExit(2).readStderr())
+                .contains("No master with this cluster's credentials answers");
+
+        assertThat(harness.runCommand("cluster", "stop").readStdout()).contains("Stopped 2 processes");
+    }
+
     @Test
     void singleMasterGrowsOnlyOnceItsNextStartNamesTheNewMasters() throws IOException {
         HostAndPort first = TestCluster.reserveAddress();

@@ -87,6 +87,15 @@ class TaskKindQualityTest {
                 .isGreaterThan(expectedHostCount - expectedBound);
     }
 
+    /** The rows above with this instance disable kinds, and so would miss one that takes the slots of the others. */
+    @Test
+    void allKindsTogetherProveTheHeavyTailedOptimum() throws Exception {
+        RoundReport last = solveInstance(
+                generateInstance(Shape.HEAVY_TAILED, 300), SolverParameters.newBuilder(), /* roundCount= */ 3);
+
+        assertThat(List.of(last.incumbentObjective(), last.lowerBound())).containsExactly(86, 86);
+    }
+
     @Test
     void theOpeningRoundSolvesALargeDenseInstance() throws Exception {
         Instance instance = generateInstance(Shape.DENSE, 10_000);
