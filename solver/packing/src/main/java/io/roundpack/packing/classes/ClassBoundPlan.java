@@ -63,7 +63,7 @@ final class ClassBoundPlan {
     /** No affordable refinement lifts an LP that is below this share of the bound. */
     private static final double MIN_OBJECTIVE_SHARE = 0.96;
 
-    /** With more items on a host, the rounding loses more than prices gain, and one pass of the LP exceeds any budget. */
+    /** With more items on a host, the rounding loses more than prices gain. */
     private static final double MAX_PATTERN_SIZE = 64;
 
     private final PlanningContext context;

@@ -88,10 +88,7 @@ record ClassLp(ItemClasses classes, WarmStart solution) {
                     return newClasses.classByItem[items[random.nextInt(items.length)]];
                 });
                 random.shuffle(entries, entries.length);
-                Pattern pattern = column.pattern().withEntries(entries, entries.length);
-                while (!node.isFeasible(pattern)) {
-                    pattern = pattern.withEntries(entries, pattern.size() - 1);
-                }
+                Pattern pattern = findFeasiblePrefix(node, column.pattern(), entries);
                 if (pattern.size() > 0) {
                     columns.add(new WarmStart.Column(pattern, column.value() / copyCount));
                 }
@@ -99,5 +96,20 @@ record ClassLp(ItemClasses classes, WarmStart solution) {
             }
         }
         return new ClassLp(newClasses, new WarmStart(columns, prices, solution.copyThresholds()));
+    }
+
+    /** Returns the longest prefix of {@code entries} that fits the host of {@code original}. A part of a feasible pattern is feasible. */
+    private static Pattern findFeasiblePrefix(PackingNode node, Pattern original, int[] entries) {
+        Pattern feasible = original.withEntries(entries, 0);
+        int maxLength = entries.length;
+        for (int length = maxLength; feasible.size() < maxLength; length = (feasible.size() + maxLength + 1) / 2) {
+            Pattern candidate = original.withEntries(entries, length);
+            if (node.isFeasible(candidate)) {
+                feasible = candidate;
+            } else {
+                maxLength = length - 1;
+            }
+        }
+        return feasible;
     }
 }
