@@ -19,8 +19,8 @@ them through the real drivers, round engine, admission and scheduler on a virtua
 | 10,000 | 400 kB | 16 s | 95 to 140 s, likewise |
 
 Two constants are fitted to the real machines: their speed, so that a night of 200 VMs takes 0.9 worker-seconds, and the 20 rounds that follow the end of a recording, so that
-midnight takes 28,500 worker-seconds (30,700 were measured). The first guess, 2 rounds on faster machines, left 0.8.0 only 212 nights without a plan and no cheap one, so it showed nothing.
-The model still flatters 0.8.0, with 5% to 15% of the nights instead of 26%. It has no cold code and no client.
+midnight takes the 30,700 worker-seconds that were measured. The first guess, 2 rounds on faster machines, left 0.8.0 only 212 nights without a plan and no cheap one, so it showed nothing.
+The model still flatters 0.8.0, with 5% to 14% of the nights instead of 26%. It has no cold code and no client.
 
 ## The order
 
@@ -40,25 +40,25 @@ The model still flatters 0.8.0, with 5% to 15% of the nights instead of 26%. It 
 
 ## Results
 
-Nights without a search for hosts or for moves, of 10,000 on 200 workers with 120 s. In brackets are those whose first plan needs under 2 s of work.
+Nights without a search for hosts or for moves, of 10,000 on 200 workers with 120 s. In brackets are those whose first plan needs under 2 s of work. *Now* is f342250a, which also plans first rounds differently.
 
 | Leader's heap, seed | 0.8.0 | Now |
 |---|---|---|
-| 16 GiB, 1 | 532 (92) | 159 (0) |
-| 16 GiB, 2 | 525 (92) | 149 (0) |
-| 4 GiB, 3 | 1,179 (385) | 77 (0) |
-| 2 GiB, 2 | 1,459 (494) | 769 (188) |
+| 16 GiB, 1 | 504 (84) | 152 (0) |
+| 16 GiB, 2 | 467 (74) | 117 (0) |
+| 4 GiB, 3 | 1,148 (373) | 103 (0) |
+| 2 GiB, 2 | 1,449 (488) | 732 (187) |
 
-With 2 GiB the drivers' memory holds too few nights of 1,000 VMs to occupy 200 workers, and a quarter of the slot time is idle.
+With 2 GiB the drivers' memory holds too few nights of 1,000 VMs to occupy 200 workers, and over a quarter of the slot time is idle.
 
 Seconds of an ordinary midnight, 2,000 nights with 300 s, as p50, p90 and p99:
 
 | Workers, seed | 0.8.0 | Now |
 |---|---|---|
-| 492, 1 | 0.8, 9.5, 57.6 | 0.8, 9.8, 54.5 |
-| 492, 2 | 0.8, 8.5, 56.0 | 0.8, 8.7, 53.2 |
-| 492, 3 | 0.8, 10.3, 58.2 | 0.8, 9.8, 58.0 |
-| 200, 1 | 0.9, 27.7, 134.7 | 0.9, 27.6, 135.1 |
+| 492, 1 | 0.8, 9.5, 75.9 | 0.8, 9.2, 76.2 |
+| 492, 2 | 0.8, 7.6, 77.0 | 0.8, 8.2, 74.7 |
+| 492, 3 | 0.8, 9.0, 78.8 | 0.8, 9.3, 77.4 |
+| 200, 1 | 0.9, 26.2, 147.3 | 0.9, 26.4, 145.3 |
 
 ## What failed: ending the queue
 
