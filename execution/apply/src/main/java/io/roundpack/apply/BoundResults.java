@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
 import io.roundpack.api.FleetResult;
 import io.roundpack.formats.hosts.HostLabelKeys;
 import io.roundpack.formats.output.ApplyResult;
@@ -50,8 +51,10 @@ record BoundResults(
     static BoundResults readResults(Path directory) throws IOException {
         List<VerifiedResult> results = new ArrayList<>();
         Map<String, Path> directoriesById = new HashMap<>();
+        Set<String> boundIds = readBoundIds(directory);
         for (Path runDirectory : SiteIndex.findRunDirectories(directory)) {
-            VerifiedResult result = VerifiedResult.readResult(runDirectory);
+            VerifiedResult result =
+                    VerifiedResult.readResult(runDirectory, Sets.union(boundIds, readBoundIds(runDirectory)));
             results.add(result);
             directoriesById.put(result.id(), runDirectory);
         }
@@ -111,6 +114,13 @@ record BoundResults(
         refusals.forEach(refusal -> directoriesById.remove(refusal.resultId()));
         return new BoundResults(
                 executableResults, directoriesById, refusals, createInventoryOptions(workloads), usesIds, maxMoves);
+    }
+
+    private static Set<String> readBoundIds(Path directory) throws IOException {
+        return Journal.readEvents(Journal.getFile(directory)).stream()
+                .filter(event -> event.kind() == ApplyEvent.Kind.BOUND)
+                .map(ApplyEvent::detail)
+                .collect(toSet());
     }
 
     private static Optional<Path> findFleetDirectory(Path clusterDirectory) throws IOException {

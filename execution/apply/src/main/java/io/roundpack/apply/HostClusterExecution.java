@@ -1,7 +1,6 @@
 package io.roundpack.apply;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Strings;
 import com.google.common.collect.Comparators;
@@ -140,7 +139,7 @@ final class HostClusterExecution {
         int planIndex = events.stream().map(ApplyEvent::kind).toList().lastIndexOf(Kind.PLANNED);
         if (planIndex >= 0) {
             ApplyEvent event = events.get(planIndex);
-            VerifiedResult result = replanner.readResult(event.index());
+            VerifiedResult result = replanner.readResult(event.index(), event.detail());
             if (!result.id().equals(event.detail())) {
                 throw new BadInputException("Another command has replaced the result of plan " + event.index()
                         + " of apply. Solve a new inventory.");
@@ -300,10 +299,8 @@ final class HostClusterExecution {
     private List<Problem> listProblems(StateReview review, HostDispatcher hosts) {
         List<Problem> undone = new ArrayList<>(review.listProblems());
         undone.addAll(hosts.getProblems());
-        Set<String> texts = undone.stream().map(Problem::text).collect(toSet());
-        goals.listUnmetGoals(review.state(), history, plan).stream()
-                .filter(text -> !texts.contains(text))
-                .forEach(text -> undone.add(new Problem(text, !history.hasRecentPlan)));
+        goals.listUnmetGoals(review.state(), history, plan)
+                .forEach(text -> undone.add(new Problem(text, !history.hasRecentPlan || history.idlePlanCount == 0)));
         if (!undone.isEmpty()) {
             undone.addAll(0, review.listCauses());
         }

@@ -132,6 +132,11 @@ final class HostClusterState {
         return occupants.get(host);
     }
 
+    /** Returns whether {@code host} runs no VM but its agents. */
+    boolean isIdle(String host) {
+        return occupants.get(host).stream().noneMatch(row -> row.occupiesHost() && row.isRunning());
+    }
+
     /** Returns the hosts on which {@code row} is or may arrive. */
     List<String> listHosts(VmRow row) {
         List<String> hosts = new ArrayList<>();

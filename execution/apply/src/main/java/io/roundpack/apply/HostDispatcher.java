@@ -222,7 +222,6 @@ final class HostDispatcher {
     }
 
     private boolean isSpare(String host) {
-        return !queue.hasOpenMoves(host)
-                && state.getOccupants(host).stream().noneMatch(row -> row.occupiesHost() && row.isRunning());
+        return !queue.hasOpenMoves(host) && state.isIdle(host);
     }
 }

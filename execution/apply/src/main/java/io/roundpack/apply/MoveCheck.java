@@ -30,7 +30,7 @@ record MoveCheck(HostClusterState state, History history, MoveQueue queue) {
     Optional<String> findObstacle(List<PlannedMove> moves, Predicate<Migration> isFinalMove) {
         List<VmRow> rows = new ArrayList<>();
         for (PlannedMove move : moves) {
-            Optional<String> obstacle = checkVm(move).or(() -> checkHosts(move.action()));
+            Optional<String> obstacle = checkVm(move).or(() -> checkHosts(move));
             if (obstacle.isPresent()) {
                 return obstacle;
             }
@@ -75,12 +75,14 @@ record MoveCheck(HostClusterState state, History history, MoveQueue queue) {
         return Optional.empty();
     }
 
-    private Optional<String> checkHosts(Migration move) {
+    private Optional<String> checkHosts(PlannedMove plannedMove) {
+        Migration move = plannedMove.action();
         String target = move.toHost();
         Host.State sourceState = state.getHostState(move.fromHost());
         if (state.getHostState(target) != Host.State.ON || !history.allowsTarget(target) || state.isChanging(target)) {
             return Optional.of("Host " + quoteText(target) + " is not on and enabled.");
-        } else if (sourceState != Host.State.ON && sourceState != Host.State.MAINTENANCE) {
+        } else if (plannedMove.isStopped() && sourceState != Host.State.ON && sourceState != Host.State.MAINTENANCE) {
+            // A running VM is placed only on a connected host, which is still unavailable if excluded rows fill it.
             return Optional.of("Host " + quoteText(move.fromHost()) + " is off or disconnected.");
         } else if (state.hasUncertainLoad(target)) {
             return Optional.of("Host " + quoteText(target) + " has a migration of a VM that the inventory lacks.");
@@ -142,13 +144,17 @@ record MoveCheck(HostClusterState state, History history, MoveQueue queue) {
 
     /** Returns whether {@code host} is above its usable capacity. */
     static boolean isOverloaded(HostClusterState state, String host) {
-        List<VmRow> rows = listPlacedVms(state, host);
+        return isOverloaded(state, host, listPlacedVms(state, host));
+    }
+
+    /** Returns whether {@code rows} exceed the usable capacity of {@code host}. */
+    static boolean isOverloaded(HostClusterState state, String host, List<VmRow> rows) {
         List<Resource> resources = state.workload.getHostResources(host);
         return IntStream.range(0, resources.size())
                 .anyMatch(dimension -> exceedsCapacity(rows, resources.get(dimension), dimension, /* isFinal= */ true));
     }
 
-    static List<VmRow> listPlacedVms(HostClusterState state, String host) {
+    private static List<VmRow> listPlacedVms(HostClusterState state, String host) {
         return state.getOccupants(host).stream().filter(VmRow::isPlaced).toList();
     }
 

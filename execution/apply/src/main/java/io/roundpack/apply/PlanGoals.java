@@ -18,10 +18,14 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * What the approved plan is to achieve. A further plan may reach a goal with other moves and hosts, but cannot remove one. See
@@ -43,18 +47,46 @@ record PlanGoals(Plan plan, List<Migration> moves, boolean usesIds) {
         HostClusterState initialState = new HostClusterState(plan.getWorkload(), usesIds);
         List<String> texts = new ArrayList<>();
         checkEvacuations(initialState, state, texts);
-        checkUnavailableSources(state, history, texts);
-        texts.addAll(Sets.intersection(RuleViolations.listAll(initialState), RuleViolations.listAll(state)));
+        checkUnavailableSources(initialState, state, history, texts);
+        checkRules(initialState, state, history, texts);
         checkSavings(state, history, texts);
-        // A further plan pins a VM that cannot move, which exempts it from the restarts.
-        if (texts.isEmpty()
-                && state.workload.toleratesFailure()
-                && history.replanCount > 0
-                && !new RestartCheck(state, currentPlan, host -> state.getHostState(host) == Host.State.ON)
-                        .absorbsFailures()) {
-            texts.add("The hosts that are on may lack room for the restarts of --tolerate-failures.");
+        if (texts.isEmpty()) {
+            checkReserves(state, currentPlan, texts);
         }
         return texts;
+    }
+
+    /** Checks the rules that the plan repairs, and the groups of the moved VMs. The plan itself may leave a stopped VM in violation. */
+    private void checkRules(
+            HostClusterState initialState, HostClusterState state, History history, List<String> texts) {
+        Map<String, String> finalHosts = new HashMap<>();
+        moves.forEach(move -> finalHosts.put(move.vmId(), move.toHost()));
+        RuleViolations present = RuleViolations.ofPresentHosts(state);
+        Set<String> violations = new LinkedHashSet<>(
+                Sets.intersection(RuleViolations.ofPresentHosts(initialState).listAll(), present.listAll()));
+        violations.addAll(present.listGroups(row -> history.movedVms.contains(row.id)));
+        if (!violations.isEmpty()) {
+            violations.removeAll(
+                    new RuleViolations(initialState, row -> finalHosts.getOrDefault(row.id, String.valueOf(row.host)))
+                            .listAll());
+        }
+        texts.addAll(violations);
+    }
+
+    private static void checkReserves(HostClusterState state, Plan currentPlan, List<String> texts) {
+        Workload workload = state.workload;
+        Predicate<String> isOn = host -> state.getHostState(host) == Host.State.ON;
+        List<String> hosts =
+                workload.getCurrentHostNames().stream().filter(isOn).toList();
+        if (hosts.size() < workload.getMinHostCount()) {
+            texts.add("Fewer hosts are on than --min-hosts requires.");
+        }
+        if (hosts.stream().filter(state::isIdle).count() < workload.getSpareHostCount()) {
+            texts.add("Fewer empty hosts are on than --spare-hosts requires.");
+        }
+        if (workload.toleratesFailure() && !new RestartCheck(state, currentPlan, isOn).absorbsFailures()) {
+            texts.add("The hosts that are on may lack room for the restarts of --tolerate-failures.");
+        }
     }
 
     private void checkEvacuations(HostClusterState initialState, HostClusterState state, List<String> texts) {
@@ -73,7 +105,8 @@ record PlanGoals(Plan plan, List<Migration> moves, boolean usesIds) {
     }
 
     /** An inventory shows neither the load nor the rules of such a host, and may omit its VMs. */
-    private void checkUnavailableSources(HostClusterState state, History history, List<String> texts) {
+    private void checkUnavailableSources(
+            HostClusterState initialState, HostClusterState state, History history, List<String> texts) {
         Set<String> seenVms = new HashSet<>();
         SetMultimap<String, String> vmsByHost = LinkedHashMultimap.create();
         for (Migration move : moves) {
@@ -81,6 +114,8 @@ record PlanGoals(Plan plan, List<Migration> moves, boolean usesIds) {
             if (seenVms.add(move.vmId())
                     && state.getHostState(host) == Host.State.UNAVAILABLE
                     && !history.isRetired(host)
+                    // A host that excluded rows fill is unavailable from the start, and lists its VMs.
+                    && (initialState.getHostState(host) != Host.State.UNAVAILABLE || state.isOnHost(move.vmId(), host))
                     && state.listRows(move.vmId()).stream().allMatch(row -> host.equals(row.host))) {
                 vmsByHost.put(host, move.vmId());
             }
@@ -88,7 +123,8 @@ record PlanGoals(Plan plan, List<Migration> moves, boolean usesIds) {
         vmsByHost
                 .asMap()
                 .forEach((host, vmIds) -> texts.add("Host " + quoteText(host)
-                        + " is disconnected, and no inventory shows the departure of " + formatNames(vmIds) + "."));
+                        + " is disconnected or overloaded, and no inventory shows the departure of "
+                        + formatNames(vmIds) + "."));
     }
 
     private void checkSavings(HostClusterState state, History history, List<String> texts) {

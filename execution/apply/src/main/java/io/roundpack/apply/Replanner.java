@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Solves one further plan at a time, each in an ordinary output directory of its own. */
@@ -31,8 +32,9 @@ final class Replanner {
         this.options = options;
     }
 
-    VerifiedResult readResult(int number) throws IOException {
-        return VerifiedResult.readResult(getDirectory(number));
+    /** Reads a plan that the journal has with {@code resultId}. */
+    VerifiedResult readResult(int number, String resultId) throws IOException {
+        return VerifiedResult.readResult(getDirectory(number), Set.of(resultId));
     }
 
     /**
@@ -55,7 +57,7 @@ final class Replanner {
         } finally {
             setActiveRun(null);
         }
-        return new NumberedResult(number, readResult(number));
+        return new NumberedResult(number, VerifiedResult.readResult(getDirectory(number)));
     }
 
     private SolveOptions createOptions(VerifiedResult bound, int maxMoves, Optional<Duration> remainingTime) {

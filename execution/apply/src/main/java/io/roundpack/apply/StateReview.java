@@ -55,7 +55,7 @@ record StateReview(HostClusterState state, History history, MoveQueue queue) {
                 + " gone, " + (plannedRows.size() - goneCount - unmovedCount) + " on another host.";
     }
 
-    /** Returns the moves that are undone, and the groups that the moves have left violated. */
+    /** Returns the moves that are undone or of unknown outcome, and the headroom that repairs have used. */
     List<Problem> listProblems() {
         List<Problem> problems = new ArrayList<>();
         for (Migration move : history.unknownMoves.values()) {
@@ -69,8 +69,6 @@ record StateReview(HostClusterState state, History history, MoveQueue queue) {
                     ("Not done: " + move.action().formatText() + ". " + detail).strip(),
                     !detail.equals(MoveDispatcher.WINDOW_OBSTACLE)));
         }
-        RuleViolations.listGroups(state, row -> history.movedVms.contains(row.id))
-                .forEach(text -> problems.add(new Problem(text, true)));
         history.repairTargets.stream()
                 .filter(host -> MoveCheck.isOverloaded(state, host))
                 .forEach(host -> problems.add(new Problem(

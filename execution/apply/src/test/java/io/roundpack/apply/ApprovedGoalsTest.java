@@ -11,6 +11,7 @@ import io.roundpack.formats.output.ApplyResult;
 import io.roundpack.formats.output.ApplyResult.Status;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Outcome;
+import io.roundpack.model.ReadOptions;
 import io.roundpack.model.ScheduleLimits;
 import java.io.IOException;
 import java.time.Duration;
@@ -93,6 +94,59 @@ class ApprovedGoalsTest extends NightTestBase {
         injectFault(WEB_MOVE, Fate.FAIL, 0);
 
         assertThat(joinProblems(applyPlan())).contains("Host \"b\" is above its usable capacity.");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aGroupThatAStoppedMemberViolatesIsNotDone(boolean isAffinity) throws IOException, InterruptedException {
+        platform.addVm("db", "b", 50).isPinned = true;
+        SimulatedPlatform.SimVm standby = platform.addVm("standby", "b", 4);
+        standby.isStopped = true;
+        if (isAffinity) {
+            // "web" must leave the overloaded host, and the stopped member with it.
+            platform.getVm("web").memory = 20;
+            platform.getVm("web").affinityGroup = "pair";
+            standby.affinityGroup = "pair";
+        } else {
+            platform.getVm("db").antiAffinityGroup = "pair";
+            standby.antiAffinityGroup = "pair";
+        }
+        solveNight();
+        injectFault(new Migration("standby", "b", "a"), Fate.FAIL, 0);
+
+        assertThat(joinProblems(applyPlan())).contains("VM \"standby\" cannot be moved", "affinity_group \"pair\"");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"--spare-hosts", "--min-hosts", "--tolerate-failures"})
+    void aReserveThatWasLostIsNotDone(String option) throws IOException, InterruptedException {
+        platform.vms.remove("web");
+        platform.getVm("base").isPinned = false;
+        solveNight(
+                switch (option) {
+                    case "--spare-hosts" -> Nights.INPUT.withSpareHosts(1);
+                    case "--min-hosts" -> Nights.INPUT.withMinHosts(2);
+                    default -> Nights.INPUT.withToleratedFailures(1);
+                },
+                new SolveOptions());
+        platform.getHost("b").isConnected = false;
+        options.setMaxReplans(0);
+
+        assertThat(joinProblems(applyPlan())).contains(option);
+    }
+
+    @Test
+    void aVmLeavesAHostThatExcludedRowsFill() throws IOException, InterruptedException {
+        platform.addVm("first", "b", 40);
+        platform.addVm("second", "b", 40);
+        solveNight(
+                Nights.INPUT.withReading(new ReadOptions.Builder()
+                        .setExclude(List.of("id=first", "id=second"))
+                        .build()),
+                new SolveOptions());
+
+        assertThat(joinProblems(applyPlan())).isEmpty();
+        assertThat(platform.calls).containsExactly(WEB_MOVE);
     }
 
     @Test

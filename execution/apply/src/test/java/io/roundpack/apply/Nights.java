@@ -6,7 +6,6 @@ import io.roundpack.api.SolveOptions;
 import io.roundpack.drivers.PlatformDriver;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.Outcome;
-import io.roundpack.model.ReadOptions;
 import io.roundpack.model.Workload;
 import io.roundpack.model.input.WorkloadReader;
 import java.io.IOException;
@@ -27,7 +26,7 @@ final class Nights {
         platform.writeTables(directory, /* showsPins= */ true);
         List<Workload> workloads = WorkloadReader.readFleet(
                 directory.resolve(PlatformDriver.VMS_FILE_NAME),
-                input.withReading(new ReadOptions.Builder()
+                input.withReading(input.reading().toBuilder()
                         .setHostsFile(directory
                                 .resolve(PlatformDriver.HOSTS_FILE_NAME)
                                 .toString())

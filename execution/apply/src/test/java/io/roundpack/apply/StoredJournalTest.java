@@ -1,9 +1,11 @@
 package io.roundpack.apply;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roundpack.formats.output.ApplyResult;
 import io.roundpack.formats.output.ApplyResult.Status;
+import io.roundpack.result.VerifiedResult;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -11,21 +13,23 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Continues the journal of release-0.8.0/run.zip, whole and as a kill would have left it. */
+/** Continues the journals in release-0.8.0. */
 class StoredJournalTest extends NightTestBase {
     private static final int LINE_COUNT_BEFORE_LAST_POWER_OFF = 12;
 
-    @BeforeEach
-    void restoreNight() throws IOException {
+    private void restoreNight() throws IOException {
         platform.getVm("web").host = "a";
         List.of("c", "d").forEach(platform::addHost);
         List.of("b", "c", "d").forEach(name -> platform.getHost(name).isEnabled = false);
         platform.getHost("c").isOn = false;
         platform.addVm("db", "d", 16);
-        try (FileSystem archive = FileSystems.newFileSystem(Path.of("src/test/resources/release-0.8.0/run.zip"));
+        extractRun("run.zip");
+    }
+
+    private void extractRun(String name) throws IOException {
+        try (FileSystem archive = FileSystems.newFileSystem(Path.of("src/test/resources/release-0.8.0", name));
                 Stream<Path> entries = Files.walk(archive.getPath("/"))) {
             for (Path entry : entries.toList()) {
                 Files.copy(entry, Path.of(run + entry.toString()));
@@ -35,6 +39,7 @@ class StoredJournalTest extends NightTestBase {
 
     @Test
     void aJournalThatEndedWithPartContinues() throws IOException, InterruptedException {
+        restoreNight();
         platform.getHost("b").isOn = false;
 
         ApplyResult result = applyPlan();
@@ -45,7 +50,21 @@ class StoredJournalTest extends NightTestBase {
     }
 
     @Test
+    void aBegunPlanContinuesAlthoughVerifyNowRejectsItsRelocation() throws IOException, InterruptedException {
+        extractRun("relocation.zip");
+        platform.addHost("c");
+        platform.addHost("d").isEnabled = false;
+        platform.addVm("db", "b", 4);
+        platform.addVm("archive", "c", 4).isStopped = true;
+        assertThatThrownBy(() -> VerifiedResult.readResult(run)).hasMessageContaining("Verification");
+
+        assertThat(joinProblems(applyPlan())).isEmpty();
+        assertThat(platform.listHostsThatAreOff()).containsExactly("c", "d");
+    }
+
+    @Test
     void aJournalOfAKilledApplyContinues() throws IOException, InterruptedException {
+        restoreNight();
         Path journal = Journal.getFile(run);
         Files.write(journal, Files.readAllLines(journal).subList(0, LINE_COUNT_BEFORE_LAST_POWER_OFF));
         Files.delete(ApplyResult.getFile(run));
