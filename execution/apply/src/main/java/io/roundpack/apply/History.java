@@ -27,6 +27,7 @@ final class History {
     private static final int MAX_DISABLE_COUNT = 3;
 
     private static final int MAX_REPAIR_COUNT = 3;
+    private static final Duration MIN_POWER_OFF_INTERVAL = Duration.ofHours(1);
     private static final Duration MIN_ENABLE_INTERVAL = Duration.ofMinutes(15);
     /** A driver may show a host as off, and take it for booted, while it is still shutting down. */
     private static final Duration MAX_SHUTDOWN_TIME = Duration.ofMinutes(15);
@@ -56,7 +57,7 @@ final class History {
     /** The hosts whose last power change is a power-off that is complete or has an unknown outcome. */
     final Set<String> stoppedHosts = new HashSet<>();
 
-    /** The changes that may still take effect. Their hosts get no other change, and only a later apply repeats an enable. */
+    /** The changes that may still take effect. Their hosts get no other change, and only an enable or an overdue power-off is repeated. */
     final Set<HostChange> unknownChanges = new LinkedHashSet<>();
 
     Optional<String> resultId = Optional.empty();
@@ -251,6 +252,17 @@ final class History {
                         .time()
                         .plus(MIN_ENABLE_INTERVAL)
                         .isBefore(now));
+    }
+
+    /** Returns the power-offs whose outcome has been unknown for longer than any shutdown takes. */
+    List<HostChange> listOverduePowerOffs(Instant now) {
+        return unknownChanges.stream()
+                .filter(change -> change.kind() == HostChange.Kind.POWER_OFF
+                        && requireNonNull(unknownActions.get(change))
+                                .time()
+                                .plus(MIN_POWER_OFF_INTERVAL)
+                                .isBefore(now))
+                .toList();
     }
 
     private void forgetDisabledHost(String host) {

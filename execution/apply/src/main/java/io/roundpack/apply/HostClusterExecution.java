@@ -281,6 +281,9 @@ final class HostClusterExecution {
             moves.dispatchMoves(isStopping, context.clock.instant());
             hosts = new HostDispatcher(newState, history, queue, plan, context.controlsPower, this::addActionEvent);
             hosts.dispatchChanges(isStopping, context.clock.instant());
+            if (!isCancelled) {
+                hosts.repeatPowerOffs(context.clock.instant());
+            }
             isIdle = attempts.isEmpty();
         } while (isIdle && (newEvents.size() > eventCount || moves.skipBlockedMoves()));
         dispatcher = isIdle ? null : moves;
@@ -532,7 +535,12 @@ final class HostClusterExecution {
 
     private void endAttempt(Attempt attempt, Attempt.Verdict verdict) {
         attempts.remove(attempt.action);
-        addActionEvent(verdict.kind(), attempt.index, attempt.action, verdict.detail());
+        // The failure of a repeated power-off says nothing about the first one.
+        boolean staysUnknown = verdict.kind() != Kind.COMPLETED
+                && attempt.action instanceof HostChange change
+                && change.kind() == HostChange.Kind.POWER_OFF
+                && history.stoppedHosts.contains(change.host());
+        addActionEvent(staysUnknown ? Kind.UNKNOWN : verdict.kind(), attempt.index, attempt.action, verdict.detail());
     }
 
     private void addActionEvent(Kind kind, int index, Action action, String detail) {

@@ -100,6 +100,26 @@ final class HostDispatcher {
         }
     }
 
+    /**
+     * Repeats each overdue power-off whose host is still up, disabled and empty. Nothing else would end its disabling, and enabling it
+     * instead could put VMs on a host that is shutting down.
+     */
+    void repeatPowerOffs(Instant now) {
+        for (HostChange change : history.listOverduePowerOffs(now)) {
+            String host = change.host();
+            if (state.findHost(host)
+                            .filter(found -> found.state() == Host.State.MAINTENANCE && !found.keepOn())
+                            .isPresent()
+                    && state.getOccupants(host).stream().noneMatch(VmRow::occupiesHost)
+                    && state.countRunningMoves(host) == 0
+                    && !state.hasMoveWithoutTarget()
+                    && !state.isChanging(host)) {
+                events.addEvent(ApplyEvent.Kind.STARTED, ApplyEvent.NO_INDEX, change, "The host is still up.");
+                state.addRunningAction(change);
+            }
+        }
+    }
+
     /** Returns what the pass has left undone. That is final once no action is running or can start. */
     List<Problem> getProblems() {
         return problems;

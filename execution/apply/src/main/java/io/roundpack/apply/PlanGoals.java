@@ -96,12 +96,16 @@ record PlanGoals(Plan plan, List<Migration> moves, boolean usesIds) {
                 .collect(toSet());
         for (String host : plan.listHosts(HostAction.Kind.MAINTENANCE)) {
             List<String> vmIds = listOccupants(state, host).stream()
-                    .filter(id -> !stayingVms.contains(id))
+                    .filter(id -> !stayingVms.contains(id) || (isRunning(state, id) && !isRunning(initialState, id)))
                     .toList();
             if (!vmIds.isEmpty() && !listOccupants(initialState, host).isEmpty()) {
                 texts.add("Host " + quoteText(host) + " is not evacuated. It holds " + formatNames(vmIds) + ".");
             }
         }
+    }
+
+    private static boolean isRunning(HostClusterState state, String vmId) {
+        return state.listRows(vmId).stream().anyMatch(VmRow::isRunning);
     }
 
     /** An inventory shows neither the load nor the rules of such a host, and may omit its VMs. */
@@ -115,7 +119,9 @@ record PlanGoals(Plan plan, List<Migration> moves, boolean usesIds) {
                     && state.getHostState(host) == Host.State.UNAVAILABLE
                     && !history.isRetired(host)
                     // A host that excluded rows fill is unavailable from the start, and lists its VMs.
-                    && (initialState.getHostState(host) != Host.State.UNAVAILABLE || state.isOnHost(move.vmId(), host))
+                    && ((initialState.getHostState(host) != Host.State.UNAVAILABLE
+                                    && !history.movedVms.contains(move.vmId()))
+                            || state.isOnHost(move.vmId(), host))
                     && state.listRows(move.vmId()).stream().allMatch(row -> host.equals(row.host))) {
                 vmsByHost.put(host, move.vmId());
             }

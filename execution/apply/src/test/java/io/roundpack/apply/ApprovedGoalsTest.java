@@ -150,6 +150,19 @@ class ApprovedGoalsTest extends NightTestBase {
     }
 
     @Test
+    void aVmThatWasStartedOnTheEvacuatedHostIsNamed() throws IOException, InterruptedException {
+        platform.getHost("b").isEnabled = false;
+        SimulatedPlatform.SimVm standby = platform.addVm("standby", "b", 4);
+        standby.isStopped = true;
+        standby.isPinned = true;
+        solveNight();
+        standby.isStopped = false;
+        options.setMaxReplans(0);
+
+        assertThat(joinProblems(applyPlan())).contains("Host \"b\" is not evacuated. It holds \"standby\".");
+    }
+
+    @Test
     void aFurtherPlanMaySaveAnotherHost() throws IOException, InterruptedException {
         platform.getVm("base").isPinned = false;
         platform.addVm("db", "a", 4);

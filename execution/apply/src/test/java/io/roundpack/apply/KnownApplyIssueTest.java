@@ -127,6 +127,26 @@ class KnownApplyIssueTest extends NightTestBase {
     }
 
     @Test
+    void aTemporaryHostWithAStoppedVmIsPoweredOffAgain() throws IOException, InterruptedException {
+        platform.vms.clear();
+        platform.addVm("left", "a", 20).isPinned = true;
+        platform.addVm("right", "b", 10).isPinned = true;
+        platform.addVm("first", "a", 44).antiAffinityGroup = "apart";
+        platform.addVm("second", "b", 40);
+        platform.getVm("left").antiAffinityGroup = "apart";
+        SimulatedPlatform.SimHost temporary = platform.addHost("c");
+        temporary.isOn = false;
+        temporary.isEnabled = false;
+        platform.addVm("archive", "c", 4).isStopped = true;
+        solveNight();
+        options.setMaxReplans(0);
+
+        String problems = joinProblems(applyPlan());
+
+        expectFailure(() -> assertThat(problems).isEmpty(), "It holds \"archive\"");
+    }
+
+    @Test
     void aKilledApplyLeavesNoHostDisabled() throws IOException, InterruptedException {
         solveNight();
         killDuring(new HostChange(HostChange.Kind.DISABLE, "b"));

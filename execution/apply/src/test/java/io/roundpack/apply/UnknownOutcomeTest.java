@@ -8,6 +8,7 @@ import io.roundpack.drivers.Action.HostChange;
 import io.roundpack.formats.output.ApplyResult;
 import io.roundpack.formats.output.ApplyResult.Status;
 import java.io.IOException;
+import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -86,6 +87,25 @@ class UnknownOutcomeTest extends NightTestBase {
         injectFault(ENABLE, Fate.SUCCEED, 0);
         applyPlan();
         assertThat(platform.getHost("b").isEnabled).isTrue();
+    }
+
+    @Test
+    void aPowerOffIsRepeatedIfItsHostIsStillUpAnHourLaterAlsoAfterTheWindow() throws IOException, InterruptedException {
+        solveNight();
+        options.setWindow(Duration.ofMinutes(30));
+        injectFault(POWER_OFF, Fate.HANG, 0);
+        applyPlan();
+        applyPlan();
+        assertThat(platform.calls).containsOnlyOnce(POWER_OFF);
+
+        platform.pauseTime = Duration.ofHours(2);
+        injectFault(POWER_OFF, Fate.FAIL, 0);
+        assertThat(joinProblems(applyPlan())).contains("The outcome is unknown of: " + POWER_OFF.formatText());
+
+        platform.pauseTime = Duration.ofHours(4);
+        injectFault(POWER_OFF, Fate.SUCCEED, 0);
+        assertThat(applyPlan().clusters().get(0).poweredOffHosts()).containsExactly("b");
+        assertThat(platform.calls).containsExactly(WEB_MOVE, DISABLE, POWER_OFF, POWER_OFF, POWER_OFF);
     }
 
     @Test
