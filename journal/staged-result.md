@@ -27,7 +27,7 @@ All ran on a shared machine, once each unless a count is given. "Busy" is four c
 | 30,000 VMs, 10 s | No search, ends after 5 s | Status 5 after 9 s |
 | 100,000 VMs, 25 s | No search, ends after 12 s | Executable after 22.5 s, 18,546 of 20,845 hosts |
 | 100,000 VMs, 40 s | 16,450 hosts and 30,768 moves, after 23 s | 15,878 hosts and 60,209 moves, so `moves_not_searched`, after 33 s |
-| 250,000 VMs with spread groups and `--max-moves`, 90 s | Status 0 without a move, after 105 s | The staged round 0 with status 5, after 89 s |
+| 250,000 VMs with spread groups and `--max-moves`, 90 s | Status 0 without a move, after 105 s | The staged round 0 with status 5, after 89 s. Status 0 after 77 s with [a cheaper repair](bugs/excluded-incumbent-is-ordered.md) |
 | Two nights of 1,000 VMs, one round and their moves, 20 s, three runs each | 7.4 to 18.5 s | 6.5 to 9.6 s |
 
 The last row is within the machine's noise. The row of 40 s shows a cost of using the time: a tighter incumbent is harder to reach with few moves.
@@ -41,12 +41,14 @@ The last row is within the machine's noise. The row of 40 s shows a cost of usin
 | Reserve 1.5 times the last staging | A staging that ordered an incumbent's moves took 5.4 s, and the last result 1.5 s, so 26% of 25 s stayed unused. The margin is now at most a tenth of the time |
 | Take the wait for a core as the slowdown | It measured 3 to 4 where tasks were 7 times slower, because the compiler waits too. The excess now counts twice |
 | A quarter for every first round | It dropped the follow-ups that save a Slurm launch. A round whose own search fits keeps its half |
+| Stop staging when the search ends | A search that ended at once left its slow repair unprotected, and 15 s became 18. The first staging now runs beside it |
 | Let a task return what it has at the job's limit | Not built. A task would no longer be a function of its input |
 
 ## What remains
 
 - **Clusters and sites have only the estimate,** so its constants are not deleted. A cluster needs a call that moves the end of its search once the client has measured its output.
   A site needs staged totals. A local run also keeps the estimate as its least reserve, up to the fifth, because the proof check runs in it.
+- **The floor is still high for some inputs.** 100,000 VMs with their own `allowed_hosts` and `--tolerate-failures 1` need 76 s for reading, round 0 and one output.
 - **A saturated cluster still gives status 5,** while the client's cores are idle. The client could search from round 0, and keep the plans in its result.
 - **A staging is the wrong measure once a round of moves has committed,** because it has ordered moves that the last result finds ordered. Timing the fallback apart would return that time to the search.
 - **A staged result can be of an earlier round than the last,** which bends the fifth promise to keep the deadline. `resume` writes the last round's.

@@ -31,6 +31,7 @@ public final class ResultStager<T> implements AutoCloseable {
     private Duration stagingTime = Duration.ZERO;
     private boolean isOutdated;
     private boolean hasAttempted;
+    private boolean hasSearchEnded;
     private boolean isClosed;
 
     /** Builds a result that needs only to be written. It writes no file, since it may be abandoned. */
@@ -73,7 +74,6 @@ public final class ResultStager<T> implements AutoCloseable {
      */
     public T selectResult(Builder<T> finalBuilder, BooleanSupplier isReplaceable)
             throws IOException, InterruptedException {
-        close();
         FutureTask<T> task = new FutureTask<>(finalBuilder::buildResult) {
             @Override
             protected void done() {
@@ -85,6 +85,7 @@ public final class ResultStager<T> implements AutoCloseable {
         RunThreads.EXECUTOR.execute(task);
         try {
             synchronized (this) {
+                hasSearchEnded = true;
                 waitUntil(task::isDone, schedule.getPublication());
                 Deadline deadline = schedule.estimated().result();
                 waitUntil(() -> task.isDone() || staged != null, deadline);
@@ -101,6 +102,7 @@ public final class ResultStager<T> implements AutoCloseable {
             Throwables.throwIfUnchecked(cause);
             throw new IOException(cause);
         } finally {
+            close();
             task.cancel(true);
         }
     }
@@ -132,13 +134,13 @@ public final class ResultStager<T> implements AutoCloseable {
         }
     }
 
-    /** Returns false instead if the search ends first, because the result of its last round then needs the cores. */
+    /** Returns false instead once the last round's result needs the cores. After an early end of the search, a first staging still protects it. */
     private synchronized boolean awaitTurn(Deadline start) throws InterruptedException {
         Deadline end = getDeadlines().search().offset(-stagingTime.toNanos() / 2, NANOSECONDS);
         waitUntil(() -> isClosed, start.minimum(end));
         waitUntil(() -> isClosed || isOutdated, end);
         isOutdated = false;
-        return !isClosed && !end.isExpired();
+        return !isClosed && !end.isExpired() && !(hasSearchEnded && hasAttempted);
     }
 
     private synchronized void recordResult(T result, Duration time) {

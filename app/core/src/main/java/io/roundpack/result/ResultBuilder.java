@@ -264,11 +264,24 @@ public final class ResultBuilder {
         if (!createDecoder(record.getRound()).hasMigrationPhase()) {
             throw new BadInputException("max-moves requires current hosts, but the run has no plans with moves.");
         }
-        return DeliveredResult.getMaxMoves(record).equals(OptionalInt.of(maxMoves))
-                ? reviseResult(base)
-                : reviseResult(
-                        base,
-                        checkPlan(record.getRound(), record.getPlans(), OptionalInt.empty(), OptionalInt.of(maxMoves)));
+        if (DeliveredResult.getMaxMoves(record).equals(OptionalInt.of(maxMoves))) {
+            return reviseResult(base);
+        }
+        ByteString plans = record.getPlans();
+        int moveShare = maxMoves / workload.getSource().clusterCount();
+        if (base.result().moves().orElseThrow().tradeOffs().stream().allMatch(row -> row.moveCount() > moveShare)) {
+            // The shortest repair under the new limit also offers the current placement.
+            ProblemRecord limited = createDecoder(record.getRound()).parseProblem(OptionalInt.of(maxMoves));
+            ByteString repaired = DeliveredPlan.computeContent(
+                    workload,
+                    limited,
+                    new CommittedRun(directory.getStore()).readIncumbent(record.getRound()),
+                    ByteString.EMPTY,
+                    /* maxBudget= */ 0,
+                    () -> false);
+            plans = DeliveredPlan.retainBetterPlans(workload, limited, plans, repaired, Integer.MAX_VALUE);
+        }
+        return reviseResult(base, checkPlan(record.getRound(), plans, OptionalInt.empty(), OptionalInt.of(maxMoves)));
     }
 
     private DeliveredResult reviseResult(DeliveredResult base, CheckedPlan plan) throws IOException {

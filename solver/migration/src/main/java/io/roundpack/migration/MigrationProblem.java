@@ -226,27 +226,41 @@ public final class MigrationProblem implements MigrationPhase {
     public ByteString computeFallback(
             Solution incumbent, ByteString content, long maxBudget, BooleanSupplier isTimedOut) {
         SearchState state = new SearchState(incumbent, 0, content);
-        if (hasShardResult(parseState(state))
-                && new PlanSet(parseState(state), migrationInstance.getRecord())
-                                .selectPlan()
-                                .getObstacle()
-                        == Obstacle.NO_OBSTACLE) {
+        if (hasShardResult(parseState(state)) && !hasObstacle(state)) {
             // Even a shortened pass has had far more work than the caller has.
             return content;
         }
         long work = Math.min(maxBudget, FALLBACK_BUDGET_PER_ITEM * migrationInstance.getItemCount());
-        WorkBudget budget = new WorkBudget(MIN_FALLBACK_BUDGET + work, isTimedOut);
-        ByteString result = runTask(
-                state,
-                createSelector(parseState(state), incumbent, 1).selectFallback().toByteString(),
-                0,
-                budget);
-        ByteString repaired = mergeResults(state, List.of(result)).content();
+        // A pass without a shard trims its draft to the limit on moves. A repair would order all moves to the
+        // incumbent.
+        boolean isExcluded = migrationBudget.usesShards()
+                && !parseState(state).getShardSearch().getIsFinished()
+                && excludesObjective(selectMinHostCount(parseState(state), incumbent));
+        List<ByteString> results = isExcluded
+                ? List.of()
+                : List.of(runTask(
+                        state,
+                        createSelector(parseState(state), incumbent, 1)
+                                .selectFallback()
+                                .toByteString(),
+                        0,
+                        new WorkBudget(MIN_FALLBACK_BUDGET + work, isTimedOut)));
+        ByteString repaired = mergeResults(state, results).content();
         SearchState repairedState = new SearchState(incumbent, 0, repaired);
+        if (isExcluded && !hasObstacle(repairedState)) {
+            return repaired;
+        }
         return createSelector(parseState(repairedState), incumbent, 1)
                 .selectExecutableSearch()
                 .map(task -> runFallback(repairedState, task, new WorkBudget(MIN_FALLBACK_BUDGET + work, isTimedOut)))
                 .orElse(repaired);
+    }
+
+    private boolean hasObstacle(SearchState state) {
+        return new PlanSet(parseState(state), migrationInstance.getRecord())
+                        .selectPlan()
+                        .getObstacle()
+                != Obstacle.NO_OBSTACLE;
     }
 
     private ByteString runFallback(SearchState state, MigrationTask task, WorkBudget budget) {

@@ -320,6 +320,10 @@ final class RuleMigration implements MigrationPhase {
         RuleGate gate = createGate(incumbent, parsed, 0);
         long work = Math.min(maxBudget, FALLBACK_WORK_PER_ITEM * migrationInstance.getItemCount());
         repairPlans(gate, readPlans(next.getRelaxedState()), new WorkBudget(work, isTimedOut));
+        if (gate.getPlans().plans().isEmpty() && excludesObjective(incumbent.objective())) {
+            // Otherwise all moves to the incumbent would be ordered, for a plan that the limit on moves excludes.
+            gate.admitPlan(readPlans(next.getRelaxedState()).selectPlan(), new WorkBudget(MERGE_WORK, isTimedOut));
+        }
         gate.repairBlockedPlan(new WorkBudget(work, isTimedOut));
         return completeState(gate, next).toByteString();
     }

@@ -244,6 +244,9 @@ class MigrationProblemTest {
                 .isTrue();
         assertThat(plan.getMovesCount()).isBetween(phase.computeBound(), phase.computeBound() * 3 / 2);
 
+        // The passes may have reached the bound. One more move leaves a gap in any case.
+        plan = plan.toBuilder().addMoves(plan.getMoves(0)).build();
+        phase.content = phase.parseState().toBuilder().setPlans(0, plan).build().toByteString();
         phase.roundCount = 0;
         List<HeuristicTask> repeated = phase.planRound(1);
         assertThat(repeated)

@@ -120,6 +120,19 @@ class NeedlessMovesTest extends ApiTestBase {
     }
 
     @Test
+    void aLimitBelowAllStoredPlansGetsTheValidCurrentPlacement() throws Exception {
+        try (Run run = createRunWithCurrentHosts(60, new SolveOptions())) {
+            run.cancel();
+            assertThat(run.solve(round -> {}).moves().orElseThrow().tradeOffs()).allMatch(row -> row.moveCount() > 0);
+        }
+
+        RunResult result = Run.limitMoves(output.directory(), new SolveOptions().setMaxMoves(0));
+
+        assertThat(result.plan().listMigrations()).isEmpty();
+        auditDirectory(output.directory());
+    }
+
+    @Test
     void theAdvisedLimitOfASiteAppliesToItsTotal() throws Exception {
         List<RunResult> results;
         try (FleetRun fleet = FleetRun.create(

@@ -77,8 +77,7 @@ class ShortDeadlineTest extends ApiTestBase {
 
     /** Ordering the moves obeys no timeout, and takes seconds from 100,000 VMs on. */
     @Test
-    @ExpectedFailure("a result without time must order no plan that its limit excludes")
-    void aResultWithoutTimeOrdersOnlyThePlanThatItDelivers() throws Exception {
+    void aResultWithoutTimeOrdersNoPlanThatItsLimitOnMovesExcludes() throws Exception {
         int vmCount = 3000;
         int maxMoves = 10;
         String rows = IntStream.range(0, vmCount)
@@ -102,7 +101,7 @@ class ShortDeadlineTest extends ApiTestBase {
 
         assertThat(DeliveredPlan.listPlans(workload, content).stream()
                         .map(plan -> plan.listMigrations().size()))
-                .as("a result without time must order no plan that its limit excludes")
+                .isNotEmpty()
                 .allMatch(moveCount -> moveCount <= maxMoves);
     }
 }
