@@ -40,4 +40,21 @@ class SuspendedClockTest {
                 .as("the time that ages no run")
                 .isZero();
     }
+
+    /** One machine cannot tell this jump from an outage of a day (journal/limits-of-the-masters.md). */
+    @Test
+    @ExpectedFailure("the cluster clock after the reboot")
+    void jumpOfTheClockAcrossARebootCountsForNoDeadline() {
+        ClusterClock clock = new ClusterClock(
+                new ReplicaOptions(
+                        Path.of("unused"), List.of(HostAndPort.fromParts("127.0.0.1", 1)), 0, StartMode.JOIN),
+                () -> Instant.ofEpochMilli(DAY_MILLIS),
+                () -> Optional.of(new Uptime("second boot", 0)));
+        ClockHistory history = new ClockHistory(
+                0, ClockRecord.newBuilder().setBootId("first boot").build(), OptionalLong.of(0));
+
+        assertThat(clock.createRecordCommand(history).getClockRecord().getClockMillis())
+                .as("the cluster clock after the reboot")
+                .isLessThan(Duration.ofHours(1).toMillis());
+    }
 }
