@@ -19,6 +19,7 @@ A quarter accepts those, and refuses the failed repairs, which had gaps of over 
 
 ## Consequences
 
+- **The shares count only movable VMs.** The first version counted all rows, and a model showed that 26,000 pinned ones hid 3,155 moves of 4,000 VMs.
 - **The record stores the verdict.** `verify` derives `result.json` from the record, so a changed rule would have failed the stored results of 0.8.0. A record without the field gets the old rule (`LegacyOutcomes`).
 - **`resume --max-moves` stores its limit in the result's record,** not in `run.pb`, so the limit and the plan change in one transaction. The ledger's problem stays as it is, and a continued search does not aim at the new limit.
 - **A site's limit applies to its total,** as in `solve`. `clusters.json` changes in the transaction of the totals.

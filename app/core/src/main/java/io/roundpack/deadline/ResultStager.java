@@ -149,7 +149,7 @@ public final class ResultStager<T> implements AutoCloseable {
                 time.toMillis(),
                 schedule.writeTime().toMillis());
         staged = result;
-        stagingTime = time;
+        stagingTime = hasAttempted ? time : schedule.extrapolateFirstStaging(time);
         hasAttempted = true;
         notifyAll();
     }

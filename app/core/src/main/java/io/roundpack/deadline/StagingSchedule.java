@@ -20,11 +20,14 @@ public record StagingSchedule(RunDeadlines estimated, Duration availableTime, Du
     private static final double MIN_RESERVE_SHARE = 0.1;
 
     private static final double MAX_ESTIMATED_RESERVE_SHARE = 0.2;
-    /** The first search gets the rest, however slow the output is. */
+    /** Round 0 and the search get the rest, however slow the output is. */
     private static final double MAX_RESERVE_SHARE = 2.0 / 3;
 
     /** A later plan may have more moves and rows than the measured one, and gets half as much time again, up to this share. */
     private static final double MAX_MARGIN_SHARE = 0.1;
+
+    /** Round 0 often has no moves. A searched plan takes up to this multiple of its output, to order and replay them. */
+    private static final int SEARCHED_OUTPUT_FACTOR = 2;
 
     /** A run that ends within this share of the time stages nothing. */
     private static final double MAX_DELAY_SHARE = 0.25;
@@ -68,6 +71,12 @@ public record StagingSchedule(RunDeadlines estimated, Duration availableTime, Du
     /** Returns when the staged result is published, unless that of the last round is complete. */
     public Deadline getPublication() {
         return subtractTime(writeTime);
+    }
+
+    /** Returns the time to expect of the next output, if the first has taken {@code stagingTime}. A small input's is warm by then. */
+    public Duration extrapolateFirstStaging(Duration stagingTime) {
+        return Comparators.max(
+                stagingTime, Comparators.min(stagingTime.multipliedBy(SEARCHED_OUTPUT_FACTOR), estimated.outputTime()));
     }
 
     /** Returns the deadlines after a staging that took {@code stagingTime}, which is zero before the first. */

@@ -25,7 +25,7 @@ import java.util.Optional;
  * @param lastRound the last committed round
  * @param hostCount the hosts of the result, or else of the last round if they are known
  * @param bound that of the result, or else what the last round claims for the exact demands
- * @param stop present if the result files describe the last round
+ * @param stop present if the result files describe the last round, or replaced its result at the deadline
  */
 public record DirectoryStatus(
         RunFile runFile,
@@ -48,8 +48,9 @@ public record DirectoryStatus(
                 locked || lastRound.isEmpty() || Files.notExists(directory.resolve(ResultFiles.RESULT_FILE_NAME))
                         ? Optional.empty()
                         : ResultStore.readRecord(directory)
-                                .filter(record ->
-                                        record.getRound() == lastRound.get().round());
+                                .filter(record -> record.getRound()
+                                                == lastRound.get().round()
+                                        || DeliveredResult.getStop(record).isLateOutput());
         RunDefinition definition = ClaimLimits.completeDefinition(runFile.getDefinition());
         return new DirectoryStatus(
                 runFile,

@@ -6,9 +6,12 @@ import io.roundpack.engine.RoundReport;
 import io.roundpack.migration.MovePolicy;
 import io.roundpack.migration.MoveSummary;
 import io.roundpack.migration.MoveSummary.TradeOff;
+import io.roundpack.model.Vm;
+import io.roundpack.model.Workload;
 import io.roundpack.records.ledger.RefinementRecord;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** How much of the search for few moves has run. The value of migration_phase in result.json. */
 public enum MigrationPhase {
@@ -70,6 +73,16 @@ public enum MigrationPhase {
                 .filter(row -> row.objective() > delivered.objective() && row.moveCount() < delivered.moveCount())
                 .filter(row -> !INCOMPLETE.needsSearch(moves, row, vmCount))
                 .findFirst();
+    }
+
+    /** Returns the VMs to which the shares of this class refer: those that have a host, and are not pinned to it. */
+    public static int countMovableVms(Workload workload) {
+        int[] pinnedHosts = workload.computePinnedItemHosts();
+        List<Vm> vms = workload.getVms();
+        return (int) IntStream.range(0, vms.size())
+                .filter(index -> vms.get(index).currentHost() != null
+                        && pinnedHosts[workload.getItemOfVm(index)] == Workload.NO_HOST)
+                .count();
     }
 
     /** Returns the state after the last of {@code rounds}, which start with round 0. */

@@ -111,12 +111,16 @@ public final class MoveText {
 
     /** Names the stored alternative to a plan that needs a search for moves, if the table has one. */
     public static Optional<String> describeSearchedRow(Workload workload, MoveSummary moves) {
-        return MigrationPhase.findSearchedRow(moves, workload.getVms().size()).map(row -> {
-            String text = "The plan may move many VMs needlessly. A stored plan for "
-                    + ClaimText.describeObjective(workload, row.objective()) + " has " + row.moveCount() + " moves.";
-            // The limit of a site applies to its total.
-            return workload.getSource().clusterCount() > 1 ? text : text + " " + formatLimitAdvice(row.moveCount());
-        });
+        return MigrationPhase.findSearchedRow(moves, MigrationPhase.countMovableVms(workload))
+                .map(row -> {
+                    String text = "The plan may move many VMs needlessly. A stored plan for "
+                            + ClaimText.describeObjective(workload, row.objective()) + " has " + row.moveCount()
+                            + " moves.";
+                    // The limit of a site applies to its total.
+                    return workload.getSource().clusterCount() > 1
+                            ? text
+                            : text + " " + formatLimitAdvice(row.moveCount());
+                });
     }
 
     /** Names the limit on the total with which each of {@code results} that needs a search for moves has an alternative. */
@@ -126,7 +130,7 @@ public final class MoveText {
             Optional<Integer> count = result.moveSearchMissing()
                     ? MigrationPhase.findSearchedRow(
                                     result.moves().orElseThrow(),
-                                    result.plan().getWorkload().getVms().size())
+                                    MigrationPhase.countMovableVms(result.plan().getWorkload()))
                             .map(MoveSummary.TradeOff::moveCount)
                     : Optional.of(result.plan().listMigrations().size());
             if (count.isEmpty()) {

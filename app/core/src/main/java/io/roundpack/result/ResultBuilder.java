@@ -432,7 +432,7 @@ public final class ResultBuilder {
         return switch (stop.reason()) {
             case DEADLINE, DEADLINE_WITHOUT_SEARCH ->
                 new Stop(
-                        round.totalCompleteTaskCount() == 0 && !round.isOptimal()
+                        round.totalCompleteTaskCount() == 0 && !round.isOptimal() && !stop.isLateOutput()
                                 ? StopReason.DEADLINE_WITHOUT_SEARCH
                                 : StopReason.DEADLINE,
                         stop.cause());

@@ -108,7 +108,7 @@ public record ResultDecoder(
         MigrationPhase phase = result.migrationPhase().orElseThrow();
         boolean isSearched = phase != MigrationPhase.INCOMPLETE || MigrationProblem.hasSearchResult(refinement);
         return (isSearched ? phase : MigrationPhase.NOT_RUN)
-                .needsSearch(result.moves().get(), workload.getVms().size());
+                .needsSearch(result.moves().get(), MigrationPhase.countMovableVms(workload));
     }
 
     /** A run of release 0.1.0 has no migration phase that could be continued. */

@@ -89,6 +89,13 @@ public final class SiteDirectory implements Closeable {
         return new SiteDirectory(path, SiteIndex.readIndex(path), /* isCreated= */ false);
     }
 
+    /** Returns whether the existing {@code runDirectory} is that of a cluster in the directory of a site. */
+    public static boolean isListedRun(Path runDirectory) throws IOException {
+        Path run = runDirectory.toRealPath();
+        Path site = run.resolve("../..").normalize();
+        return SiteIndex.holdsFleet(site) && SiteIndex.findRunDirectories(site).contains(run);
+    }
+
     public Path getPath() {
         return path;
     }

@@ -54,6 +54,16 @@ class StagingScheduleTest {
     }
 
     @Test
+    void theOutputOfRoundZeroCountsTwiceAsFarAsTheEstimateAgrees() {
+        Duration stagingTime = Duration.ofSeconds(3);
+
+        assertThat(createSchedule(30_000, 26_000, 100).orElseThrow().extrapolateFirstStaging(stagingTime))
+                .isEqualTo(Duration.ofSeconds(6));
+        assertThat(createSchedule(30_000, 4000, 100).orElseThrow().extrapolateFirstStaging(stagingTime))
+                .isEqualTo(stagingTime);
+    }
+
+    @Test
     void aRunWithAmpleTimeStagesNothing() {
         assertThat(createSchedule(1_800_000, 11_000, 100)).isEmpty();
     }

@@ -126,9 +126,12 @@ class MigrationPhaseStateTest {
                 new TradeOff(686, 38, 17, 0, false),
                 new TradeOff(701, 31, 16, 0, false));
         Workload workload = WorkloadReader.readWorkload(
-                Files.writeString(directory.resolve("vms.csv"), "name,cpu,count\nvm,1,100\n"),
+                Files.writeString(
+                        directory.resolve("vms.csv"),
+                        "name,cpu,count,current_host,pinned\nvm,1,100,h1,\nagent,0.001,900,h2,yes\nnew,1,900,,\n"),
                 InputOptions.forHost(Map.of("cpu", "10")));
 
+        assertThat(MigrationPhase.countMovableVms(workload)).isEqualTo(100);
         assertThat(MoveText.describeSearchedRow(workload, moves).orElseThrow())
                 .contains("for 686 hosts", "Resume the run with --max-moves 38");
     }

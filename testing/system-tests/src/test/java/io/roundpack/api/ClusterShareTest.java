@@ -40,13 +40,14 @@ class ClusterShareTest extends SingleMasterTestBase {
 
         int moveCount = 0;
         for (String runId : List.of(runIds.get(0), runIds.get(1), runIds.get(1))) {
-            RunResult result = Run.fetch(proxy.getBackend(), runId, harness.resolvePath(runId));
+            RunResult result = Run.fetch(
+                    proxy.getBackend(), runId, directory.resolve("fetched").resolve(runId));
             assertThat(result.getOutcome()).isEqualTo(Outcome.EXECUTABLE);
             moveCount += result.plan().listMigrations().size();
         }
 
         assertThat(moveCount).isLessThanOrEqualTo(1);
-        harness.runCommand("verify", harness.resolvePath(runIds.get(1)));
+        harness.runCommand("verify", directory.resolve("fetched").resolve(runIds.get(1)));
     }
 
     @Test

@@ -147,6 +147,10 @@ class StagedResultTest {
         }
         if (expectsStaged) {
             try (ProcessHarness harness = new ProcessHarness(parent)) {
+                assertThat(harness.runCommand("status", parent.resolve("run"), "--json")
+                                .readStdout())
+                        .contains("was prepared earlier")
+                        .doesNotContain("interrupted");
                 harness.runCommand("verify", parent.resolve("run"), "--full");
                 assertThat(harness.runCommand("resume", parent.resolve("run")).readStdout())
                         .contains("(optimal)");

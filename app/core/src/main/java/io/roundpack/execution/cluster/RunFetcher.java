@@ -7,7 +7,6 @@ import io.roundpack.deadline.RunDeadlines;
 import io.roundpack.deadline.WriteTime;
 import io.roundpack.engine.StopReason;
 import io.roundpack.execution.cluster.ClusterExecution.StartMode;
-import io.roundpack.formats.output.SiteIndex;
 import io.roundpack.model.Workload;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.RunResult;
@@ -26,6 +25,7 @@ import io.roundpack.service.proto.RunDefinition;
 import io.roundpack.service.proto.RunStatus;
 import io.roundpack.setup.RunFiles;
 import io.roundpack.setup.RunSetup;
+import io.roundpack.site.SiteDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -69,7 +69,7 @@ public final class RunFetcher {
                 || maxMoves.isEmpty()
                 || delivery.hasFailed()
                 || delivery.delivered().record().hasMaxMoves()
-                || SiteIndex.holdsFleet(directory.getPath().resolve("../.."))) {
+                || SiteDirectory.isListedRun(directory.getPath())) {
             return delivery;
         }
         return Delivery.of(new ResultBuilder(directory, workload)
