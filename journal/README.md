@@ -41,6 +41,7 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [Memory moved](memory-moved.md)
 - [What a planner decides: prices, sites and host failures](planner-decisions.md)
 - [Moves on hosts of several types](moves-on-host-types.md)
+- [When a plan with many moves is executable](needless-moves.md)
 
 ## Finding placements
 
@@ -109,6 +110,7 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [Fixed against adaptive round length](round-length.md)
 - [The fixed cost of a round](round-overhead.md)
 - [Resuming a run of another build](stored-runs.md)
+- [A staged result instead of a trusted estimate](staged-result.md)
 
 ## Batch jobs
 
@@ -133,6 +135,7 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [The order of runs](run-order.md)
 - [A night's path through the client](client-path.md)
 - [The leader in a burst of new runs](leader-burst.md)
+- [First plans under overload](first-plans.md)
 
 ## Storage
 
@@ -149,6 +152,10 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [Cluster clock](cluster-clock.md)
 - [A suspension ends no run](suspension-and-deadlines.md)
 - [Backup, restore and the identity of a data directory](backup-and-restore.md)
+- [Reading a damaged backup file](damaged-backups.md)
+- [Restarting beside a master that cannot load its log](full-disk-restart.md)
+- [Known issues of the masters that no fix removes](limits-of-the-masters.md)
+- [Addresses that change without a commit](member-addresses.md)
 
 ## Commands
 
@@ -161,6 +168,7 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [The fixed cost of a night](fixed-cost.md)
 - [Executing a plan](apply.md)
 - [A tutorial that a test runs](tutorial.md)
+- [Only evidence ends an action](apply-evidence.md)
 
 ## Measurements of releases
 

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
 import org.opentest4j.TestAbortedException;
 
 /**
- * Marks a test that shows a row of docs/known-issues.md. The test asserts the right behaviour. It passes only if it fails
+ * Marks a test that shows a known issue of README.md. The test asserts the right behaviour. It passes only if it fails
  * for the stated reason, so it also fails once the bug is fixed.
  */
 @Target(ElementType.METHOD)
@@ -53,7 +53,7 @@ public @interface ExpectedFailure {
                 }
                 throw new AssertionError("The test failed, but not with '" + expectedMessage + "'.", failure);
             }
-            throw new AssertionError("The test passed: remove @ExpectedFailure and its row of docs/known-issues.md.");
+            throw new AssertionError("The test passed: remove @ExpectedFailure and its row of README.md.");
         }
     }
 }
