@@ -19,6 +19,8 @@ import io.roundpack.model.PackingRecords;
 import io.roundpack.model.Workload;
 import io.roundpack.packing.PackingProblem;
 import io.roundpack.packing.node.SeededRandom;
+import io.roundpack.packing.rules.GreedyCompletion;
+import io.roundpack.packing.rules.RuleModel;
 import io.roundpack.records.packing.FailureRulesRecord;
 import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.search.HeuristicTask;
@@ -189,5 +191,25 @@ class RuleMigrationTest {
 
         assertThat(plan.getMovesCount()).isZero();
         assertThat(plan.getHostCount()).isEqualTo(25);
+    }
+
+    /** A double has no room for the excess of 1, so it would take the two items of host 0 to fit. */
+    @Test
+    void overloadBelowTheResolutionOfADoubleIsRepairedOnTheExistingHosts() {
+        long capacity = 1L << 60;
+        ProblemRecord.Builder problem = ProblemRecord.newBuilder().addCapacities(capacity);
+        for (long demand : new long[] {capacity / 2, capacity / 2 + 1, capacity / 4}) {
+            problem.addItemsBuilder().addDemands(demand);
+            problem.getFailureRulesBuilder().addPinnedHosts(Workload.NO_HOST);
+        }
+        problem.getFailureRulesBuilder().addHostsBuilder().setDomain(0);
+        problem.getFailureRulesBuilder().addHostsBuilder().setDomain(1);
+        int[] origins = {0, 0, 1};
+        RuleModel model = new RuleModel(PackingRecords.toInstance(problem.build()), origins, new int[] {1, 1, 1});
+
+        HostAssignment assignment =
+                GreedyCompletion.completeAssignment(model, origins, new SeededRandom(0), new WorkBudget(0));
+
+        assertThat(assignment.copyHosts()).containsExactlyInAnyOrder(0, 1, 1);
     }
 }

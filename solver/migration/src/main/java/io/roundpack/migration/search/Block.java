@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 /**
  * A mutable assignment of some items to some hosts, called bins here, which may exceed capacities. An entry is an item
  * or the vacancy of a bin. A vacancy has no demands and never moves, so a move is an exchange with it. Entries are
- * sorted by origin. Loads are exact up to 2^53; beyond that, only the check of the finished plan is.
+ * sorted by origin. Loads are exact until they exceed a capacity by 2^63; beyond that, only the check of the finished plan is.
  */
 final class Block {
     static final int NONE = -1;
@@ -43,8 +43,8 @@ final class Block {
     private final int[][] members;
 
     private final int[] memberCounts;
-    private final double[] exactDemands;
-    private final double[] exactExcesses;
+    private final long[] exactDemands;
+    private final long[] exactExcesses;
     private final double[] scales;
     /** The dimension of the instance for each of the block, which has no dominated ones. */
     private final int[] dimensions;
@@ -93,17 +93,17 @@ final class Block {
         searchCosts = baseCosts.clone();
         originalEntries = Indexes.groupIndexes(origins, binCount);
         scales = new double[dimensionCount];
-        exactExcesses = new double[binCount * dimensionCount];
-        Arrays.setAll(exactExcesses, index ->
-                -(double) getCapacities(index / dimensionCount)[dimensions[index % dimensionCount]]);
+        exactExcesses = new long[binCount * dimensionCount];
+        Arrays.setAll(
+                exactExcesses, index -> -getCapacities(index / dimensionCount)[dimensions[index % dimensionCount]]);
         double[] meanCapacities = migrationInstance.getHosts().computeMeanCapacities(hosts);
         Arrays.setAll(scales, dimension -> 1 / meanCapacities[dimensions[dimension]]);
-        exactDemands = new double[entryCount * dimensionCount];
+        exactDemands = new long[entryCount * dimensionCount];
         demands = new float[exactDemands.length];
         for (int index = 0; index < demands.length; index++) {
             int item = items[index / dimensionCount];
-            exactDemands[index] = item < 0 ? 0 : (double) instance.getDemand(item, dimensions[index % dimensionCount]);
-            demands[index] = (float) (exactDemands[index] * scales[index % dimensionCount]);
+            exactDemands[index] = item < 0 ? 0 : instance.getDemand(item, dimensions[index % dimensionCount]);
+            demands[index] = (float) ((double) exactDemands[index] * scales[index % dimensionCount]);
         }
         bins = new int[entryCount];
         Arrays.fill(bins, NONE);
@@ -237,7 +237,7 @@ final class Block {
 
     /** Returns the load minus the capacity, as a fraction of the mean bin. */
     float getExcess(int bin, int dimension) {
-        return (float) (exactExcesses[bin * dimensionCount + dimension] * scales[dimension]);
+        return (float) ((double) exactExcesses[bin * dimensionCount + dimension] * scales[dimension]);
     }
 
     boolean isOverloaded(int bin) {

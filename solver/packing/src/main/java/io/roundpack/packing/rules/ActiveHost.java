@@ -7,13 +7,13 @@ final class ActiveHost {
     final int index;
     final int type;
     final int domain;
-    final double[] capacities;
-    final double[] restartCapacities;
+    final long[] capacities;
+    final long[] restartCapacities;
 
     /** What the load must not exceed: the capacities, less what is reserved for restarts. */
-    final double[] limits;
+    final long[] limits;
 
-    final double[] loads;
+    final long[] loads;
     final IntList items = new IntList();
 
     ActiveHost(RuleModel model, int index) {
@@ -23,6 +23,6 @@ final class ActiveHost {
         capacities = model.copyCapacities(index);
         restartCapacities = model.copyRestartCapacities(index);
         limits = capacities.clone();
-        loads = new double[capacities.length];
+        loads = new long[capacities.length];
     }
 }

@@ -67,7 +67,7 @@ public final class ActiveHostSelection {
         double[] demands = new double[model.dimensionCount];
         for (int item = 0; item < model.itemCount; item++) {
             if (restriction == HostSupply.UNRESTRICTED || supply.getRestriction(item) == restriction) {
-                Vectors.addScaled(demands, model.demands[item], 1);
+                Vectors.addToTotals(demands, model.demands[item]);
             }
         }
         for (int dimension = 0; dimension < demands.length; dimension++) {
@@ -76,8 +76,8 @@ public final class ActiveHostSelection {
             double maxCapacity = 0;
             for (ActiveHost host : hosts) {
                 if (supply.isTypeAllowed(restriction, host.type)) {
-                    row[host.type] = host.capacities[dimension];
-                    restartRow[host.type] = host.restartCapacities[dimension];
+                    row[host.type] = (double) host.capacities[dimension];
+                    restartRow[host.type] = (double) host.restartCapacities[dimension];
                     maxCapacity = Math.max(maxCapacity, model.isAdded(host.index) ? 0 : restartRow[host.type]);
                 }
             }
@@ -246,7 +246,10 @@ public final class ActiveHostSelection {
             active.set(host, sign > 0);
             objective += sign * getCost(host);
             countByDomain[model.rules.getDomain(host)] += sign;
-            Vectors.addScaled(coverages, shares[model.rules.getType(host)], sign);
+            double[] hostShares = shares[model.rules.getType(host)];
+            for (int row = 0; row < coverages.length; row++) {
+                coverages[row] += sign * hostShares[row];
+            }
         }
     }
 }

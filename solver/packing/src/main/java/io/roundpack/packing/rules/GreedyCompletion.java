@@ -65,7 +65,7 @@ public final class GreedyCompletion {
         return layout.toAssignment().orElseGet(() -> isolateItems(model));
     }
 
-    /** Returns an assignment that needs no arithmetic, for quantities above 2^53. */
+    /** Returns an assignment that needs no arithmetic, in case the exact check rejects the completed one. */
     private static HostAssignment isolateItems(RuleModel model) {
         int standbyHost = model.rules.getListedCount();
         return new HostAssignment(
@@ -81,7 +81,7 @@ public final class GreedyCompletion {
         for (ActiveHost host : layout.hosts) {
             int[] items = layout.sortItems(IntStream.of(host.items.toArray()).filter(item -> !model.isPinned(item)));
             for (int index = items.length - 1; index >= 0; index--) {
-                if (!Vectors.isWithin(host.loads, host.limits) || layout.hasConflict(items[index], host.index)) {
+                if (model.isOverloaded(host) || layout.hasConflict(items[index], host.index)) {
                     layout.moveItem(items[index], NO_HOST);
                 }
             }
@@ -110,7 +110,7 @@ public final class GreedyCompletion {
         return addHost().index;
     }
 
-    private boolean canHold(ActiveHost host, int item, double[] limits) {
+    private boolean canHold(ActiveHost host, int item, long[] limits) {
         budget.charge(10 + model.dimensionCount);
         return model.acceptsItem(host.type, item) && Vectors.isSumWithin(host.loads, model.demands[item], limits);
     }

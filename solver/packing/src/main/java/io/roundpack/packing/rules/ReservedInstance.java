@@ -34,7 +34,7 @@ public record ReservedInstance(Instance instance, Placement placement) {
         }
         builder.addReserves();
         ReservedInstance reserved = builder.build();
-        // The reserves are exact only up to 2^53.
+        // The reserves are exact only if the model has not rounded.
         return reserved.placement.findViolation(reserved.instance).isEmpty() ? reserved : plain;
     }
 
@@ -81,7 +81,7 @@ public record ReservedInstance(Instance instance, Placement placement) {
             int groupCount = conflictGroups.getGroupCount();
             int[] reserveGroups = {groupCount == 0 ? 0 : conflictGroups.getId(groupCount - 1) + 1};
             for (ActiveHost host : layout.hosts) {
-                double[] reserves = host.capacities.clone();
+                long[] reserves = host.capacities.clone();
                 Vectors.addScaled(reserves, host.limits, -1);
                 BitSet hostRestrictions = restrictionsByHost.getOrDefault(host.index, new BitSet());
                 if (!hostRestrictions.isEmpty() || Arrays.stream(reserves).anyMatch(reserve -> reserve > 0)) {

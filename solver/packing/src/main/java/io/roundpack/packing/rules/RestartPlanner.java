@@ -2,7 +2,7 @@ package io.roundpack.packing.rules;
 
 import static io.roundpack.packing.rules.RuleModel.NO_HOST;
 
-import com.google.common.primitives.Doubles;
+import com.google.common.primitives.Longs;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
 import java.util.ArrayList;
@@ -30,7 +30,7 @@ final class RestartPlanner {
     /** By descending free capacity. */
     private final List<ActiveHost> targets;
     /** By host index, its load during the restart that is being planned. */
-    private double[][] restartLoads;
+    private long[][] restartLoads;
 
     private final BitSet excludedHosts = new BitSet();
 
@@ -40,7 +40,7 @@ final class RestartPlanner {
         this.random = random;
         this.budget = budget;
         model = layout.model;
-        restartLoads = new double[layout.getHostLimit()][];
+        restartLoads = new long[layout.getHostLimit()][];
         double[] freeSizes = new double[restartLoads.length];
         for (ActiveHost host : layout.hosts) {
             restartLoads[host.index] = host.loads.clone();
@@ -57,7 +57,8 @@ final class RestartPlanner {
         for (int dimension = 0; dimension < model.dimensionCount; dimension++) {
             if (model.scales[dimension] > 0) {
                 size = Math.min(
-                        size, (host.restartCapacities[dimension] - host.loads[dimension]) * model.scales[dimension]);
+                        size,
+                        (double) (host.restartCapacities[dimension] - host.loads[dimension]) * model.scales[dimension]);
             }
         }
         return size;
@@ -247,15 +248,15 @@ final class RestartPlanner {
     private double computeReserveCost(int item, ActiveHost host) {
         double cost = 0;
         for (int dimension = 0; dimension < model.dimensionCount; dimension++) {
-            double demand = model.demands[item][dimension];
-            double overload = restartLoads[host.index][dimension] + demand - host.restartCapacities[dimension];
+            long demand = model.demands[item][dimension];
+            long overload = restartLoads[host.index][dimension] + demand - host.restartCapacities[dimension];
             if (overload > host.loads[dimension]) {
                 return Double.POSITIVE_INFINITY;
             }
-            double reserveGrowth = overload - host.loads[dimension] + host.limits[dimension];
+            long reserveGrowth = overload - host.loads[dimension] + host.limits[dimension];
             cost += model.scales[dimension]
-                    * (Doubles.constrainToRange(reserveGrowth, 0, demand)
-                            + Doubles.constrainToRange(overload, 0, demand));
+                    * (double) (Longs.constrainToRange(reserveGrowth, 0, demand)
+                            + Longs.constrainToRange(overload, 0, demand));
         }
         return cost;
     }

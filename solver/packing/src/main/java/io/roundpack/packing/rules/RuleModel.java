@@ -1,5 +1,6 @@
 package io.roundpack.packing.rules;
 
+import com.google.common.math.LongMath;
 import io.roundpack.model.ConflictGroups;
 import io.roundpack.model.FailureRules;
 import io.roundpack.model.HostSupply;
@@ -7,6 +8,7 @@ import io.roundpack.model.Instance;
 import io.roundpack.model.Workload;
 import io.roundpack.packing.local.IntList;
 import io.roundpack.packing.node.DimensionSelector;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -15,17 +17,21 @@ import java.util.stream.IntStream;
 
 /**
  * An instance with failure rules, in the form that their searches read. Immutable; callers must not modify its arrays. Quantities
- * are doubles, which are exact up to 2^53. Beyond that, only the check of the finished assignment is.
+ * are exact. Only those near the range of a long are divided by a power of 2, which rounds the demands up and the capacities down, so that
+ * what fits the model fits the instance.
  */
 public final class RuleModel {
     static final int NO_HOST = Workload.NO_HOST;
+
+    /** A long then also holds a load of 32 times the capacity. */
+    private static final int MAX_CAPACITY_BITS = 58;
 
     final Instance instance;
     final FailureRules rules;
     final int itemCount;
     final int dimensionCount;
     /** By item and dimension. */
-    final double[][] demands;
+    final long[][] demands;
 
     final double[] totalDemands;
     /** By dimension, the weight of one unit. The mean item has a weighted demand of 1 in all dimensions together. */
@@ -48,6 +54,8 @@ public final class RuleModel {
     private final HostSupply supply;
     /** The dimension of the instance for each of the model, which has no dominated ones. */
     private final int[] dimensions;
+    /** By dimension of the model, the power of 2 by which its quantities are divided. */
+    private final long[] units;
 
     private final BitSet requiredHosts = new BitSet();
     private final BitSet occupiedHosts = new BitSet();
@@ -72,11 +80,19 @@ public final class RuleModel {
                 .toArray();
         dimensions = selectDimensions(instance, rules, existingHosts);
         dimensionCount = dimensions.length;
-        demands = new double[itemCount][];
+        units = Arrays.stream(dimensions)
+                .mapToLong(dimension ->
+                        Math.max(1, Long.highestOneBit(instance.getCapacity(dimension)) >> (MAX_CAPACITY_BITS - 1)))
+                .toArray();
+        long[] maxDemands = project(instance.copyCapacities(), RoundingMode.FLOOR);
+        demands = new long[itemCount][];
         totalDemands = new double[dimensionCount];
         for (int item = 0; item < itemCount; item++) {
-            demands[item] = project(instance.copyDemands(item), dimensions);
-            Vectors.addScaled(totalDemands, demands[item], 1);
+            long[] rounded = project(instance.copyDemands(item), RoundingMode.CEILING);
+            // An item that fills a host shares it with no other demand.
+            Arrays.setAll(rounded, dimension -> Math.min(rounded[dimension], maxDemands[dimension]));
+            demands[item] = rounded;
+            Vectors.addToTotals(totalDemands, demands[item]);
         }
         scales = Arrays.stream(totalDemands)
                 .map(total -> total == 0 ? 0 : itemCount / (total * dimensionCount))
@@ -124,18 +140,37 @@ public final class RuleModel {
                 capacities);
     }
 
-    private static double[] project(long[] quantities, int[] dimensions) {
-        double[] projected = new double[dimensions.length];
-        Arrays.setAll(projected, dimension -> (double) quantities[dimensions[dimension]]);
+    private long[] project(long[] quantities, RoundingMode rounding) {
+        long[] projected = new long[dimensions.length];
+        Arrays.setAll(
+                projected, dimension -> LongMath.divide(quantities[dimensions[dimension]], units[dimension], rounding));
         return projected;
     }
 
+    /** Returns whether the items of {@code host} exceed its capacities without rounding. */
+    boolean isOverloaded(ActiveHost host) {
+        if (Vectors.isWithin(host.loads, host.capacities)) {
+            return false;
+        }
+        long[] residuals = instance.copyCapacities(host.type);
+        for (int item : host.items.toArray()) {
+            for (int dimension : dimensions) {
+                residuals[dimension] -= instance.getDemand(item, dimension);
+                if (residuals[dimension] < 0) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
     /** Returns {@code quantities} by the dimensions of the instance, with 0 in the dominated ones and within the capacities. */
-    long[] toInstanceQuantities(double[] quantities) {
+    long[] toInstanceQuantities(long[] quantities) {
         long[] expanded = new long[instance.getDimensionCount()];
         for (int dimension = 0; dimension < dimensionCount; dimension++) {
-            expanded[dimensions[dimension]] =
-                    Math.min((long) quantities[dimension], instance.getCapacity(dimensions[dimension]));
+            expanded[dimensions[dimension]] = Math.min(
+                    LongMath.saturatedMultiply(quantities[dimension], units[dimension]),
+                    instance.getCapacity(dimensions[dimension]));
         }
         return expanded;
     }
@@ -144,13 +179,15 @@ public final class RuleModel {
         return instance;
     }
 
-    double[] copyCapacities(int host) {
-        return project(instance.copyCapacities(rules.getType(host)), dimensions);
+    long[] copyCapacities(int host) {
+        return project(instance.copyCapacities(rules.getType(host)), RoundingMode.FLOOR);
     }
 
     /** Returns the usable capacities unless a failure must be tolerated. */
-    double[] copyRestartCapacities(int host) {
-        return rules.toleratesFailure() ? project(rules.copyRestartCapacities(host), dimensions) : copyCapacities(host);
+    long[] copyRestartCapacities(int host) {
+        return rules.toleratesFailure()
+                ? project(rules.copyRestartCapacities(host), RoundingMode.FLOOR)
+                : copyCapacities(host);
     }
 
     boolean isPinned(int item) {

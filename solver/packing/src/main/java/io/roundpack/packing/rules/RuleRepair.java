@@ -7,6 +7,7 @@ import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * Makes a placement meet all rules on given hosts. It removes the violations, plans the restarts, reserves capacity for those that do
@@ -132,8 +133,10 @@ public final class RuleRepair {
 
     private boolean hasTotalCapacity() {
         double[] totalLimits = new double[model.dimensionCount];
-        layout.hosts.forEach(host -> Vectors.addScaled(totalLimits, host.limits, 1));
-        return !layout.hosts.isEmpty() && Vectors.isWithin(model.totalDemands, totalLimits);
+        layout.hosts.forEach(host -> Vectors.addToTotals(totalLimits, host.limits));
+        return !layout.hosts.isEmpty()
+                && IntStream.range(0, totalLimits.length)
+                        .allMatch(dimension -> model.totalDemands[dimension] <= totalLimits[dimension]);
     }
 
     private boolean hasEnoughDomains() {

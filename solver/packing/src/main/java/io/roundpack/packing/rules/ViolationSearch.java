@@ -38,7 +38,7 @@ final class ViolationSearch {
      *
      * @param conflictCost what their conflicts cost, which an exchange may save
      */
-    private record Subset(int first, int second, double[] demands, double conflictCost) {
+    private record Subset(int first, int second, long[] demands, double conflictCost) {
         int[] listItems() {
             return first == NO_ITEM ? new int[0] : second == NO_ITEM ? new int[] {first} : new int[] {first, second};
         }
@@ -57,8 +57,8 @@ final class ViolationSearch {
     private final List<List<Subset>> subsetsByHost = new ArrayList<>();
 
     private final Subset emptySubset;
-    private final double[] sourceExcesses;
-    private final double[] targetExcesses;
+    private final long[] sourceExcesses;
+    private final long[] targetExcesses;
     private long stepCount;
     private long work;
     private double bestScore;
@@ -83,11 +83,11 @@ final class ViolationSearch {
         for (int host = 0; host < weights.length; host++) {
             subsetsByHost.add(List.of());
         }
-        emptySubset = new Subset(NO_ITEM, NO_ITEM, new double[model.dimensionCount], 0);
+        emptySubset = new Subset(NO_ITEM, NO_ITEM, new long[model.dimensionCount], 0);
         bestOutgoing = emptySubset;
         bestIncoming = emptySubset;
-        sourceExcesses = new double[model.dimensionCount];
-        targetExcesses = new double[model.dimensionCount];
+        sourceExcesses = new long[model.dimensionCount];
+        targetExcesses = new long[model.dimensionCount];
     }
 
     /** Gives each unassigned item the host on which it costs the least. Returns false if no host accepts one. */
@@ -196,27 +196,26 @@ final class ViolationSearch {
         return CONFLICT_PENALTY * cost;
     }
 
-    private void computeExcesses(ActiveHost host, double[] excesses) {
+    private void computeExcesses(ActiveHost host, long[] excesses) {
         for (int dimension = 0; dimension < excesses.length; dimension++) {
             excesses[dimension] = host.loads[dimension] - host.limits[dimension];
         }
     }
 
-    private double computeOverloadCost(ActiveHost host, double[] excesses, double[] added, double[] removed) {
+    private double computeOverloadCost(ActiveHost host, long[] excesses, long[] added, long[] removed) {
         return computeOverloadCost(host, excesses, added, removed, Double.POSITIVE_INFINITY);
     }
 
     /** May return any value from {@code maxCost} on, once the cost has reached that. */
-    private double computeOverloadCost(
-            ActiveHost host, double[] excesses, double[] added, double[] removed, double maxCost) {
+    private double computeOverloadCost(ActiveHost host, long[] excesses, long[] added, long[] removed, double maxCost) {
         double[] hostWeights = weights[host.index];
         double cost = 0;
         int dimension = 0;
         for (; dimension < excesses.length && cost < maxCost; dimension++) {
-            double excess = excesses[dimension] + added[dimension] - removed[dimension];
+            long excess = excesses[dimension] + added[dimension] - removed[dimension];
             if (excess > 0) {
                 cost += hostWeights[dimension]
-                        * (OVERLOAD_SURCHARGE / excesses.length + excess * model.scales[dimension]);
+                        * (OVERLOAD_SURCHARGE / excesses.length + (double) excess * model.scales[dimension]);
             }
         }
         work += 5 + 2L * dimension;
@@ -432,7 +431,7 @@ final class ViolationSearch {
     }
 
     private static Subset createPair(Subset first, Subset second) {
-        double[] demands = first.demands.clone();
+        long[] demands = first.demands.clone();
         Vectors.addScaled(demands, second.demands, 1);
         return new Subset(first.first, second.first, demands, first.conflictCost + second.conflictCost);
     }
