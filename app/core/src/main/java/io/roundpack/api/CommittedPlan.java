@@ -5,8 +5,10 @@ import io.roundpack.model.Outcome;
 import io.roundpack.model.Workload;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.RunResult;
+import io.roundpack.result.ClaimLimits;
 import io.roundpack.result.ResultBuilder;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
 
@@ -23,9 +25,9 @@ public final class CommittedPlan {
         this.rounds = rounds;
     }
 
-    /** Returns the plan of {@code round}, unless that round has searched for none or has kept the previous one. */
+    /** Returns the plan of {@code round}, unless that round has searched for none or has kept the previous one. Under limits on the totals of several clusters there is none, because only their selection decides what may be executed. */
     static Optional<CommittedPlan> findPlan(OutputDirectory directory, Workload workload, RoundReport round) {
-        if (round.round() == 0) {
+        if (round.round() == 0 || sharesLimits(directory)) {
             return Optional.empty();
         }
         List<RoundReport> rounds = directory.getRoundLog().getReports().subList(0, round.round() + 1);
@@ -37,6 +39,15 @@ public final class CommittedPlan {
                                 .equals(previous.refinement().getContent())
                 : previous.round() == 0 || round.incumbentObjective() < previous.incumbentObjective();
         return isNew ? Optional.of(new CommittedPlan(directory, workload, rounds)) : Optional.empty();
+    }
+
+    private static boolean sharesLimits(OutputDirectory directory) {
+        try {
+            return ClaimLimits.completeDefinition(directory.getRunFile().getDefinition())
+                    .getSharesLimits();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     public RoundReport getRound() {

@@ -3,6 +3,8 @@ package io.roundpack.system.commands;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roundpack.api.CommittedPlan;
+import io.roundpack.api.FleetResult;
+import io.roundpack.api.FleetRun;
 import io.roundpack.api.ProgressListener;
 import io.roundpack.api.Run;
 import io.roundpack.api.SolveOptions;
@@ -20,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -68,5 +71,37 @@ class CommittedPlanTest {
         assertThat(last.getHostCount()).isEqualTo(result.getHostCount());
         assertThat(last.plan().listMigrations()).isEqualTo(result.plan().listMigrations());
         assertThat(last.plan().listMigrations().isEmpty()).isEqualTo(!hasCurrentHosts);
+    }
+
+    /** Each cluster's own plan has two moves. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void listenerReceivesNoPlanThatALimitOnTheTotalsMayExclude(boolean hasLimit, @TempDir Path directory)
+            throws IOException, InterruptedException {
+        StringBuilder table = new StringBuilder("name,cpu,current_host,cluster\n");
+        for (int vm = 0; vm < 8; vm++) {
+            table.append("vm%d,%d,h%d,c%d\n".formatted(vm, 10 + vm, vm / 2, vm / 4));
+        }
+        Path input = Files.writeString(directory.resolve("vms.csv"), table);
+        SolveOptions options = new SolveOptions().setWorkerCount(1);
+        AtomicInteger planCount = new AtomicInteger();
+        try (FleetRun run = FleetRun.create(
+                WorkloadReader.readFleet(input, InputOptions.forHost(Map.of("cpu", "100"))),
+                directory.resolve("run"),
+                hasLimit ? options.setMaxMoves(3) : options)) {
+            FleetResult result = run.solve(clusterName -> new ProgressListener() {
+                @Override
+                public void onRoundCommitted(RoundReport round) {}
+
+                @Override
+                public void onPlanCommitted(CommittedPlan plan) {
+                    planCount.incrementAndGet();
+                }
+            });
+
+            assertThat(result.getOutcome()).isEqualTo(Outcome.EXECUTABLE);
+        }
+
+        assertThat(planCount.get() == 0).isEqualTo(hasLimit);
     }
 }
