@@ -47,6 +47,7 @@ record ExecutableSearch(Findings findings, int minHostCount) {
         if (findLastBlockedHostCount() < minHostCount) {
             return;
         }
+        new SpareSearch(findings).searchPlans(sliceBudget(budget, 0.5));
         if (!isFirst
                 && findFirstExecutablePlan()
                         .filter(plan -> plan.getMovesCount() > 0)

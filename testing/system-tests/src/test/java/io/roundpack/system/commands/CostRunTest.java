@@ -198,4 +198,30 @@ class CostRunTest extends CommandTestBase {
                 .isLessThanOrEqualTo(output.readResult().get("cost").intValue());
         harness.runCommand("verify", localOutput);
     }
+
+    /** Twenty hosts suffice if four of them are large, but the cheapest placement takes 30 small ones. */
+    @Test
+    void cheapestPlanLeavesTheSpares() throws IOException {
+        StringBuilder hosts = new StringBuilder("name,cpu,cost\n");
+        StringBuilder vms = new StringBuilder("name,cpu,current_host\n");
+        for (int host = 0; host < 50; host++) {
+            hosts.append("h" + host + (host < 40 ? ",16,10\n" : ",64,100\n"));
+        }
+        for (int vm = 0; vm < 120; vm++) {
+            vms.append("vm%d,%d,h%d\n".formatted(vm, 3 + vm * 7 % 11 % 3, vm / 3));
+        }
+        Files.writeString(harness.resolvePath("hosts.csv"), hosts);
+        Files.writeString(harness.resolvePath("vms.csv"), vms);
+
+        harness.startCommand(
+                        "solve",
+                        "vms.csv",
+                        "--hosts=hosts.csv",
+                        "--minimize=cost",
+                        "--spare-hosts=30",
+                        "--workers=1",
+                        "--output",
+                        output)
+                .expectExit(0);
+    }
 }
