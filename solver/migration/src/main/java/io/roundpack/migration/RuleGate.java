@@ -42,6 +42,8 @@ final class RuleGate {
     private static final int SMALL_INSTANCE_FACTOR = 8;
     private static final double NEXT_PLAN_RATIO = 1.5;
     private static final int BLOCKED_ATTEMPT_COUNT = 6;
+    /** The host types that are tried instead of a restart host that is off. Each costs an exact check. */
+    private static final int MAX_REPLACEMENT_COUNT = 4;
 
     private final MigrationInstance migrationInstance;
     private final RuleModel model;
@@ -271,8 +273,9 @@ final class RuleGate {
         totalBudget.charge(budget.getUsed());
     }
 
-    /** @param plan leads to the hosts of the valid {@code assignment}, but does not count those that only restarts need */
-    private void addPlan(PlanRecord.Builder plan, HostAssignment assignment) {
+    /** @param plan leads to the hosts of the valid {@code givenAssignment}, but does not count those that only restarts need */
+    private void addPlan(PlanRecord.Builder plan, HostAssignment givenAssignment) {
+        HostAssignment assignment = preferPoweredOnHosts(givenAssignment);
         plan.clearRestartHosts()
                 .addAllRestartHosts(Ints.asList(assignment.copyRestartHosts()))
                 .setHostCount(assignment.computeObjective(model.getInstance()))
@@ -281,6 +284,38 @@ final class RuleGate {
             plan.setObstacle(Obstacle.MISSING_HOST);
         }
         plans = plans.addPlans(List.of(plan.build()));
+    }
+
+    /** Replaces each host that is off and only takes restarts by an unused one that is on, if that is valid and no dearer. */
+    private HostAssignment preferPoweredOnHosts(HostAssignment assignment) {
+        HostTable hosts = migrationInstance.getHosts();
+        int[] hostByItem = assignment.copyHosts();
+        Set<Integer> occupiedHosts = Set.copyOf(Ints.asList(hosts.listActiveHosts(hostByItem)));
+        HostAssignment best = assignment;
+        for (int offHost : assignment.listActiveHosts(getRules())) {
+            if (occupiedHosts.contains(offHost) || hosts.isPoweredOn(offHost)) {
+                continue;
+            }
+            Set<Integer> activeHosts = Set.copyOf(Ints.asList(best.listActiveHosts(getRules())));
+            int[] restartHosts = best.copyRestartHosts();
+            Set<Integer> types = new HashSet<>();
+            best = IntStream.range(0, hosts.getListedCount())
+                    .filter(host -> hosts.isPoweredOn(host)
+                            && !activeHosts.contains(host)
+                            && hosts.getCost(host) <= hosts.getCost(offHost)
+                            && types.add(hosts.getType(host)))
+                    .limit(MAX_REPLACEMENT_COUNT)
+                    .mapToObj(host -> new HostAssignment(
+                            hostByItem,
+                            Arrays.stream(restartHosts)
+                                    .map(target -> target == offHost ? host : target)
+                                    .toArray()))
+                    .filter(replaced ->
+                            replaced.findViolation(model.getInstance()).isEmpty())
+                    .findFirst()
+                    .orElse(best);
+        }
+        return best;
     }
 
     private FailureRules getRules() {

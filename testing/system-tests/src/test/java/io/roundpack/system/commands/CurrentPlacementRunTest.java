@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A valid current placement, completed with the new VMs, is always a candidate. Slashes separate rows. */
 class CurrentPlacementRunTest extends CommandTestBase {
@@ -44,5 +46,14 @@ class CurrentPlacementRunTest extends CommandTestBase {
 
         assertThat(result.get("hosts").intValue()).isEqualTo(20);
         assertThat(result.get("migrations").intValue()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"h2,8,on/h3,8,off", "h2,8,off/h3,8,on"})
+    void emptyHostThatIsOnTakesTheRestarts(String hosts) throws IOException {
+        solveTables(
+                "name,cpu,current_host/web,3,h1/db,4,h1", "name,cpu,state/h1,8,on/" + hosts, "--tolerate-failures=1");
+
+        assertThat(output.directory().resolve("hosts.csv")).content().doesNotContain("power_o");
     }
 }
