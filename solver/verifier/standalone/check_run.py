@@ -767,6 +767,11 @@ def check_price_bound(instance, certificate, rows):
     )
 
 
+def is_free(vm: dict) -> bool:
+    rule_names = ("pinned", "required_labels", "allowed_hosts", "min_capacities")
+    return "kind" in vm and not (any(vm["demands"]) or list_groups(vm) or any(map(vm.get, rule_names)))
+
+
 def list_item_vms(instance):
     """Returns the VMs of each item, after checking that an affinity group or pins tie them to one host."""
     vms_by_item = [[] for _ in instance["items"]]
@@ -777,6 +782,8 @@ def list_item_vms(instance):
         groups = {vm.get("affinity_group") for vm in pinned_vms or vms[:1]} - {None}
         is_tied = len(vms) == 1 or all(vm.get("pinned") or vm.get("affinity_group") in groups for vm in vms)
         is_tied &= len({vm["current_host"] for vm in pinned_vms}) <= 1
+        # Stopped VMs of one host without demands and rules lose nothing by moving together.
+        is_tied |= len({vm.get("current_host") for vm in vms}) == 1 and all(map(is_free, vms))
         check_condition(is_tied, f"no rule ties the VMs of item {item} to one host")
     return vms_by_item
 

@@ -73,7 +73,7 @@ public final class RunOutcomes {
             case MAX_MOVES_EXCEEDED ->
                 result.moves().stream()
                         .flatMapToInt(moves -> moves.limits().maxMoves().stream())
-                        .anyMatch(maxMoves -> result.plan().listMigrations().size() > maxMoves);
+                        .anyMatch(maxMoves -> result.plan().countLimitedMoves() > maxMoves);
             case WINDOW_EXCEEDED ->
                 result.moves()
                         .filter(moves -> moves.exceedsWindow(result.plan()))

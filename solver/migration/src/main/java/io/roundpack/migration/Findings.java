@@ -6,6 +6,7 @@ import io.roundpack.migration.instance.MigrationInstance;
 import io.roundpack.migration.limit.PlanTrimmer;
 import io.roundpack.migration.proto.MigrationResult;
 import io.roundpack.migration.proto.PlanRecord;
+import io.roundpack.migration.search.ArrivalBalancer;
 import io.roundpack.migration.search.CurrentPlacement;
 import io.roundpack.migration.search.HeadroomBalancer;
 import io.roundpack.migration.search.HostMatcher;
@@ -193,10 +194,11 @@ final class Findings {
                 migrationInstance.getHosts().countHosts(hostByItem), migrationInstance.countMovedVms(hostByItem));
     }
 
-    /** Adds the plan for {@code hostByItem} as it is, if that is feasible. */
+    /** Adds the plan for {@code hostByItem} if that is feasible. Only items without demands may get other targets. */
     void orderMoves(int[] hostByItem, WorkBudget budget) {
         if (migrationInstance.isFeasible(hostByItem)) {
-            plans = plans.addPlans(WindowPlans.createPlans(migrationInstance, hostByItem, random, budget));
+            int[] balanced = ArrivalBalancer.balanceArrivals(migrationInstance, hostByItem, budget);
+            plans = plans.addPlans(WindowPlans.createPlans(migrationInstance, balanced, random, budget));
         }
     }
 

@@ -3,7 +3,11 @@ package io.roundpack.model;
 import static io.roundpack.model.BadInputException.joinEntries;
 import static io.roundpack.model.BadInputException.quoteText;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.math.IntMath;
 import java.math.BigInteger;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -22,12 +26,20 @@ import org.jspecify.annotations.Nullable;
  * <p>The VMs that are pinned to one host are one item, together with their affinity groups, and all such items share a
  * conflict group. The hosts of a type are interchangeable, so every placement of the items can be renamed to one that keeps the pins, and
  * every placement that keeps the pins is one of the items. A bound for the items therefore holds for the VMs.
+ *
+ * <p>Very many stopped VMs without demands and rules are bundled by their current host. In any placement the others of a bundle can join
+ * one that stays, or else any one, which adds no host and no move. So the bounds hold for them too.
  */
 final class ItemMerger {
     /** The key of the pinned items' conflict group, which equals no group name. */
     private static final Object PINNED_ITEMS = new Object();
 
+    /** Up to this number, each stopped VM without demands and rules is an item of its own. */
+    private static final int MAX_FREE_ITEM_COUNT = 1000;
+
     private record PinnedHost(String name) {}
+
+    private record Bundle(@Nullable String host, int index) {}
 
     private record SpreadGroup(String name) {}
 
@@ -51,15 +63,31 @@ final class ItemMerger {
         BadInputException.checkNoProblems(problems);
         Map<Object, Integer> itemByKey = new HashMap<>();
         int[] itemByVm = new int[vms.size()];
+        int bundleSize = IntMath.divide(
+                (int) vms.stream().filter(ItemMerger::isFree).count(), MAX_FREE_ITEM_COUNT, RoundingMode.CEILING);
+        Multiset<String> freeVmHosts = HashMultiset.create();
         for (int vmIndex = 0; vmIndex < itemByVm.length; vmIndex++) {
             Vm vm = vms.get(vmIndex);
             Vm pinnedVm = vm.pinned() ? vm : pinnedVmByGroup.get(vm.affinityGroup());
             Object key = pinnedVm != null
                     ? new PinnedHost(Objects.requireNonNull(pinnedVm.currentHost()))
                     : vm.affinityGroup() != null ? vm.affinityGroup() : vmIndex;
+            if (isFree(vm)) {
+                key = new Bundle(vm.currentHost(), freeVmHosts.add(vm.currentHost(), 1) / bundleSize);
+            }
             itemByVm[vmIndex] = itemByKey.computeIfAbsent(key, unused -> itemByKey.size());
         }
         return itemByVm;
+    }
+
+    private static boolean isFree(Vm vm) {
+        return vm.stoppedRow() != null
+                && !vm.stoppedRow().hasHostRules()
+                && !vm.pinned()
+                && vm.affinityGroup() == null
+                && vm.antiAffinityGroups().isEmpty()
+                && vm.spreadGroups().isEmpty()
+                && vm.demands().stream().allMatch(demand -> demand == 0);
     }
 
     /** Returns the host to which one of {@code members} is pinned. */

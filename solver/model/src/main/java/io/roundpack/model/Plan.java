@@ -8,6 +8,7 @@ import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -342,6 +343,16 @@ public final class Plan {
         return (int) listMigrations().stream().map(Migration::vmName).distinct().count();
     }
 
+    /** Returns the moves that count toward a limit: {@link #listMigrations}, and in a run of a release up to 0.8.0 the relocations. */
+    public int countLimitedMoves() {
+        return listMigrations().size()
+                + (workload.placesStoppedVms()
+                        ? 0
+                        : (int) listUnplannedActions().stream()
+                                .filter(action -> action.targetHost() != null)
+                                .count());
+    }
+
     /** Returns the VM of each of {@link #listMigrations}. */
     public List<Vm> listMovingVms() {
         Map<String, Vm> vmsByName = Maps.uniqueIndex(workload.getVms(), Vm::name);
@@ -447,7 +458,15 @@ public final class Plan {
         if (!listMissingHosts().isEmpty()) {
             return Outcome.HOSTS_MISSING;
         }
-        if (listUnplannedActions().stream().anyMatch(UnplannedAction::lacksTarget)) {
+        // The stored actions of a release up to 0.8.0 do not mark every missing target.
+        Set<String> emptiedHosts = new HashSet<>(listHostsToPowerOff());
+        emptiedHosts.addAll(listHosts(HostAction.Kind.MAINTENANCE));
+        if (listUnplannedActions().stream()
+                .anyMatch(action -> action.lacksTarget()
+                        || (action.vm().kind() == UnplannedVm.Kind.STOPPED
+                                && action.kind() == UnplannedAction.Kind.RELOCATE
+                                && action.targetHost() == null
+                                && emptiedHosts.contains(action.vm().host())))) {
             return Outcome.STORAGE_MISSING;
         }
         return listUnplannedActions().stream().anyMatch(UnplannedAction::precedesMoves)

@@ -173,7 +173,7 @@ final class StoppedVms {
                 && !fixedPartners.blocksHost(row.antiAffinityGroups(), row.spreadGroups(), hosts.get(host));
     }
 
-    /** Returns nothing for a VM that would have to be pinned to a host that cannot keep it. */
+    /** Returns nothing for a VM that would have to be pinned, but cannot be. */
     private Optional<Vm> createVm(UnplannedVm row) {
         Host host = getHost(row.host());
         List<Group> groups = listGroups(row);
@@ -182,6 +182,13 @@ final class StoppedVms {
                 .collect(toSet());
         boolean isPinned = row.pinned() || !droppedGroups.isEmpty();
         if (isPinned && (host.state() != Host.State.ON || !hasStorage(row, sizes.findHostIndex(row.host())))) {
+            return Optional.empty();
+        }
+        // The pin would extend to its affinity group, and exempt the running members from their restarts.
+        if (isPinned
+                && !row.pinned()
+                && groups.stream()
+                        .anyMatch(group -> group.kind == GroupKind.AFFINITY && !droppedGroups.contains(group))) {
             return Optional.empty();
         }
         groups.stream()

@@ -8,6 +8,7 @@ import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.ImmutableIntArray;
+import io.roundpack.model.StoppedVms.ViolationPolicy;
 import io.roundpack.model.schema.InputSchema;
 import io.roundpack.model.schema.ResourceKind;
 import java.math.BigDecimal;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -96,7 +98,7 @@ public final class Workload {
         this(createWorkload(source, resources, vms, inventory, unplannedVms), source);
     }
 
-    /** If the rules of the stopped VMs admit no placement, more of them stay where they are, and at last all. */
+    /** A stopped VM whose rules admit no placement stays where it is. */
     private static Workload createWorkload(
             InputSource source,
             List<Resource> resources,
@@ -116,18 +118,48 @@ public final class Workload {
                         .filter(vm -> vm.kind() == UnplannedVm.Kind.STOPPED)
                         .toList());
         List<Vm> restrictedVms = vms.stream().map(partners::restrictVm).toList();
-        for (List<Vm> inputVms : restrictedVms.equals(vms) ? List.of(vms) : List.of(restrictedVms, vms)) {
-            for (StoppedVms.ViolationPolicy policy : StoppedVms.ViolationPolicy.values()) {
-                List<Vm> stoppedVms = StoppedVms.createVms(source, resources, inputVms, hosts, unplannedVms, policy);
-                try {
-                    return new Workload(
-                            source, resources, inputVms, inventory, unplannedVms, Model.PLACED_STOPPED_VMS, stoppedVms);
-                } catch (BadInputException e) {
-                    // The last attempt reports the errors that remain.
-                }
-            }
+        Optional<Workload> complete = tryWorkload(
+                source,
+                resources,
+                restrictedVms,
+                inventory,
+                unplannedVms,
+                StoppedVms.createVms(source, resources, restrictedVms, hosts, unplannedVms, ViolationPolicy.REPAIR));
+        if (complete.isPresent()) {
+            return complete.get();
         }
-        return new Workload(source, resources, vms, inventory, unplannedVms, Model.PLACED_STOPPED_VMS, List.of());
+        // This reports the errors that are not due to stopped VMs.
+        var unused = restoreWithUnplacedStoppedVms(source, resources, vms, inventory, unplannedVms);
+        List<UnplannedVm> runningRows = unplannedVms.stream()
+                .filter(vm -> vm.kind() != UnplannedVm.Kind.STOPPED)
+                .toList();
+        BiPredicate<List<Vm>, List<Vm>> isConsistent =
+                (someVms, someStoppedVms) -> tryWorkload(source, resources, someVms, hosts, runningRows, someStoppedVms)
+                        .isPresent();
+        List<Vm> inputVms =
+                restrictedVms.equals(vms) || isConsistent.test(restrictedVms, List.of()) ? restrictedVms : vms;
+        List<Vm> stoppedVms = StoppedVmSelection.selectVms(
+                inputVms,
+                StoppedVms.createVms(source, resources, inputVms, hosts, unplannedVms, ViolationPolicy.REPAIR),
+                StoppedVms.createVms(source, resources, inputVms, hosts, unplannedVms, ViolationPolicy.PIN),
+                isConsistent);
+        return new Workload(source, resources, inputVms, inventory, unplannedVms, Model.PLACED_STOPPED_VMS, stoppedVms);
+    }
+
+    /** Returns nothing if the rules contradict each other. */
+    private static Optional<Workload> tryWorkload(
+            InputSource source,
+            List<Resource> resources,
+            List<Vm> vms,
+            List<Host> inventory,
+            List<UnplannedVm> unplannedVms,
+            List<Vm> stoppedVms) {
+        try {
+            return Optional.of(new Workload(
+                    source, resources, vms, inventory, unplannedVms, Model.PLACED_STOPPED_VMS, stoppedVms));
+        } catch (BadInputException e) {
+            return Optional.empty();
+        }
     }
 
     /**

@@ -101,6 +101,14 @@ class HostRulesRunTest extends CommandTestBase {
     }
 
     @Test
+    void assumedAgentsOfAHostThatIsOffAreStated() throws IOException {
+        RoundpackProcess solve = startSolve(
+                "name,cpu,current_host,state/web,4,h1,running/probe,2,h1,agent", "name,cpu,state/h1,8,on/h2,8,off");
+
+        assertThat(solve.expectExit(0).readStderr()).contains("a host that is off starts agents");
+    }
+
+    @Test
     void hostInSeveralFailureDomainsIsRefused() throws IOException {
         RoundpackProcess solve = startSolve(
                 "name,cpu,current_host,spread_group/db1,2,h1,db/db2,2,h2,db",

@@ -3,6 +3,8 @@ package io.roundpack.system.commands;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.roundpack.system.harness.ExpectedFailure;
+import io.roundpack.system.harness.RunOutput;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -86,6 +88,30 @@ class StoppedVmRunTest extends CommandTestBase {
     }
 
     @Test
+    void stoppedVmsWithoutStorageSpreadOverTheTargets() throws IOException {
+        solveTables(
+                0,
+                "name,cpu,current_host,state,count/a,9,h1,running,1/b,10,h2,running,1/c,11,h3,running,1/old,1,h4,stopped,60",
+                "name,cpu,state/h1,16,on/h2,16,on/h3,16,on/h4,16,maintenance",
+                "--max-rounds=0");
+
+        assertThat(readFile("migrations.csv").lines().filter(line -> line.contains(",h4,h2,")))
+                .hasSize(20);
+    }
+
+    @Test
+    void thousandsOfStoppedVmsWithoutStorageAreFewItems() throws IOException {
+        JsonNode result = solveTables(
+                0,
+                "name,cpu,current_host,state,count/a,4,h1,running,1/b,5,h2,running,1/old,1,h1,stopped,600/older,1,h2,stopped,2400",
+                "name,cpu/h1,16/h2,12",
+                "--max-parallel-moves=100");
+
+        assertThat(result.get("migrations").intValue()).isEqualTo(601);
+        assertThat(RunOutput.parseJson(readFile("instance.json")).get("items")).hasSize(1002);
+    }
+
+    @Test
     void stoppedVmNeedsNoRestartAndHindersNone() throws IOException {
         JsonNode result = solveTables(
                 0,
@@ -117,6 +143,55 @@ class StoppedVmRunTest extends CommandTestBase {
                 "name,cpu,state,failure_domain/h1,16,on,r1/h2,16,on,r2/h3,16,off,r2");
 
         assertThat(readFile("hosts.csv")).contains("h1,keep", "h2,power_off");
+    }
+
+    /** The restart of the affinity group would need a second host with the label. */
+    @Test
+    void stoppedVmWithContradictoryRulesFixesNoOther() throws IOException {
+        JsonNode result = solveTables(
+                0,
+                "name,cpu,disk,current_host,state,affinity_group,required_labels/render,2,20,h1,stopped,g,gpu/queue,2,20,h1,running,g,"
+                        + "/old2,2,20,h2,stopped,,/old3,2,20,h3,stopped,,/old4,2,20,h4,stopped,,",
+                "name,cpu,disk,state,labels/h1,16,1000,on,gpu/h2,16,1000,on,/h3,16,1000,on,/h4,16,1000,maintenance,",
+                "--tolerate-failures=1");
+
+        assertThat(result.get("hosts").intValue()).isEqualTo(2);
+        assertThat(readFile("unplanned.csv")).contains("render,stopped,h1,stay,");
+    }
+
+    @Test
+    void runningPartnerOfAStoppedVmThatStaysKeepsItsRestart() throws IOException {
+        JsonNode result = solveTables(
+                0,
+                "name,cpu,current_host,state,affinity_group,spread_group/db1,6,h1,running,,db/db2,6,h2,running,,db"
+                        + "/standby,2,h3,stopped,shop,db/app,12,h3,running,shop,",
+                "name,cpu,failure_domain/h1,16,r1/h2,16,r2/h3,16,r2/h4,16,r2",
+                "--tolerate-failures=1");
+
+        assertThat(result.get("exempt_vms").intValue()).isZero();
+    }
+
+    @Test
+    @ExpectedFailure("the hosts if db restarts on h3")
+    void stoppedPartnerOnAHostThatIsOffHindersNoRestart() throws IOException {
+        JsonNode result = solveTables(
+                0,
+                "name,cpu,current_host,state,spread_group,pinned/db,2,h1,running,db,/standby,2,h4,stopped,db,"
+                        + "/ldap,1,h3,running,,true/web,1,h2,running,,",
+                "name,cpu,state,failure_domain/h1,8,on,r1/h2,8,on,r1/h3,8,on,r2/h4,8,off,r2",
+                "--tolerate-failures=1");
+
+        assertThat(result.get("hosts").intValue())
+                .as("the hosts if db restarts on h3")
+                .isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"max-moves, 1", "no-target, 9"})
+    void resumeDoesNotConfirmAnUnsafePlanOfRelease080(String name, int expectedExitStatus) throws IOException {
+        copyDirectory(STORED_RUNS.resolve(name));
+
+        harness.startCommand("resume", output).expectExit(expectedExitStatus);
     }
 
     @Test
