@@ -7,12 +7,12 @@ per work unit, took 13 to 50, and lost all its tasks.
 ## What was built
 
 1. `ResultStager` keeps the result of a recent round in memory, checked and formatted. `StagingSchedule` limits the estimate to a fifth of the time, and extends the reserve by the measured staging.
-   The last round's result races the deadline, and the staged one replaces it if it loses.
+   The last round's result races the deadline, and the staged one replaces it if it loses and no later round has changed the result.
 2. The first round of a phase that does not fit gets a quarter of the remaining time instead of half. The search leaves the first round of moves up to half of the time.
 3. A local driver reads from `/proc/thread-self/schedstat` how long round 0 waited for a core, and scales its first prediction.
 4. The first job is planned for the workers that exist, and a wide round that had to be shortened narrows the next.
 
-The changes were measured together. [The manual](../docs/design/rounds.md#the-deadline) has the rules.
+The changes were measured together, before the first staging counted twice. [The manual](../docs/design/rounds.md#the-deadline) has the rules.
 
 ## Measurements
 
@@ -51,6 +51,7 @@ The last row is within the machine's noise. The row of 40 s shows a cost of usin
 - **The floor is still high for some inputs.** 100,000 VMs with their own `allowed_hosts` and `--tolerate-failures 1` need 76 s for reading, round 0 and one output.
 - **A saturated cluster still gives status 5,** while the client's cores are idle. The client could search from round 0, and keep the plans in its result.
 - **A staging is the wrong measure once a round of moves has committed,** because it has ordered moves that the last result finds ordered. Timing the fallback apart would return that time to the search.
-- **A staged result can be of an earlier round than the last,** which bends the fifth promise to keep the deadline. `resume` writes the last round's.
+- **A better last round can still be late.** The first version published the staged result of any earlier round, and [replaced a searched plan by round 0](bugs/staged-round-zero-replaces-searched-plan.md).
+  Keeping both promises needs an output that obeys a timeout.
 - **Ordering moves obeys neither a timeout nor SIGTERM.** The first merge of a pass orders the incumbent on the driver, without a reserve. Each sharded instance should get the task `INCUMBENT`.
 - **A reloaded driver forgets its measurements,** although the last manifest has them. A local resume also keeps a Slurm run's `--launch-cost`, and ends that much earlier.

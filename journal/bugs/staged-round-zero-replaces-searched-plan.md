@@ -3,7 +3,7 @@
 - **Found by** a model that tried to break the staged result before its release.
 - **Symptom.** 100,000 VMs on two idle cores with 28 to 32 s got round 0 and status 5, although round 2 had a plan. The stop was `deadline_without_search`, and `status` said `interrupted`.
 - **Cause.** The only staging was that of round 0, which had no moves to order or replay, so the reserve was too short. `status` ignored a result of an earlier round.
-- **Fix.** The first staging counts twice, as far as the estimate agrees. A staged result stops with `deadline`, and `status` shows it.
-- **Test.** `StagingScheduleTest.theOutputOfRoundZeroCountsTwiceAsFarAsTheEstimateAgrees` and `StagedResultTest.theStagedResultReplacesOneThatWouldBeLate`.
+- **Fix.** A staged result replaces only one with the same incumbent, bound and stored plans. The first staging counts twice, as far as the estimate agrees. A staged result stops with `deadline`, and `status` shows it.
+- **Test.** `StagingScheduleTest.theOutputOfRoundZeroCountsTwiceAsFarAsTheEstimateAgrees` and `StagedResultTest.theStagedResultReplacesOnlyAnEqualOneThatWouldBeLate`.
 - **Cost.** That night now starts no round, and ends with a truthful status 5 within 4 s of its deadline.
-- **Still open.** A last result that takes longer still loses to the staged one, even if only it is executable. Waiting would make the run late. `resume` writes it.
+- **Still open.** A last result that takes longer than the reserve is late, because the fifth promise outranks the deadline.

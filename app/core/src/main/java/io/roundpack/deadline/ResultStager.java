@@ -12,13 +12,14 @@ import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a finished result of a recent round in memory while the search runs, and measures how long it takes. If the result of
- * the last round is late, the staged one replaces it. Thread-safe.
+ * the last round is late, an equivalent staged one replaces it. Thread-safe.
  */
 public final class ResultStager<T> implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ResultStager.class);
@@ -70,10 +71,9 @@ public final class ResultStager<T> implements AutoCloseable {
     /**
      * Returns the result of {@code finalBuilder}, or the staged one if only that is complete at the time of publication.
      *
-     * @param isReplaceable whether the staged result is still true at that time
+     * @param canReplace whether a staged result is still true at that time, and as good as that of the last round
      */
-    public T selectResult(Builder<T> finalBuilder, BooleanSupplier isReplaceable)
-            throws IOException, InterruptedException {
+    public T selectResult(Builder<T> finalBuilder, Predicate<T> canReplace) throws IOException, InterruptedException {
         FutureTask<T> task = new FutureTask<>(finalBuilder::buildResult) {
             @Override
             protected void done() {
@@ -90,7 +90,7 @@ public final class ResultStager<T> implements AutoCloseable {
                 Deadline deadline = schedule.estimated().result();
                 waitUntil(() -> task.isDone() || staged != null, deadline);
                 // A result that is late anyway should be that of the last round.
-                if (!task.isDone() && staged != null && !deadline.isExpired() && isReplaceable.getAsBoolean()) {
+                if (!task.isDone() && staged != null && !deadline.isExpired() && canReplace.test(staged)) {
                     LOGGER.warn("The result of the last round is late, so the staged one is published");
                     return staged;
                 }

@@ -20,7 +20,7 @@ public record Stop(StopReason reason, String cause) {
 
     public static final Stop LATE_OUTPUT = new Stop(
             StopReason.DEADLINE,
-            "The deadline came before the last result was complete, so this one was prepared earlier. A resume writes that of any later round.");
+            "The deadline came before the last result was complete, so this one was prepared earlier. It has the same incumbent and bound.");
 
     public static Stop fromStatus(RunStatus status) {
         if (!status.hasStop()) {

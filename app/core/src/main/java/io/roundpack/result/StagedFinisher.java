@@ -10,10 +10,11 @@ import io.roundpack.output.RoundLog;
 import io.roundpack.output.Stop;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
-/** Stages the result of a recent round, and publishes that at the deadline if the one of the last round is late. */
+/** Stages the result of a recent round, and publishes that at the deadline if the same result of the last round is late. */
 public final class StagedFinisher implements Finisher {
     private final ResultProducer producer;
     private final ResultFiles files;
@@ -49,12 +50,12 @@ public final class StagedFinisher implements Finisher {
         lastRound = round;
     }
 
-    /** No staged result hides a failure, which may have refuted its bound. */
+    /** No staged result hides a failure, which may have refuted its bound, or a later round with another plan or bound. */
     @Override
     public Delivery finishResult(Stop stop, ResultStager.Builder<Delivery> builder)
             throws IOException, InterruptedException {
         // The builder may be abandoned, so it must find nothing left to write.
-        var unused = log.finishLog();
+        List<RoundReport> rounds = log.finishLog();
         producer.setDeadlines(stager.getDeadlines());
         AtomicBoolean hasFailed = new AtomicBoolean(
                 stop.reason() == StopReason.FAILED || log.getRejection().isPresent());
@@ -64,7 +65,9 @@ public final class StagedFinisher implements Finisher {
                     hasFailed.compareAndSet(false, delivery.hasFailed());
                     return files.prepareFiles(delivery);
                 },
-                () -> !hasFailed.get());
+                staged -> !hasFailed.get()
+                        && !Iterables.getLast(rounds)
+                                .changesResult(staged.reported().lastRound()));
     }
 
     @Override

@@ -41,7 +41,7 @@ class ResultStagerTest {
                         Uninterruptibles.awaitUninterruptibly(testEnd);
                         return "late";
                     },
-                    () -> true);
+                    staged -> true);
 
             assertThat(result).isEqualTo("staged");
         } finally {

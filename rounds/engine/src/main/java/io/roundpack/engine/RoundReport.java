@@ -135,9 +135,10 @@ public record RoundReport(
         return refinement.getDeliveredObjective() == 0 ? incumbentObjective : refinement.getDeliveredObjective();
     }
 
-    /** Returns whether this round has another plan than {@code previous}, or the first result of the search. */
+    /** Returns whether this round has another plan or bound than {@code previous}, or the first result of the search. */
     public boolean changesResult(RoundReport previous) {
         return incumbentObjective != previous.incumbentObjective
+                || lowerBound != previous.lowerBound
                 || !refinement.equals(previous.refinement)
                 || (totalCompleteTaskCount > 0 && previous.totalCompleteTaskCount == 0);
     }

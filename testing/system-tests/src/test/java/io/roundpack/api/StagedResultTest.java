@@ -113,9 +113,15 @@ class StagedResultTest {
 
     /** Of 60 minutes, the writes take 10. The last round's result ends only once the staged one has not been selected. */
     @ParameterizedTest
-    @CsvSource({"55, DEADLINE, true", "55, FAILED, false", "61, DEADLINE, false", "45, DEADLINE, false"})
-    void theStagedResultReplacesOneThatWouldBeLate(int elapsedMinutes, StopReason reason, boolean expectsStaged)
-            throws Exception {
+    @CsvSource({
+        "55, DEADLINE, false, true",
+        "55, DEADLINE, true, false",
+        "55, FAILED, false, false",
+        "61, DEADLINE, false, false",
+        "45, DEADLINE, false, false"
+    })
+    void theStagedResultReplacesOnlyAnEqualOneThatWouldBeLate(
+            int elapsedMinutes, StopReason reason, boolean hasLaterRounds, boolean expectsStaged) throws Exception {
         Deadline deadline = Deadline.after(60, MINUTES, ticker);
         Deadline expired = deadline.offset(-60, MINUTES);
         RunDeadlines estimated = new RunDeadlines(expired, expired, deadline, Duration.ofHours(1));
@@ -130,7 +136,7 @@ class StagedResultTest {
                     producer,
                     files)) {
                 assertThat(finisher.awaitSearchTime()).isGreaterThanOrEqualTo(Duration.ofMinutes(20));
-                commitRounds(run, Duration.ofHours(1));
+                commitRounds(run, hasLaterRounds ? Duration.ofHours(1) : Duration.ZERO);
                 clockNanos.set(MINUTES.toNanos(elapsedMinutes));
 
                 Delivery delivery = finisher.finishResult(new Stop(reason), () -> {
@@ -140,7 +146,7 @@ class StagedResultTest {
 
                 RunResult result = files.publishResult(delivery);
                 assertThat(result.stop().isLateOutput()).isEqualTo(expectsStaged);
-                assertThat(result.lastRound().round() == 0).isEqualTo(expectsStaged);
+                assertThat(result.isOptimal()).isEqualTo(hasLaterRounds);
             }
         } finally {
             testEnd.countDown();
@@ -154,6 +160,38 @@ class StagedResultTest {
                 harness.runCommand("verify", parent.resolve("run"), "--full");
                 assertThat(harness.runCommand("resume", parent.resolve("run")).readStdout())
                         .contains("(optimal)");
+            }
+        }
+    }
+
+    /** Ordering the moves of a new incumbent obeys no timeout. The builder's step stands for it. */
+    @Test
+    @ExpectedFailure("the result of a better round must be on time")
+    void aBetterRoundWhoseOutputIsSlowerThanTheStagedOneIsOnTime() throws Exception {
+        Deadline deadline = Deadline.after(60, MINUTES, ticker);
+        Deadline expired = deadline.offset(-60, MINUTES);
+        RunDeadlines estimated = new RunDeadlines(expired, expired, deadline, Duration.ofHours(1));
+        try (Run run = createRun()) {
+            ResultProducer producer = new ResultProducer(run.getSetup(), estimated);
+            commitRounds(run, Duration.ZERO);
+            try (StagedFinisher finisher = new StagedFinisher(
+                    StagingSchedule.create(estimated, Duration.ofMinutes(10), Duration.ZERO)
+                            .orElseThrow(),
+                    producer,
+                    new ResultFiles(run.getDirectory()))) {
+                clockNanos.set(finisher.awaitSearchTime().toNanos());
+                commitRounds(run, Duration.ofHours(1));
+                Stop stop = new Stop(StopReason.DEADLINE);
+
+                Delivery delivery = finisher.finishResult(stop, () -> {
+                    clockNanos.addAndGet(MINUTES.toNanos(30));
+                    return producer.buildResult(run.getDirectory().getRunFile().getDefinition(), stop);
+                });
+
+                assertThat(delivery.reported().isOptimal()).isTrue();
+                assertThat(deadline.isExpired())
+                        .as("the result of a better round must be on time")
+                        .isFalse();
             }
         }
     }
