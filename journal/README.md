@@ -17,6 +17,7 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [Spread groups and a tolerated failure in the model](failure-rules.md)
 - [Searching under spread groups and restarts](rule-search.md)
 - [Time series](time-series.md)
+- [Stopped VMs are items](stopped-vms.md)
 
 ## Moves
 
@@ -101,6 +102,7 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [Mutating the conditions that a bound rests on](mutation-tests.md)
 - [Simulating two drivers on one thread](fault-simulation.md)
 - [The duration of the test suite](test-suite-duration.md)
+- [Leads that nobody has followed up](open-leads.md)
 
 ## Rounds
 

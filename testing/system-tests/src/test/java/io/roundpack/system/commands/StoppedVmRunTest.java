@@ -256,4 +256,17 @@ class StoppedVmRunTest extends CommandTestBase {
         assertThat(harness.startStandaloneChecker(output).expectExit(1).readStderr())
                 .contains(expectedMessage);
     }
+
+    @ParameterizedTest
+    @CsvSource({"waiting-vm", "late-storage"})
+    @ExpectedFailure("the plan must not stay executable")
+    void resumeDoesNotConfirmAnUnsafePlanOfRelease080(String name) throws IOException {
+        copyDirectory(STORED_RUNS.resolve(name));
+
+        harness.startCommand("resume", output).getHandle().onExit().join();
+
+        assertThat(output.readResult().get("outcome").textValue())
+                .as("the plan must not stay executable")
+                .isNotEqualTo("executable");
+    }
 }

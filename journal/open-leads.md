@@ -1,0 +1,50 @@
+# Leads that nobody has followed up
+
+Models noted these while they tested or fixed the code. None has a test. "Seen" means that it showed once; all others come from reading.
+
+## Plans and proofs
+
+- `verify` trusts the record's `search_missing`, `searched_host_count` and proof status, and does not compare `restarts.csv` and `unplanned.csv` with `result.pb`. No store was edited with recomputed hashes.
+- A stopped VM whose group is dropped is invisible to its partners, so a running one can move to its host (seen, in a case where that was unavoidable).
+- One cold standby in a full group blocks an evacuation with status 7 or 9 (seen). An empty disk cell of a stopped VM counts as 0.
+- The total `--max-moves` of a resumed site of 0.8.0 counts no relocations. A kill can leave the clusters' files published before the totals.
+- With a tolerated failure the bound is weak, and with limits some small fleets have a better placement than the delivered one.
+- `--max-worker-seconds` is divided equally among the clusters, and the totals convert the gap to an `int`.
+- Separate runs with `--include cluster=x` and `--include cluster=y` may move two members of a spread group into one third rack.
+- An excluded VM in the rack of a disconnected partner still refuses its cluster (seen).
+- With `--tolerate-failures 1`, one standalone host of an RVTools export gives the whole input status 7 (seen).
+
+## Deadlines and overload
+
+- More time can give a worse first round: 30,000 VMs on three cores had 3,688 hosts after 12 s and 3,967 after 16 s (seen, as in 0.8.0).
+- `CpuContention` counts the command's own threads as other processes, and reported a slowdown of 5 on one idle core (seen).
+- A staged result replaces the stop `cancelled` by `deadline` (seen), and states the whole deadline as its wall time.
+- The order of first plans was measured only in simulation. With a leader's heap of 2 GiB it misses its target.
+- `apply` on 1,000 clusters starts about 2,000 driver processes at once (seen).
+
+## Apply and the drivers
+
+- An unknown disabling stays open for ever, so an operator's later one is taken for its effect.
+- A VM of the plan is deleted, and an operator powers its empty host off: the status is 4 (seen).
+- A plan may return a stopped VM to its own barred host, which `MoveCheck` refuses.
+- An affinity member that moves to a filtered host between `solve` and `apply` counts as gone (seen).
+- A namesake in a skipped or filtered cluster is not found, and a name may change between `NAME` and `NAMESPACE/NAME`.
+- The next `solve` reads an empty host with a system VM as disconnected.
+- OpenStack: an inherited migration is never aborted, `Retry-After` is ignored, and an image's huge pages or TPM pin nothing. A host above its capacity could be relieved since Placement 14.
+- OpenStack: a host that an operator enables during the wait for the scheduler is still powered off (seen), and recording a power-off blocks for 60 s (seen).
+- libvirt: a stopped domain's networks are not checked on the target, and SIGKILL directly after a migration loses the autostart flag.
+
+## The cluster
+
+- A single master starts and leads without its `packs` directory, and reports a transient read error as lost data (both seen).
+- A backup with a transient read error gets its final name although it is incomplete (seen). `--allow-incomplete` refuses a directory with a damaged snapshot (seen).
+- A SIGKILL of only the trial process fails its run as too large for the heap.
+- A replacement master with the same `--address` through DNS is not told from the lost one.
+- A running backup continues after its certificate is revoked, and a worker's failed reload of credentials is only logged.
+- In a damaged backup of 0.8.0, a flipped bit in a run's id, team, labels or limits cannot be detected.
+- After a return to 0.7.0, one run of 0.8.0 makes `list` fail for all runs (seen).
+
+## Not tested
+
+Deadlines on a cluster or with several clusters since results are staged; the fuzzer with disconnected hosts or filters; summaries that travel between workers;
+wrong clocks under load; OpenStack with over 1,000 servers; any real vSphere.
