@@ -12,7 +12,7 @@ also across restarts. It is then neither repeated nor reversed, and no repair or
 | A driver's statement that it lists all changes of hosts | Not built. Neither Nova nor a program can know that a host is shutting down |
 | Never repeat an `enable` | Rejected. The host would be out of service for good, and a second enable has no further effect. The next `apply` repeats it |
 | Never repeat a `power-off` | Built first. A tester then showed that one exit status 255 left a host disabled for all later nights. It is now repeated if the host is still up an hour later, which is a timer again. That is harmless on an empty and disabled host, whereas enabling it could lose VMs |
-| Let unknown moves keep their slots | Rejected. With one move at a time, one timeout would block the cluster in every later `apply` |
+| Let unknown moves keep their slots | Rejected. With one move at a time, one timeout would block the cluster in every later `apply`. They keep them only while their effect is awaited |
 
 ## What cannot be had
 

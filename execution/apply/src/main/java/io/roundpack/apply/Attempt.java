@@ -45,7 +45,7 @@ final class Attempt {
     /**
      * Creates the attempt.
      *
-     * @param evidenceTimeout how long the effect of an inherited action is awaited after the platform last showed it running
+     * @param evidenceTimeout how long the effect of an action without a known end is awaited after it was last seen running
      * @param startsHost whether the action makes a host usable that is off, which only an inventory can confirm
      */
     Attempt(ApplyEvent start, Duration timeout, Duration evidenceTimeout, boolean isInherited, boolean startsHost) {
@@ -60,7 +60,8 @@ final class Attempt {
     }
 
     /** Records the end of the driver's call. {@code failure} is null if it has succeeded. */
-    void recordReturn(@Nullable Throwable failure) {
+    void recordReturn(@Nullable Throwable failure, Instant time) {
+        lastRunningTime = time;
         phase = Phase.RETURNED;
         this.failure = failure;
     }
@@ -101,7 +102,13 @@ final class Attempt {
             return evidence;
         } else if (failure != null) {
             Verdict verdict = judgeFailure(failure);
-            return Optional.of(evidence.isPresent() ? new Verdict(Kind.FAILED, verdict.detail()) : verdict);
+            if (evidence.isPresent()) {
+                return Optional.of(new Verdict(Kind.FAILED, verdict.detail()));
+            }
+            // A move that may still run keeps its slots while its effect is awaited.
+            return verdict.kind() == Kind.UNKNOWN && action instanceof Migration && awaitsEvidence(time)
+                    ? Optional.empty()
+                    : Optional.of(verdict);
         } else if (phase == Phase.RETURNED) {
             return time.isAfter(deadline)
                     ? Optional.of(new Verdict(Kind.UNKNOWN, "The driver reports success, but no inventory shows it."))
@@ -112,10 +119,14 @@ final class Attempt {
                             ? new Verdict(Kind.FAILED, "It was stopped at its timeout.")
                             : new Verdict(Kind.RESET, evidence.get().detail()));
         }
-        return time.isBefore(deadline) && time.isBefore(lastRunningTime.plus(evidenceTimeout))
+        return awaitsEvidence(time)
                 ? Optional.empty()
                 : Optional.of(new Verdict(
                         Kind.UNKNOWN, "An earlier apply has started it, and no inventory shows its effect."));
+    }
+
+    private boolean awaitsEvidence(Instant time) {
+        return time.isBefore(deadline) && time.isBefore(lastRunningTime.plus(evidenceTimeout));
     }
 
     /**

@@ -38,7 +38,7 @@ final class HostClusterExecution {
     private static final int MAX_IDLE_PLAN_COUNT = 2;
     /** How long an idle cluster awaits the migrations that block the repair of an affinity group. */
     private static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(15);
-    /** How long the effect of an inherited action is awaited. With the default poll interval, five minutes. */
+    /** How long the effect of an action without a known end is awaited. With the default poll interval, five minutes. */
     private static final int EVIDENCE_POLL_COUNT = 300;
 
     enum Phase {
@@ -222,7 +222,7 @@ final class HostClusterExecution {
     }
 
     void recordReturn(Attempt attempt, @Nullable Throwable failure) {
-        attempt.recordReturn(failure);
+        attempt.recordReturn(failure, context.clock.instant());
         if (failure == null && state != null && attempt.action instanceof Migration move) {
             state.releaseSlots(move);
         }

@@ -17,6 +17,7 @@ import io.roundpack.model.UnplannedVm;
 import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -31,6 +32,9 @@ import java.util.stream.IntStream;
  * a rule, the stricter one holds. A host that the run's plan does not name is left out with its VMs.
  */
 final class InventoryMerger {
+    /** The further decimal places of a capacity that is converted to another overcommit. */
+    private static final int CAPACITY_DECIMAL_COUNT = 4;
+
     private final Workload stored;
     private final boolean usesIds;
     private final Set<String> hostNames = new HashSet<>();
@@ -182,6 +186,17 @@ final class InventoryMerger {
                 .toList();
     }
 
+    /** Compares the capacities times their overcommit, which the platform may have lowered, and returns one for that of {@code fresh}. */
+    private static BigDecimal selectLowerCapacity(Resource fresh, Resource own) {
+        return fresh.hostCapacity()
+                .min(own.hostCapacity()
+                        .multiply(own.overcommit())
+                        .divide(
+                                fresh.overcommit(),
+                                Math.max(0, own.hostCapacity().scale()) + CAPACITY_DECIMAL_COUNT,
+                                RoundingMode.FLOOR));
+    }
+
     private Host mergeHost(Host host, Workload fresh, List<Integer> storedDimensions) {
         int index = stored.findHostIndex(host.name());
         if (index == Workload.NO_HOST) {
@@ -202,17 +217,15 @@ final class InventoryMerger {
                     ? merged.withState(own.state())
                     : host.state() == Host.State.OFF ? merged.withState(Host.State.UNAVAILABLE) : merged;
         }
-        List<BigDecimal> capacities = fresh.getHostResources(host.name()).stream()
-                .map(Resource::hostCapacity)
-                .toList();
+        List<Resource> resources = fresh.getHostResources(host.name());
+        List<BigDecimal> capacities =
+                resources.stream().map(Resource::hostCapacity).toList();
         List<BigDecimal> lowerCapacities = IntStream.range(0, capacities.size())
                 .mapToObj(dimension -> storedDimensions.get(dimension) < 0
                         ? capacities.get(dimension)
-                        : capacities
-                                .get(dimension)
-                                .min(stored.getHostResources(index)
-                                        .get(storedDimensions.get(dimension))
-                                        .hostCapacity()))
+                        : selectLowerCapacity(
+                                resources.get(dimension),
+                                stored.getHostResources(index).get(storedDimensions.get(dimension))))
                 .toList();
         return lowerCapacities.equals(capacities) ? merged : merged.withCapacities(lowerCapacities);
     }

@@ -124,6 +124,17 @@ class InventoryConditionsTest extends NightTestBase {
     }
 
     @Test
+    void aLowerOvercommitWithAGreaterCapacityAllowsTheSameLoad() throws IOException, InterruptedException {
+        platform.hosts.values().forEach(host -> host.cluster = "zone");
+        platform.vms.values().forEach(vm -> vm.cpu = 12);
+        solveNight();
+        platform.maxOvercommit = Map.of("zone", Map.of("cpu", 1.0));
+        platform.getHost("a").cpu = 32;
+
+        assertThat(joinProblems(applyPlan())).isEmpty();
+    }
+
+    @Test
     void aDisabledHostIsEnabledAfterTwoFailedInventories() throws IOException, InterruptedException {
         solveNight();
         AtomicInteger failureCount = new AtomicInteger();

@@ -73,6 +73,7 @@ final class SeededNight {
                         .isLessThanOrEqualTo(2 * cluster.plannedMoveCount() + 1 + 2 * repairCount));
         platform.finishActions();
         if (!platform.listsAllMigrations && listProblems(result).toString().contains("unknown of: migrate")) {
+            checkIncompleteNight(result);
             // Only the platform can tell where such a VM ends, and so where the rest of its groups belongs.
             platform.listsAllMigrations = true;
             platform.showsRunningActions = true;
@@ -128,6 +129,22 @@ final class SeededNight {
         return (int) Files.readAllLines(Nights.getRunDirectory(directory).resolve("hosts.csv")).stream()
                 .filter(line -> line.matches(".*,(keep|spare|power_on)(,.*)?"))
                 .count();
+    }
+
+    /** A rule may be violated only if the night reports that, or names the unknown move of a VM that takes part in it. */
+    private void checkIncompleteNight(ApplyResult result) {
+        String problems = listProblems(result).toString();
+        assertThat(result.getStatus()).isEqualTo(ApplyResult.Status.PART);
+        for (String rule : listViolatedRules()) {
+            boolean hasUnknownMove = platform.vms.values().stream()
+                    .filter(vm -> List.of(vm.affinityGroup, vm.spreadGroup, "headroom of " + vm.host)
+                            .contains(rule))
+                    .anyMatch(vm -> problems.contains("unknown of: migrate \"" + vm.id + '"'));
+            boolean isReportedSpread = problems.contains("spread_group \"" + rule + '"');
+            assertThat(hasUnknownMove || isReportedSpread)
+                    .as("%s after %s", rule, problems)
+                    .isTrue();
+        }
     }
 
     private void checkGoals(int approvedHostCount) {

@@ -2,9 +2,11 @@ package io.roundpack.apply;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.roundpack.api.SolveOptions;
 import io.roundpack.apply.SimulatedPlatform.Fate;
 import io.roundpack.drivers.Action;
 import io.roundpack.drivers.Action.HostChange;
+import io.roundpack.drivers.Action.Migration;
 import io.roundpack.formats.output.ApplyResult;
 import io.roundpack.formats.output.ApplyResult.Status;
 import java.io.IOException;
@@ -35,6 +37,21 @@ class UnknownOutcomeTest extends NightTestBase {
         platform.finishActions();
         assertThat(applyPlan().getStatus()).isEqualTo(Status.ALL);
         assertThat(platform.calls).containsExactly(WEB_MOVE, DISABLE, POWER_OFF);
+    }
+
+    @Test
+    void aMoveWhoseCallWasCutKeepsItsSlotWhileItsEffectIsAwaited() throws IOException, InterruptedException {
+        platform.addVm("db", "b", 4);
+        solveNight(Nights.INPUT, new SolveOptions().setMaxParallelMoves(1));
+        platform.fates = action -> action instanceof Migration ? Fate.HANG_AND_SUCCEED : Fate.SUCCEED;
+        platform.durations = action -> 100;
+        platform.beforeAction = action -> {
+            if (platform.vms.values().stream().anyMatch(platform::isMoving)) {
+                platform.violations.add("another move is running");
+            }
+        };
+
+        assertThat(applyPlan().getStatus()).isEqualTo(Status.ALL);
     }
 
     @Test
