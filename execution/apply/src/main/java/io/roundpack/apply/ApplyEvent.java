@@ -20,6 +20,8 @@ public record ApplyEvent(
         @Nullable Action action,
         String detail) {
     public static final int NO_INDEX = -1;
+    /** Begins the detail of a {@link Kind#COMPLETED} move whose VM is on its target although the driver has reported a failure. */
+    static final String FAULT_PREFIX = "The driver reports a failure: ";
 
     public enum Kind {
         /** The detail is the id of the result to which the journal is bound. */

@@ -98,7 +98,9 @@ final class Attempt {
                     : Optional.empty();
         }
         Optional<Verdict> evidence = findEvidence(action, state, inventory);
-        if (evidence.filter(verdict -> verdict.kind() != Kind.FAILED).isPresent()) {
+        if (failure instanceof ActionFailedException && action instanceof Migration && isDone(action, state)) {
+            return Optional.of(new Verdict(Kind.COMPLETED, ApplyEvent.FAULT_PREFIX + failure.getMessage()));
+        } else if (evidence.filter(verdict -> verdict.kind() != Kind.FAILED).isPresent()) {
             return evidence;
         } else if (failure != null) {
             Verdict verdict = judgeFailure(failure);

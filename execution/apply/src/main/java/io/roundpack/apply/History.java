@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multiset;
 import io.roundpack.drivers.Action;
 import io.roundpack.drivers.Action.HostChange;
@@ -44,6 +46,9 @@ final class History {
 
     /** The hosts to which a repair has moved a VM since the last plan. */
     final Set<String> repairTargets = new LinkedHashSet<>();
+
+    /** By target, the moves that may have damaged their VM there. Such a host gets no further VM. */
+    final ListMultimap<String, ApplyEvent> faultyArrivals = LinkedListMultimap.create();
 
     final Set<String> movedVms = new HashSet<>();
     /** The hosts that may be disabled because of this journal. Each is enabled before the end, unless it is powered off. */
@@ -111,6 +116,9 @@ final class History {
             lastErrors.put(action instanceof Migration move ? move.vmId() : action, event.detail());
         }
         if (action instanceof Migration move) {
+            if (event.kind() == ApplyEvent.Kind.COMPLETED && event.detail().startsWith(ApplyEvent.FAULT_PREFIX)) {
+                faultyArrivals.put(move.toHost(), event);
+            }
             addMoveEvent(event.kind(), move, event.index() == ApplyEvent.NO_INDEX);
         } else {
             addHostEvent(event.kind(), (HostChange) action, event.time());

@@ -84,6 +84,8 @@ record MoveCheck(HostClusterState state, History history, MoveQueue queue) {
         } else if (plannedMove.isStopped() && sourceState != Host.State.ON && sourceState != Host.State.MAINTENANCE) {
             // A running VM is placed only on a connected host, which is still unavailable if excluded rows fill it.
             return Optional.of("Host " + quoteText(move.fromHost()) + " is off or disconnected.");
+        } else if (history.faultyArrivals.containsKey(target)) {
+            return Optional.of("An earlier move has failed after its VM had reached " + quoteText(target) + ".");
         } else if (state.hasUncertainLoad(target)) {
             return Optional.of("Host " + quoteText(target) + " has a migration of a VM that the inventory lacks.");
         }

@@ -2,6 +2,7 @@ package io.roundpack.apply;
 
 import static io.roundpack.model.BadInputException.joinEntries;
 import static io.roundpack.model.BadInputException.quoteText;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ListMultimap;
 import io.roundpack.drivers.Action.Migration;
@@ -58,6 +59,10 @@ record StateReview(HostClusterState state, History history, MoveQueue queue) {
     /** Returns the moves that are undone or of unknown outcome, and the headroom that repairs have used. */
     List<Problem> listProblems() {
         List<Problem> problems = new ArrayList<>();
+        for (ApplyEvent event : history.faultyArrivals.values()) {
+            problems.add(new Problem(
+                    "Check the VM of: " + requireNonNull(event.action()).formatText() + ". " + event.detail(), false));
+        }
         for (Migration move : history.unknownMoves.values()) {
             problems.add(new Problem(
                     "The outcome is unknown of: " + move.formatText() + ". " + history.getLastError(move.vmId()),

@@ -163,6 +163,23 @@ class ApprovedGoalsTest extends NightTestBase {
     }
 
     @Test
+    void aMoveThatFailsOnItsTargetIsReportedAndEndsTheMovesToThatHost() throws IOException, InterruptedException {
+        platform.addVm("db", "b", 4);
+        solveNight(Nights.INPUT, new SolveOptions().setMaxParallelMoves(1));
+        platform.fates = action -> {
+            if (action instanceof Migration move) {
+                platform.getVm(move.vmId()).host = move.toHost();
+            }
+            return Fate.FAIL;
+        };
+        options.setMaxReplans(0);
+
+        assertThat(joinProblems(applyPlan())).contains("Check the VM of: migrate", "Injected failure.");
+        assertThat(applyPlan().getStatus()).isEqualTo(Status.PART);
+        assertThat(platform.calls).hasSize(1);
+    }
+
+    @Test
     void aFurtherPlanMaySaveAnotherHost() throws IOException, InterruptedException {
         platform.getVm("base").isPinned = false;
         platform.addVm("db", "a", 4);
