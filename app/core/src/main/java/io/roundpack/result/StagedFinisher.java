@@ -57,8 +57,9 @@ public final class StagedFinisher implements Finisher {
         // The builder may be abandoned, so it must find nothing left to write.
         List<RoundReport> rounds = log.finishLog();
         producer.setDeadlines(stager.getDeadlines());
-        AtomicBoolean hasFailed = new AtomicBoolean(
-                stop.reason() == StopReason.FAILED || log.getRejection().isPresent());
+        AtomicBoolean hasFailed = new AtomicBoolean(stop.reason() == StopReason.FAILED
+                || stop.reason() == StopReason.TASKS_FAILED
+                || log.getRejection().isPresent());
         return stager.selectResult(
                 () -> {
                     Delivery delivery = builder.buildResult();
@@ -66,7 +67,7 @@ public final class StagedFinisher implements Finisher {
                     return files.prepareFiles(delivery);
                 },
                 staged -> !hasFailed.get()
-                        && !Iterables.getLast(rounds)
+                        && !rounds.get(rounds.size() - 1)
                                 .changesResult(staged.reported().lastRound()));
     }
 

@@ -117,6 +117,7 @@ class StagedResultTest {
         "55, DEADLINE, false, true",
         "55, DEADLINE, true, false",
         "55, FAILED, false, false",
+        "55, TASKS_FAILED, false, false",
         "61, DEADLINE, false, false",
         "45, DEADLINE, false, false"
     })
