@@ -33,6 +33,7 @@ final class ShardSearch {
     /** With less, as before a deadline, the LP is too rough for a dive. */
     private static final long MIN_LP_WORK_PER_TYPE = 60_000;
 
+    private static final double REMOVAL_BUDGET_SHARE = 0.1;
     private static final double LP_BUDGET_SHARE = 0.35;
     private static final double COLD_STEP_SIZE = 0.5;
     private static final double WARM_STEP_SIZE = 0.05;
@@ -77,11 +78,24 @@ final class ShardSearch {
             computeVolumePrices();
             return;
         }
+        removeAddedHosts(budget);
         WarmStart solution = solveLp(startPrices, budget.createSlice((long) (LP_BUDGET_SHARE * budget.getRemaining())));
         prices = solution.copyPrices();
         thresholds = solution.copyThresholds();
         offerPlacement(PacedDive.findPlacement(node, solution, stays, random, budget));
         estimate = solution.computeObjective(node);
+    }
+
+    /** The LP prices an added host like any other, so a dive keeps it, although it makes all existing hosts count. */
+    private void removeAddedHosts(WorkBudget budget) {
+        int existingCost = node.getHosts().getSupply().getExistingCost();
+        if (node.hasHostTypes()
+                && existingCost > 0
+                && computeObjective(hosts) > existingCost
+                && computeVolumeBound() <= existingCost) {
+            offerPlacement(LocalSearch.removeHosts(node, hosts, existingCost, random, budget.createSlice((long)
+                    (REMOVAL_BUDGET_SHARE * budget.getRemaining()))));
+        }
     }
 
     private void offerPlacement(List<Pattern> candidate) {
