@@ -24,6 +24,8 @@ import io.roundpack.setup.RunFiles;
 import io.roundpack.setup.RunSetup;
 import io.roundpack.site.SiteDelivery;
 import io.roundpack.site.SiteDirectory;
+import io.roundpack.verifier.VerificationException;
+import io.roundpack.verifier.output.SiteAudit;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -101,9 +103,18 @@ public final class FleetRun implements Closeable {
         int clusterCount = workloads.get(0).getSource().clusterCount();
         checkArgument(clusterCount > 1, "The input's cluster count (%s) must be at least 2. Use Run.", clusterCount);
         checkMaxGap(options, workloads.stream().map(Workload::getObjectiveUnit));
-        SiteLimits limits = new SiteLimits(options.maxHosts, options.moveLimits.maxMoves());
-        FleetRun fleet =
-                new FleetRun(SiteDirectory.createSite(outputDirectory, SiteIndex.fromWorkloads(workloads, limits)));
+        SiteIndex index =
+                SiteIndex.fromWorkloads(workloads, new SiteLimits(options.maxHosts, options.moveLimits.maxMoves()));
+        try {
+            SiteAudit.checkSources(
+                    index, workloads.stream().map(Workload::getSource).toList());
+        } catch (VerificationException e) {
+            throw new IllegalArgumentException(
+                    "workloads must be all the clusters of one input, but " + e.getMessage()
+                            + ". Select clusters with a filter of the input.",
+                    e);
+        }
+        FleetRun fleet = new FleetRun(SiteDirectory.createSite(outputDirectory, index));
         SolveOptions fleetOptions =
                 options.copyOptions().setDeadline(options.deadline.orElse(SolveOptions.DEFAULT_DEADLINE));
         fleetOptions.submissionId = RunFiles.generateRunId();
@@ -317,11 +328,13 @@ public final class FleetRun implements Closeable {
         try {
             FleetResult fleet = delivery.collectResults(
                     cluster -> getRun(cluster).produceResult(clusterListeners.get(cluster), outputDelay));
-            runForEachCluster(directory, cluster -> {
-                getRun(cluster).awaitListener();
-                return cluster;
-            });
-            return fleet;
+            return new FleetResult(
+                    runForEachCluster(directory, cluster -> {
+                        Run run = getRun(cluster);
+                        run.awaitListener();
+                        return run.addListenerFailure(fleet.clusterResults().get(cluster));
+                    }),
+                    fleet.limits());
         } catch (InterruptedIOException e) {
             if (Thread.interrupted()) {
                 throw new InterruptedException(e.getMessage());

@@ -7,8 +7,10 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.Deadline;
 import io.roundpack.engine.RoundReport;
 import io.roundpack.runtime.RunThreads;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Passes each call on to a listener, in order and on a thread of its own, so that a run never depends on its return. */
 final class ListenerQueue implements ProgressListener {
@@ -16,7 +18,7 @@ final class ListenerQueue implements ProgressListener {
     private final Consumer<Throwable> failureHandler;
     private final Executor executor = MoreExecutors.newSequentialExecutor(RunThreads.EXECUTOR);
 
-    private volatile boolean failed;
+    private volatile @Nullable Throwable failure;
     /** The calls that have not returned. Guarded by this. */
     private int pendingCount;
 
@@ -41,6 +43,11 @@ final class ListenerQueue implements ProgressListener {
         enqueueCall(() -> listener.onWarning(message));
     }
 
+    /** Returns the exception of the listener, if it has thrown one. */
+    Optional<Throwable> findFailure() {
+        return Optional.ofNullable(failure);
+    }
+
     synchronized boolean isEmpty() {
         return pendingCount == 0;
     }
@@ -61,11 +68,11 @@ final class ListenerQueue implements ProgressListener {
 
     private void runCall(Runnable call) {
         try {
-            if (!failed) {
+            if (failure == null) {
                 call.run();
             }
         } catch (RuntimeException | Error e) {
-            failed = true;
+            failure = e;
             failureHandler.accept(e);
         } finally {
             synchronized (this) {

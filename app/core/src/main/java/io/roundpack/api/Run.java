@@ -209,7 +209,16 @@ public final class Run implements Closeable {
             result = files.publishResult(delivery);
         }
         awaitListener();
-        return result;
+        return addListenerFailure(result);
+    }
+
+    /** Returns {@code result} as failed if the listener has thrown, which may have happened after the search had stopped. */
+    RunResult addListenerFailure(RunResult result) {
+        return Optional.ofNullable(listenerQueue)
+                .flatMap(ListenerQueue::findFailure)
+                .filter(failure -> result.stop().reason() != StopReason.FAILED)
+                .map(failure -> result.withStop(new Stop(StopReason.FAILED, failure.toString())))
+                .orElse(result);
     }
 
     private Duration estimateOutputDelay() {

@@ -10,6 +10,7 @@ import io.roundpack.formats.output.SiteFiles;
 import io.roundpack.formats.output.SiteIndex;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.Outcome;
+import io.roundpack.model.Workload;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.proto.RunFile;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -131,6 +133,19 @@ class FleetRunTest {
         var unused = FleetRun.fetch(directory, new SolveOptions());
 
         assertThat(file).hasContent(expected);
+    }
+
+    @Test
+    void aSubsetOfTheClustersIsRefusedBeforeAnyFileIsWritten() throws IOException {
+        List<Workload> workloads = WorkloadReader.readFleet(
+                Files.writeString(parent.resolve("vms.csv"), "name,cpu,cluster\na,6,x\nb,6,y\nc,7,z\n"),
+                InputOptions.forHost(Map.of("cpu", "10")));
+
+        assertThatThrownBy(() -> FleetRun.create(workloads.subList(0, 2), directory, new SolveOptions())
+                        .close())
+                .isInstanceOf(IllegalArgumentException.class)
+                .hasMessageContaining("all the clusters of one input");
+        assertThat(directory).doesNotExist();
     }
 
     @CanIgnoreReturnValue
