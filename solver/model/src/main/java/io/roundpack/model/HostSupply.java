@@ -160,6 +160,13 @@ public final class HostSupply {
         return types;
     }
 
+    /** As {@link #findAllowedTypes}, in ascending order and without a copy. It takes one step for each allowed type. */
+    public IntStream streamAllowedTypes(int restriction) {
+        return restriction == UNRESTRICTED
+                ? IntStream.range(1, getTypeCount())
+                : restrictions.get(restriction - 1).stream();
+    }
+
     /** Returns whether {@code type} accepts {@code item}, whatever its demands. */
     public boolean acceptsItem(int type, int item) {
         return isTypeAllowed(getRestriction(item), type);

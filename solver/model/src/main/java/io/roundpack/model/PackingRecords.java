@@ -38,11 +38,7 @@ public final class PackingRecords {
         }
         for (int restriction = 1; restriction < supply.getRestrictionCount(); restriction++) {
             RestrictionRecord.Builder restrictionRecord = record.addRestrictionsBuilder();
-            for (int type = 1; type < supply.getTypeCount(); type++) {
-                if (supply.isTypeAllowed(restriction, type)) {
-                    restrictionRecord.addHostTypes(type);
-                }
-            }
+            supply.streamAllowedTypes(restriction).forEach(restrictionRecord::addHostTypes);
         }
         for (int item = 0; item < instance.getItemCount(); item++) {
             ItemRecord.Builder itemRecord = record.addItemsBuilder().setRestriction(supply.getRestriction(item));

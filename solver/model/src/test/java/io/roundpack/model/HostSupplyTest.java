@@ -29,6 +29,14 @@ class HostSupplyTest {
     }
 
     @Test
+    void allowedTypesOmitTheUnlimitedType() {
+        HostSupply supply = createInstance(0).getHostSupply();
+
+        assertThat(supply.streamAllowedTypes(HostSupply.UNRESTRICTED)).containsExactly(SMALL, LARGE);
+        assertThat(supply.streamAllowedTypes(1)).containsExactly(LARGE);
+    }
+
+    @Test
     void objectiveCountsEmptyHostsThatStayOn() {
         Placement placement = createPlacement(new int[] {0, 0, 0}, LARGE);
 

@@ -196,9 +196,8 @@ public final class InstanceJson {
                 fields,
                 "restrictions",
                 IntStream.range(1, supply.getRestrictionCount())
-                        .mapToObj(restriction -> IntStream.range(1, supply.getTypeCount())
-                                .filter(type -> supply.isTypeAllowed(restriction, type))
-                                .toArray())
+                        .mapToObj(restriction ->
+                                supply.streamAllowedTypes(restriction).toArray())
                         .toList());
     }
 

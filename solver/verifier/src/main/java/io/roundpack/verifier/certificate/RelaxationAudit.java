@@ -76,9 +76,8 @@ final class RelaxationAudit {
                         && relaxedSupply.getExistingTypes().equals(supply.getExistingTypes())
                         && relaxedSupply.getRestrictionCount() == supply.getRestrictionCount()
                         && IntStream.range(0, supply.getRestrictionCount())
-                                .allMatch(restriction -> IntStream.range(0, supply.getTypeCount())
-                                        .allMatch(type -> supply.isTypeAllowed(restriction, type)
-                                                == relaxedSupply.isTypeAllowed(restriction, type))),
+                                .allMatch(restriction -> supply.findAllowedTypes(restriction)
+                                        .equals(relaxedSupply.findAllowedTypes(restriction))),
                 "it has other hosts or restrictions, or lacks an item");
         for (int item = 0; item < instance.getItemCount(); item++) {
             checkCondition(
@@ -132,10 +131,8 @@ final class RelaxationAudit {
         }
         boolean[] isConfined = new boolean[supply.getRestrictionCount()];
         for (int other = 0; other < isConfined.length; other++) {
-            isConfined[other] = true;
-            for (int type = 1; type < supply.getTypeCount() && isConfined[other]; type++) {
-                isConfined[other] = supply.isTypeAllowed(restriction, type) || !supply.isTypeAllowed(other, type);
-            }
+            isConfined[other] = restriction == HostSupply.UNRESTRICTED
+                    || supply.streamAllowedTypes(other).allMatch(type -> supply.isTypeAllowed(restriction, type));
         }
         int[] items = IntStream.range(0, instance.getItemCount())
                 .filter(item -> isConfined[supply.getRestriction(item)] && !rules.isStopped(item))
