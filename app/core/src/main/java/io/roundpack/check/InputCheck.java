@@ -5,10 +5,12 @@ import static io.roundpack.verifier.VerificationException.checkCondition;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import io.roundpack.formats.hosts.NextHostsCsv;
+import io.roundpack.formats.output.SiteFiles;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Workload;
 import io.roundpack.model.input.WorkloadReader;
+import io.roundpack.output.Json;
 import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.output.AuditedOutput;
 import java.io.IOException;
@@ -55,13 +57,20 @@ public final class InputCheck {
         }
     }
 
-    /** Checks that next-hosts.csv follows from the audited {@code plans}. Releases before 0.3.0 did not write it. */
+    /** Checks that next-hosts.csv follows from the audited {@code plans}. Releases before 0.3.0 wrote neither it nor the field proof_check. */
     public static void checkNextHosts(Path directory, List<Plan> plans) throws IOException {
         if (hasNextHosts(directory)) {
             Path file = directory.resolve(NextHostsCsv.FILE_NAME);
             byte[] content = Files.isRegularFile(file) ? Files.readAllBytes(file) : new byte[0];
             AuditedOutput.checkContent(
                     directory, NextHostsCsv.FILE_NAME, NextHostsCsv.formatExpectedContent(plans, content));
+        } else {
+            checkCondition(
+                    !plans.get(0).getWorkload().hasCurrentHosts()
+                            || !Json.readObject(directory.resolve(SiteFiles.RESULT_FILE_NAME))
+                                    .containsKey("proof_check"),
+                    "%s is missing",
+                    NextHostsCsv.FILE_NAME);
         }
     }
 

@@ -80,7 +80,7 @@ class StoppedVmStorageTest {
     void planIsExecutableExactlyIfItsTargetsLeaveStorageForAllWhateverTheOrderOfTheRows() {
         Random random = new Random(1);
         int executableCount = 0;
-        for (int trial = 0; trial < 1000; trial++) {
+        for (int trial = 0; trial < 2000; trial++) {
             int[] freeStorage = random.ints(TARGETS.size(), 20, 90).toArray();
             List<UnplannedVm> vms = IntStream.range(0, 5)
                     .mapToObj(vm -> createStoppedVm(
@@ -101,7 +101,7 @@ class StoppedVmStorageTest {
             assertThat(createPlan(freeStorage, Lists.reverse(vms)).getRelocationOutcome())
                     .isEqualTo(plan.getRelocationOutcome());
         }
-        assertThat(executableCount).isBetween(100, 800);
+        assertThat(executableCount).isBetween(200, 1600);
     }
 
     @Test

@@ -52,6 +52,14 @@ class AdmissionQueueTest {
     }
 
     @Test
+    void halfTheDeadlineSufficesToPassARunOfTheSameSize() {
+        queue.addDriver("late", COSTLY, 0, 1, DEADLINE_NANOS, 0);
+        queue.addDriver("urgent", JobRank.create(0, DEADLINE_NANOS / 2, 100, true), 0, 1, DEADLINE_NANOS / 2, 0);
+
+        assertThat(queue.admitDrivers(0, 0)).containsExactly("urgent", "late");
+    }
+
+    @Test
     void anOverdueRunPassesCheaperOnesUpToItsShare() {
         queue.addDriver("costly-0", COSTLY, 0, 1, DEADLINE_NANOS, 0);
         queue.addDriver("costly-1", COSTLY, 0, 1, DEADLINE_NANOS, 0);

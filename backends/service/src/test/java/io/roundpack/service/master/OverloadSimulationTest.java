@@ -28,6 +28,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Overloads a leader on a virtual clock. Every run searches a tree that is too large to finish. */
@@ -51,17 +52,19 @@ class OverloadSimulationTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3})
-    void aBurstWithFailoversAndStorageFailuresGivesEveryRunItsCleanRounds(long seed) throws IOException {
+    @CsvSource({"1, 1", "1, 2", "2, 2", "3, 2"})
+    void aBurstWithFailoversAndStorageFailuresGivesEveryRunItsCleanRounds(long seed, int maxRound) throws IOException {
         startCluster(AMPLE_HEAP_BYTES, seed);
-        submitShortRun("clean", DEADLINE);
+        leader.submitRun(createDefinition("clean", SHORT_BUDGET), maxRound, DEADLINE);
         cluster.advanceTime(Duration.ofSeconds(5));
         List<String> expectedDigests = readDigests(leader.runs.remove("clean"));
         int runCount = 1500;
         Random random = new Random(seed);
         for (int index = 0; index < runCount; index++) {
             String runId = "run-" + index;
-            cluster.scheduleAction(Duration.ofMillis(random.nextInt(5000)), () -> submitShortRun(runId, DEADLINE));
+            cluster.scheduleAction(
+                    Duration.ofMillis(random.nextInt(5000)),
+                    () -> leader.submitRun(createDefinition(runId, SHORT_BUDGET), maxRound, DEADLINE));
         }
         leader.storageFailureRate = 0.002;
         for (int failover = 0; failover < 2; failover++) {
@@ -75,11 +78,15 @@ class OverloadSimulationTest {
         assertThat(leader.runs).hasSize(runCount);
         for (StoredRun run : leader.runs.values()) {
             assertThat(run.closeReason).isEqualTo(new CloseReason(StopReason.MAX_ROUNDS, ""));
-            assertThat(readDigests(run)).hasSize(SHORT_MAX_ROUND + 1).isEqualTo(expectedDigests);
+            assertThat(readDigests(run)).hasSize(maxRound + 1).isEqualTo(expectedDigests);
         }
-        // The first plans and the improvements each have the limit, and a run is queued between the two.
-        assertThat(leader.peakJobCount).as("jobs at once").isLessThan(2 * 100);
-        assertThat(leader.driverStartCount).as("driver starts").isLessThan(2 * runCount + 300);
+        assertThat(leader.peakFirstResultJobCount)
+                .as("jobs for first plans at once")
+                .isLessThan(100);
+        // The last first plans continue as improvements, beside the queued improvements that precede them.
+        assertThat(leader.peakJobCount).as("jobs at once").isLessThan(maxRound * 100);
+        // A run is queued once for its first plan, and once for its improvements.
+        assertThat(leader.driverStartCount).as("driver starts").isLessThan(maxRound * runCount + 300);
     }
 
     @Test
@@ -130,6 +137,24 @@ class OverloadSimulationTest {
         cluster.advanceTime(Duration.ofMillis(3500));
 
         assertThat(leader.runs.get("short").closeReason).isEqualTo(new CloseReason(StopReason.MAX_ROUNDS, ""));
+    }
+
+    /** The new run is either smaller than the backlog's runs, or more urgent. */
+    @ParameterizedTest
+    @CsvSource({"200, PT3S, PT10M, PT7S", "1000, PT0.1S, PT1M, PT4S"})
+    void everyRoundOfANewRunPassesABacklogOfImprovements(
+            int runCount, Duration budget, Duration deadline, Duration maxLatency) {
+        startCluster(AMPLE_HEAP_BYTES, 1);
+        for (int index = 0; index < runCount; index++) {
+            leader.submitRun(createDefinition("run-" + index, budget), 1000, Duration.ofMinutes(10));
+        }
+        cluster.advanceTime(budget.multipliedBy(3L * runCount / WORKER_COUNT));
+        assertThat(leader.runs.values()).allMatch(run -> run.store.countCommits() > 1, "has a first plan");
+        submitShortRun("new", deadline);
+
+        cluster.advanceTime(maxLatency);
+
+        assertThat(leader.runs.get("new").closeReason).isEqualTo(new CloseReason(StopReason.MAX_ROUNDS, ""));
     }
 
     @Test

@@ -7,6 +7,7 @@ import io.roundpack.formats.output.InstanceJson;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Host;
 import io.roundpack.model.InputOptions;
+import io.roundpack.model.Plan;
 import io.roundpack.model.SkippedCluster;
 import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
@@ -57,6 +58,23 @@ class FailureRuleInputTest {
         assertThat(readFleet(vms, nextHosts, schema, 0).get(0).getHosts())
                 .extracting(Host::failureDomain)
                 .containsExactly("r1", "r2", "r1");
+    }
+
+    @Test
+    void stoppedMemberMustLeaveTheDomainOfItsPartner() throws IOException {
+        Workload workload = readFleet(
+                        "name,cpu,current_host,state,spread_group / a,1,h1,,cache / c,1,h2,stopped,cache",
+                        "name,failure_domain / h1,r1 / h2,r1 / h3,r2",
+                        "",
+                        0)
+                .get(0);
+
+        assertThat(InstanceJson.parseWorkload(InstanceJson.formatWorkload(workload)))
+                .isEqualTo(workload);
+        assertThat(new Plan(workload, List.of("h1", "h3")).getHostCount()).isEqualTo(2);
+        assertThatThrownBy(() -> new Plan(workload, List.of("h1", "h2")))
+                .isInstanceOf(BadInputException.class)
+                .hasMessageContaining("spread");
     }
 
     @Test

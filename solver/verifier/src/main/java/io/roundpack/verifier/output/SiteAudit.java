@@ -2,6 +2,7 @@ package io.roundpack.verifier.output;
 
 import static io.roundpack.model.BadInputException.quoteText;
 import static io.roundpack.verifier.VerificationException.checkCondition;
+import static java.util.Objects.requireNonNull;
 
 import io.roundpack.formats.output.SiteFiles;
 import io.roundpack.formats.output.SiteIndex;
@@ -97,6 +98,7 @@ public final class SiteAudit {
                 index,
                 plans.stream().map(plan -> plan.getWorkload().getSource()).toList());
         checkMoveOptions(directory, index);
+        checkRunPaths(directory, index);
         Set<String> hostNames = new HashSet<>();
         for (Plan plan : plans) {
             for (HostAction action : plan.listHostActions()) {
@@ -118,6 +120,22 @@ public final class SiteAudit {
                     expectedFiles.containsKey(fileName) || Files.notExists(directory.resolve(fileName)),
                     "%s exists, but no cluster has that file",
                     fileName);
+        }
+    }
+
+    /** Roundpack derives each cluster's directory from its name, but other programs read it from the index. */
+    private static void checkRunPaths(Path directory, SiteIndex index) throws IOException {
+        List<?> clusters = (List<?>) requireNonNull(
+                JsonRecord.parseObject(SiteIndex.FILE_NAME, Files.readString(directory.resolve(SiteIndex.FILE_NAME)))
+                        .fields()
+                        .get("clusters"));
+        for (int cluster = 0; cluster < clusters.size(); cluster++) {
+            checkCondition(
+                    index.getRunPath(cluster).equals(((Map<?, ?>) clusters.get(cluster)).get("directory")),
+                    "%s: the directory of cluster %s must be %s",
+                    SiteIndex.FILE_NAME,
+                    quoteText(index.clusterNames().get(cluster)),
+                    index.getRunPath(cluster));
         }
     }
 }

@@ -10,6 +10,7 @@ import io.roundpack.model.BadInputException;
 import io.roundpack.model.Host;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.InputSource;
+import io.roundpack.model.Outcome;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Resource;
 import io.roundpack.model.UnplannedVm;
@@ -20,8 +21,10 @@ import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -126,6 +129,29 @@ class UnplannedAuditTest {
             }
         }
         assertThat(targetCount).isGreaterThan(100);
+    }
+
+    @Test
+    void auditRejectsAnExecutableOutcomeOfABlockedPlan() {
+        Random random = new Random(3);
+        Set<Outcome> blockedOutcomes = EnumSet.of(Outcome.STORAGE_MISSING, Outcome.RELOCATION_REQUIRED);
+        Set<Outcome> outcomes = EnumSet.noneOf(Outcome.class);
+        for (int trial = 0; trial < 10_000; trial++) {
+            Plan plan;
+            try {
+                plan = createPlan(random, true);
+                var unused = MigrationReplay.computePeakLoads(plan);
+            } catch (BadInputException | VerificationException e) {
+                continue;
+            }
+            if (blockedOutcomes.contains(plan.getRelocationOutcome())) {
+                outcomes.add(plan.getRelocationOutcome());
+                assertThatCode(() -> UnplannedAudit.auditFile(
+                                plan, PlanCsv.formatUnplannedVms(plan), Outcome.EXECUTABLE.formatName()))
+                        .hasMessageContaining("contradicts the outcome");
+            }
+        }
+        assertThat(outcomes).isEqualTo(blockedOutcomes);
     }
 
     private static Plan createPlan(Random random, boolean searchesRelocations) {

@@ -160,6 +160,8 @@ class FleetTest extends CommandTestBase {
 
         assertEditIsRejected("clusters/1-east/unplanned.csv", "relocate,e2", "stay,", "hosts is 1", "hosts is 1");
         assertEditIsRejected(
+                "clusters/1-east/unplanned.csv", "relocate,e2", "stay,e2", "must be relocate", "must be relocate");
+        assertEditIsRejected(
                 "clusters/1-east/instance.json",
                 "(\"name\":\"e2\",\"state\":\"on\")}",
                 "$1,\"capacities\":[3,16384]}",
@@ -167,6 +169,16 @@ class FleetTest extends CommandTestBase {
                 "is overloaded");
         assertEditIsRejected(
                 "hosts.csv", "n1,unchanged", "n1,power_off", "hosts.csv is missing or differs", "hosts.csv differs");
+
+        Path index = output.directory().resolve("clusters.json");
+        String indexContent = Files.readString(index);
+        Files.writeString(index, indexContent.replace("clusters/1-east", "clusters/2-west"));
+        assertThat(harness.startCommand("verify", output).expectExit(1).readStderr())
+                .contains("must be clusters/1-east");
+        Files.writeString(index, indexContent);
+        Files.delete(output.directory().resolve("next-hosts.csv"));
+        assertThat(harness.startCommand("verify", output).expectExit(1).readStderr())
+                .contains("next-hosts.csv is missing");
     }
 
     @Test

@@ -145,16 +145,21 @@ class HostRulesRunTest extends CommandTestBase {
     @Test
     void stoppedVmIsRelocatedOnlyToAHostOnWhichItCanStart() throws IOException {
         startSolve(
-                        "name,cpu,gpu,current_host,state,pinned/dns,1,0,small,running,true/db,1,0,medium,running,true"
-                                + "/build,12,0,large,stopped,/render,2,1,large,stopped,/test,2,,large,stopped,",
-                        "name,state,cpu,gpu/small,on,8,0/medium,on,16,0/large,maintenance,32,1",
+                        "name,cpu,gpu,memory,current_host,state,pinned/dns,1,0,1,small,running,true/db,1,0,1,medium,running,true"
+                                + "/build,12,0,1,large,stopped,/render,2,1,1,large,stopped,/test,2,,12,large,stopped,",
+                        "name,state,cpu,gpu,memory/small,on,8,0,16/medium,on,16,0,8/large,maintenance,32,1,32",
                         "--overcommit=cpu=4")
                 .expectExit(9);
 
         assertOptimalResult(2);
         assertThat(readFile("unplanned.csv").lines())
-                .contains("build,stopped,large,relocate,medium", "render,stopped,large,relocate,");
-        assertThat(readFile("migrations.csv")).contains("build,large,medium,", "test,large,");
+                .contains(
+                        "build,stopped,large,relocate,medium",
+                        "render,stopped,large,relocate,",
+                        "test,stopped,large,relocate,small");
+        assertThat(readFile("migrations.csv"))
+                .contains("build,large,medium,", "test,large,small,")
+                .doesNotContain("render");
     }
 
     @Test

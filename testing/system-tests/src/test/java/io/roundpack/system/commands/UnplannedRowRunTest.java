@@ -167,20 +167,25 @@ class UnplannedRowRunTest extends CommandTestBase {
         harness.startStandaloneChecker(output).expectExit(0);
         assertThat(output.readResult().get("lower_bound").intValue()).isLessThanOrEqualTo(2);
         assertThat(output.readResult().get("hosts").intValue()).isEqualTo(2);
+        if (Files.readString(output.directory().resolve("unplanned.csv")).contains("relocate,new-1")) {
+            assertEditIsRejected("unplanned.csv", "relocate,new-1", "relocate,h1", "is overloaded", true);
+        } else {
+            assertEditIsRejected("placement.csv", ",new-1", ",h1", "is overloaded", true);
+        }
     }
 
-    /** Only the move of web frees the storage of h1. */
+    /** Only h1 accepts archive, and only the move of web frees its storage. */
     @Test
     void relocationsAreOrderedWithTheMoves() throws IOException {
         Files.writeString(harness.resolvePath("hosts.csv"), "name,state\nh1,on\nh2,on\nh3,on\nh4,maintenance\n");
         Files.writeString(harness.resolvePath("vms.csv"), """
-                name,cpu,disk,current_host,state,pinned
-                web,5,60,h1,running,
-                dns,9,5,h1,running,true
-                mail,1,5,h2,running,true
-                shop,8,20,h3,running,true
-                archive,1,40,h4,stopped,
-                backup,1,40,h2,stopped,
+                name,cpu,disk,current_host,state,pinned,allowed_hosts
+                web,5,60,h1,running,,
+                dns,4,5,h1,running,true,
+                mail,1,5,h2,running,true,
+                shop,8,20,h3,running,true,
+                archive,1,40,h4,stopped,,h1;h4
+                backup,1,30,h2,stopped,,
                 """);
 
         harness.startCommand(
@@ -194,7 +199,10 @@ class UnplannedRowRunTest extends CommandTestBase {
                 .expectExit(0);
 
         harness.startStandaloneChecker(output).expectExit(0);
-        assertThat(output.directory().resolve("migrations.csv")).content().contains("archive,h4,");
+        assertThat(output.directory().resolve("migrations.csv"))
+                .content()
+                .endsWith("step,cpu,disk\nweb,h1,h2,1,5,60\narchive,h4,h1,2,0,40\n");
+        assertEditIsRejected("migrations.csv", "archive,h4,h1,2", "archive,h4,h1,1", "capacity x overcommit", true);
     }
 
     @Test
@@ -284,7 +292,19 @@ class UnplannedRowRunTest extends CommandTestBase {
     }
 
     @Test
-    void exchangesForStorageMeetASharedLimitOnMoves() throws IOException {
+    void verifyRejectsAResultWithoutItsNextHosts() throws IOException {
+        solveRows("name,cpu,current_host\na,1,h1\n", "--host=cpu=10");
+        Files.delete(output.directory().resolve("next-hosts.csv"));
+
+        assertThat(harness.startCommand("verify", output).expectExit(1).readStderr())
+                .contains("next-hosts.csv is missing");
+    }
+
+    /** Each cluster needs one move. */
+    @ParameterizedTest
+    @CsvSource({"1, 1, max_moves_exceeded", "2, 0, executable"})
+    void exchangesForStorageMeetASharedLimitOnMoves(int maxMoves, int expectedStatus, String expectedOutcome)
+            throws IOException {
         String rows = """
                 web-%1$s,20,100,%1$s1,running,%1$s
                 db-%1$s,20,100,%1$s2,running,%1$s
@@ -300,19 +320,22 @@ class UnplannedRowRunTest extends CommandTestBase {
                         "vms.csv",
                         "--host=cpu=32,disk=1000",
                         "--headroom=disk=10%",
-                        "--max-moves=2",
+                        "--max-moves=" + maxMoves,
                         "--workers=1",
                         "--output",
                         output)
-                .expectExit(0);
+                .expectExit(expectedStatus);
 
+        assertThat(output.readResult().get("outcome").asText()).isEqualTo(expectedOutcome);
         assertThat(output.readResult().get("migrations").intValue())
                 .as("the moves of both clusters")
                 .isEqualTo(2);
     }
 
-    @Test
-    void exchangeForStorageBesideAnEvacuationMeetsMaxMoves() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"1, 1, max_moves_exceeded", "2, 0, executable"})
+    void exchangeForStorageBesideAnEvacuationMeetsMaxMoves(int maxMoves, int expectedStatus, String expectedOutcome)
+            throws IOException {
         Files.writeString(harness.resolvePath("hosts.csv"), "name,state\nh1,on\nh2,on\nh3,maintenance\n");
         Files.writeString(harness.resolvePath("vms.csv"), """
                 name,cpu,disk,current_host,state
@@ -329,11 +352,14 @@ class UnplannedRowRunTest extends CommandTestBase {
                         "--host=cpu=32,disk=1000",
                         "--hosts=hosts.csv",
                         "--headroom=disk=10%",
-                        "--max-moves=2",
+                        "--max-moves=" + maxMoves,
                         "--workers=1",
                         "--output",
                         output)
-                .expectExit(0);
+                .expectExit(expectedStatus);
+
+        assertThat(output.readResult().get("outcome").asText()).isEqualTo(expectedOutcome);
+        assertThat(output.readResult().get("migrations").intValue()).isEqualTo(2);
     }
 
     /** The group of standby denies it h1, which has storage for one of the two. */

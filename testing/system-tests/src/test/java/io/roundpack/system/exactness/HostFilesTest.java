@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Edits the files of a plan with unplanned VMs and hosts of every state, and applies both checkers. */
 class HostFilesTest {
@@ -108,6 +109,9 @@ class HostFilesTest {
             unplanned.csv  | agent,h1,stay         | agent,h1,stop         | the action of
             unplanned.csv  | agent,h2,stop         | agent,h2,stay         | the action of
             unplanned.csv  | h2,relocate,h3        | h2,stay,              | hosts is 2
+            unplanned.csv  | h2,relocate,h3        | h2,stay,h3            | must be relocate
+            unplanned.csv  | stopped,m1,relocate   | stopped,m1,stay       | must be relocate
+            unplanned.csv  | stopped,h1,stay       | stopped,h1,relocate   | to_host
             unplanned.csv  | x1,stay               | x1,relocate           | the action of
             unplanned.csv  | x1,stay               | x1,delete             | the action of
             unplanned.csv  | immovable,m1,relocate | immovable,m1,stay     | the action of
@@ -144,6 +148,23 @@ class HostFilesTest {
         Path file = copy.resolve(fileName);
         Files.writeString(file, Files.readString(file).replaceFirst(pattern, replacement.replace(';', '\n')));
 
+        assertRejection(copy, expectedMessage);
+    }
+
+    /** Each edit needs a third host. With totals that say so, only the moves contradict it. */
+    @ParameterizedTest
+    @ValueSource(strings = {"h2,stay,", "h2,relocate,", "h2,relocate,o1"})
+    void bothCheckersRejectAnotherHostOfAStoppedVmAlthoughTheTotalsAgree(String replacement, @TempDir Path copy)
+            throws IOException {
+        EditedFiles.copyWithEdit(original, copy, "unplanned.csv", "h2,relocate,h3", replacement);
+        EditedFiles.editFile(copy, "result.json", "(\"hosts\"\\D*)2", "$13");
+        EditedFiles.editFile(copy, "result.json", "(\"gap\"\\D*)0", "$11");
+        EditedFiles.editFile(copy, "result.json", "(\"status\"\\W*)optimal", "$1feasible");
+
+        assertRejection(copy, "does not take VM");
+    }
+
+    private static void assertRejection(Path copy, String expectedMessage) {
         assertThatThrownBy(() -> EditedFiles.auditFiles(original, copy))
                 .isInstanceOf(VerificationException.class)
                 .hasMessageContaining(expectedMessage);
