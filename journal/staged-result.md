@@ -48,6 +48,8 @@ The last row is within the machine's noise. The row of 40 s shows a cost of usin
 
 - **Clusters and sites have only the estimate,** so its constants are not deleted. A cluster needs a call that moves the end of its search once the client has measured its output.
   A site needs staged totals. A local run also keeps the estimate as its least reserve, up to the fifth, because the proof check runs in it.
+- **A large run whose first round is lost can still leave a third of its time,** because the reserve is that of a searched plan: 100,000 VMs on two cores ended after 24 of 36 s.
+- **Unexplained late runs.** On those two cores, with 36 or 40 s, 3 of 9 runs were late by 3 to 31 s, and 1 of 4 of release 0.8.0 by 65 s. Other processes may have used the cores. Five runs under a profiler did not repeat it.
 - **The floor is still high for some inputs.** 100,000 VMs with their own `allowed_hosts` and `--tolerate-failures 1` need 76 s for reading, round 0 and one output.
 - **A saturated cluster still gives status 5,** while the client's cores are idle. The client could search from round 0, and keep the plans in its result.
 - **A staging is the wrong measure once a round of moves has committed,** because it has ordered moves that the last result finds ordered. Timing the fallback apart would return that time to the search.

@@ -197,6 +197,26 @@ class StagedResultTest {
         }
     }
 
+    /** The reserve is that of a searched plan, and the output of round 0 needs only half of it. */
+    @Test
+    @ExpectedFailure("less than a quarter of the time must remain")
+    void aLargeRunWhoseFirstRoundIsLostUsesThreeQuartersOfItsTime() {
+        Deadline deadline = Deadline.after(30, MINUTES, ticker);
+        Deadline expired = deadline.offset(-30, MINUTES);
+        StagingSchedule schedule = StagingSchedule.create(
+                        new RunDeadlines(expired, expired, deadline, Duration.ofHours(1)), Duration.ZERO, Duration.ZERO)
+                .orElseThrow();
+        Duration outputTime = Duration.ofMinutes(6);
+
+        Duration searchTime =
+                RunDeadlines.getRemainingTime(schedule.createDeadlines(schedule.extrapolateFirstStaging(outputTime))
+                        .search());
+
+        assertThat(searchTime.plus(outputTime))
+                .as("less than a quarter of the time must remain")
+                .isGreaterThan(Duration.ofMinutes(30).multipliedBy(3).dividedBy(4));
+    }
+
     private static void commitRounds(Run run, Duration timeLimit) throws Exception {
         new InProcessBackend(TaskCode.createTaskFunction(), 1, InProcessBackend.Faults.NONE)
                 .createDriver(run.getDirectory().getStore())
