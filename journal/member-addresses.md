@@ -21,3 +21,16 @@ A replacement with the *same* `--address`, through a changed DNS name, is not de
 The list `a,b,c` of a cluster that has replaced `c` by `d` is either outdated or a move of `d`. The master cannot tell from its own files: the option may never have been edited in between.
 So it asks. The move is applied if `d` is unreachable and `c` answers as that member, or as an empty master. A removed master that still runs is neither.
 An empty master counts only while this master has not caught up, since in a running cluster it is more likely meant for `add-master`.
+
+## What the first version missed
+
+A model broke it in two ways. A master with an empty disk has no earlier list, so it saw no move, and two such masters of five formed a second majority with one of the others.
+And the report of a silent member was in memory only, so two masters with equal lists could disagree after one had restarted.
+
+| Option | Verdict |
+|---|---|
+| Conflict whenever both sides have a report, and the reports differ | Masters that restart after the loss have no report |
+| An empty master compares all addresses until it has caught up | Afterwards it cooperates with both sides again |
+| **A new directory counts every member as moved, for good** | Chosen. Aliases then need the reports to outlast a restart, so they are stored, and equal listed addresses match too |
+
+It costs this: an empty master waits while a silent member has an address in its `--cluster` by which the others have never known it. That looks exactly like a move. A name that now leads to a process with another `--address` is no longer noticed.

@@ -71,6 +71,7 @@ public final class ReplicaCluster implements AutoCloseable {
 
     private final int initialMasterCount;
     private final Map<Integer, List<Integer>> listedMastersByMaster = new ConcurrentHashMap<>();
+    private final Map<Link, HostAndPort> aliasByLink = new ConcurrentHashMap<>();
     private final int snapshotInterval;
     private final Credentials credentials = Credentials.createEphemeral();
     private final Map<Link, Server> servers = new HashMap<>();
@@ -170,10 +171,12 @@ public final class ReplicaCluster implements AutoCloseable {
 
     /** Answers calls, and loads no log. */
     public void openReplica(int index, StartMode mode, long reservedBytes) throws IOException {
-        List<HostAndPort> addresses =
-                listAddresses(IntStream.range(0, masterCount).boxed().toList());
+        List<HostAndPort> addresses = IntStream.range(0, masterCount)
+                .mapToObj(callee ->
+                        aliasByLink.getOrDefault(new Link(index, callee), getAddress(new Link(callee, callee))))
+                .toList();
         List<HostAndPort> listedAddresses = listedMastersByMaster.containsKey(index)
-                ? listAddresses(listedMastersByMaster.get(index))
+                ? listedMastersByMaster.get(index).stream().map(addresses::get).toList()
                 : addresses.subList(0, initialMasterCount);
         InstantSource wallClock = () -> Instant.now()
                 .plusMillis(suspendedMillisByMaster.getOrDefault(index, 0L))
@@ -403,6 +406,11 @@ public final class ReplicaCluster implements AutoCloseable {
     /** Sets the {@code --cluster} of the master's next start. */
     public void setListedMasters(int index, Integer... listedMasters) {
         listedMastersByMaster.put(index, List.of(listedMasters));
+    }
+
+    /** From its next start, {@code caller} lists {@code callee} by the name {@code host}, which is never resolved. */
+    public void setAlias(int caller, int callee, String host) {
+        aliasByLink.put(new Link(caller, callee), HostAndPort.fromParts(host, 1));
     }
 
     public void restartWithListedMasters(int index, Integer... listedMasters) throws IOException {

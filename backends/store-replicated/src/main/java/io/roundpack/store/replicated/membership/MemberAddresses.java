@@ -4,12 +4,13 @@ import io.roundpack.store.replicated.proto.MemberAddress;
 import io.roundpack.store.replicated.proto.MemberListRecord.Member;
 import io.roundpack.store.replicated.raft.RaftSettings;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 
 /**
  * Keeps two processes from voting as one member. A {@code --cluster} gives a member a new address without a commit, while the
- * process at the old one may still run. So masters cooperate only if they take the same process for each member that has moved.
+ * process at the old one may still run. So masters cooperate only if they take the same process for each member that may have moved.
  */
 public final class MemberAddresses {
     private MemberAddresses() {}
@@ -22,25 +23,28 @@ public final class MemberAddresses {
                     .setAddress(view.findPeer(member.getIndex())
                             .map(Peer::getReportedAddress)
                             .orElse(member.getAddress()))
+                    .setListedAddress(member.getAddress())
                     .setMoved(binding.hasMoved(member.getIndex()))
                     .build());
         }
         return addresses;
     }
 
-    /** The addresses of a member that has never moved may differ, as aliases of one process do. */
+    /** Two masters mean the same process if they list one address, or if the process has reported the other's address or report. */
     public static Optional<String> findConflict(List<MemberAddress> ownAddresses, List<MemberAddress> peerAddresses) {
         for (MemberAddress own : ownAddresses) {
             for (MemberAddress peer : peerAddresses) {
                 if (own.getIndex() == peer.getIndex()
                         && (own.getMoved() || peer.getMoved())
-                        && !own.getAddress().equals(peer.getAddress())) {
+                        && Collections.disjoint(
+                                List.of(own.getAddress(), own.getListedAddress()),
+                                List.of(peer.getAddress(), peer.getListedAddress()))) {
                     return Optional.of(
                             "it has the member %s at %s, and this master at %s. Restart the masters with the same --cluster"
                                     .formatted(
                                             RaftSettings.getPeerId(own.getIndex()),
-                                            peer.getAddress(),
-                                            own.getAddress()));
+                                            peer.getListedAddress(),
+                                            own.getListedAddress()));
                 }
             }
         }

@@ -2,6 +2,7 @@ package io.roundpack.store.replicated.membership;
 
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
+import com.google.common.net.HostAndPort;
 import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.ChecksummedFiles;
 import io.roundpack.store.replicated.disk.DataDirectory;
@@ -73,14 +74,25 @@ public final class MemberBinding {
                 .map(stored -> new MemberList(stored.getMemberList()));
     }
 
-    synchronized void storeMemberList(MemberList list, int ownIndex) {
+    synchronized void storeMemberList(MemberView view) {
+        MemberList list = view.list();
+        int ownIndex = view.ownIndex();
         StoredMember.Builder boundMember = member.toBuilder().setMemberList(list.record());
-        for (Member previous : member.getMemberList().getMembersList()) {
-            if (!hasMoved(previous.getIndex())
-                    && list.findMember(previous.getIndex())
-                            .filter(next -> !next.getAddress().equals(previous.getAddress()))
-                            .isPresent()) {
-                boundMember.addMovedIndexes(previous.getIndex());
+        MemberList previousList = new MemberList(member.getMemberList());
+        for (Member next : list.getMembers()) {
+            if (!hasMoved(next.getIndex())
+                    && previousList
+                            .findMember(next.getIndex())
+                            .filter(previous -> previous.getAddress().equals(next.getAddress()))
+                            .isEmpty()) {
+                boundMember.addMovedIndexes(next.getIndex());
+            }
+        }
+        boundMember.clearReportedAddressByAlias();
+        for (Peer peer : view.listAllPeers()) {
+            String reportedAddress = peer.getReportedAddress();
+            if (!reportedAddress.equals(peer.getAddress().toString())) {
+                boundMember.putReportedAddressByAlias(peer.getAddress().toString(), reportedAddress);
             }
         }
         if (ownIndex != MemberView.NO_INDEX) {
@@ -92,6 +104,11 @@ public final class MemberBinding {
         isStored &= boundMember.build().equals(member);
         member = boundMember.build();
         storeMember();
+    }
+
+    /** Returns the {@code --address} of the process that last answered at {@code address}, or else that address. */
+    String resolveAlias(HostAndPort address) {
+        return member.getReportedAddressByAliasOrDefault(address.toString(), address.toString());
     }
 
     boolean hasMoved(int index) {

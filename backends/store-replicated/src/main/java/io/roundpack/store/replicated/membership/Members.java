@@ -185,10 +185,10 @@ public final class Members implements Supplier<MemberView>, AutoCloseable {
         return !view.isMember() && view.list().isFormerAddress(options.address());
     }
 
-    /** Repeats a write of the list that has failed. */
+    /** Stores the addresses that the peers have reported, and repeats a write of the list that has failed. */
     public synchronized void storeList() {
         if (!closed && !view.list().getMembers().isEmpty()) {
-            identity.getBinding().storeMemberList(view.list(), view.ownIndex());
+            identity.getBinding().storeMemberList(view);
         }
     }
 

@@ -152,7 +152,7 @@ public final class Peer implements AutoCloseable {
         this.members = members;
         this.masterIndex = masterIndex;
         this.address = address;
-        reportedAddress = address.toString();
+        reportedAddress = identity.getBinding().resolveAlias(address);
         controlChannel = context.channelFactory().apply(address);
         packChannel = context.channelFactory().apply(address);
         uploads = new Batcher<>(

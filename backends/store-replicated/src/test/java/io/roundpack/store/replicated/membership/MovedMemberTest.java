@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.roundpack.store.replicated.ReplicaCluster;
 import io.roundpack.store.replicated.ReplicaFixture;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
+import io.roundpack.store.replicated.ReplicaStatus.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
@@ -32,6 +33,66 @@ class MovedMemberTest extends ReplicaFixture {
         cluster.restartWithListedMasters(1, 0, 1, 3);
         commitRounds(1);
         waitForProblem(2, CONFLICT_PROBLEM);
+        assertNoCommitIsLost();
+    }
+
+    /** The masters 0, 3 and 5 would be a majority, and so would 1, 2 and 4. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void emptyMastersWithANewAddressWaitForTheOthersToHaveIt(boolean restartsOthers) throws IOException {
+        cluster = new ReplicaCluster(root, /* initialMasterCount= */ 5, /* masterCount= */ 6, SNAPSHOT_INTERVAL);
+        startMasters();
+        cluster.stopMaster(4);
+        for (int index = 0; restartsOthers && index < 3; index++) {
+            cluster.restartWithListedMasters(index, 0, 1, 2, 3, 4);
+            int restartedIndex = index;
+            ReplicaCluster.waitUntil(() -> cluster.getStatus(restartedIndex).role() != Role.RECOVERING);
+        }
+        cluster.stopMaster(3);
+        deleteDirectory(cluster.getDirectory(3));
+
+        startWithList(List.of(3, 5), 0, 1, 2, 3, 5);
+
+        waitForProblem(3, CONFLICT_PROBLEM);
+        commitRounds(1);
+        assertNeverLeader(3, 5);
+        assertThat(Stream.of(3, 5).map(cluster::getStatus)).allMatch(status -> status.appliedIndex() < 0);
+        for (int index = 0; index < 3; index++) {
+            cluster.restartWithListedMasters(index, 0, 1, 2, 3, 5);
+        }
+        cluster.waitForRecovery();
+        assertNoCommitIsLost();
+    }
+
+    /** Master 1 has an alias of its own, or shares that of master 0 without ever having reached master 2 by it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void mastersWithAliasesRestartWithoutTheThird(boolean sharesAlias) throws IOException {
+        startCluster(3);
+        cluster.setAlias(/* caller= */ 0, /* callee= */ 2, "first");
+        cluster.restartWithListedMasters(0, 0, 1, 2);
+        cluster.waitForRecovery();
+        if (!sharesAlias) {
+            cluster.setAlias(/* caller= */ 1, /* callee= */ 2, "second");
+            cluster.restartWithListedMasters(1, 0, 1, 2);
+            cluster.waitForRecovery();
+            ReplicaCluster.waitUntil(() -> Stream.of(0, 1)
+                    .allMatch(index -> MemberBinding.readMember(cluster.getDirectory(index))
+                                    .orElseThrow()
+                                    .getReportedAddressByAliasCount()
+                            == 1));
+        }
+        cluster.stopMaster(2);
+        cluster.waitForExclusion(2);
+
+        if (sharesAlias) {
+            cluster.setAlias(/* caller= */ 1, /* callee= */ 2, "first");
+        } else {
+            cluster.restartWithListedMasters(0, 0, 1, 2);
+        }
+        cluster.restartWithListedMasters(1, 0, 1, 2);
+
+        commitRounds(1);
         assertNoCommitIsLost();
     }
 
