@@ -361,8 +361,11 @@ final class FairDispatcher {
         }
         firstResultWaitNanos = 0;
         List<AttemptState> attempts = listAttempts();
+        // Otherwise no task would end that is longer than the time between two first results.
+        Set<AttemptState> protectedAttempts = findProtectedAttempts();
         attempts.stream()
                 .filter(attempt -> !attempt.job.job.progress().lacksResult()
+                        && !protectedAttempts.contains(attempt)
                         && !attempt.task.isCombination()
                         && !endsSoon(attempt))
                 .sorted(Comparator.comparingLong(attempt -> -attempt.startNanos))
