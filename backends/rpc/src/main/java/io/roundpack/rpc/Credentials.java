@@ -51,6 +51,19 @@ public final class Credentials {
         return new Credentials("", source, source.getSnapshot().holder().serial() + ":" + directory);
     }
 
+    /** Returns the revocations that {@link #readFiles(Path, Path)} has stored in {@code stateDirectory}. */
+    public static Set<String> readStoredRevocations(Path stateDirectory) throws IOException {
+        return new RevocationHistory(stateDirectory).getSerials();
+    }
+
+    /** Makes the next process with {@code stateDirectory} refuse {@code serials}. Each must be hexadecimal. */
+    public static void storeRevocations(Path stateDirectory, Collection<String> serials) throws IOException {
+        if (!serials.stream().allMatch(TlsSnapshot::isSerial)) {
+            throw new IOException("The revoked serial numbers (" + serials + ") must be hexadecimal.");
+        }
+        new RevocationHistory(stateDirectory).storeSerials(Set.copyOf(serials));
+    }
+
     /** Creates credentials for one process and its children, which receive {@link #getToken()} through a pipe. */
     public static Credentials createEphemeral() {
         byte[] bytes = new byte[TOKEN_BYTES];

@@ -28,6 +28,7 @@ final class RevocationHistory {
                 storedSerials.add(String.valueOf(file.getFileName()));
             }
         }
+        storedSerials.removeIf(name -> !TlsSnapshot.isSerial(name));
         serials.addAll(storedSerials);
     }
 
@@ -37,19 +38,22 @@ final class RevocationHistory {
 
     /** A read-only directory is no error while revoked.txt is complete. The next call repeats a failed write. */
     void addSerials(Set<String> addedSerials) {
-        serials.addAll(addedSerials);
-        if (storedSerials.size() == serials.size()) {
-            return;
-        }
         try {
+            storeSerials(addedSerials);
+        } catch (IOException e) {
+            writeError = e.toString();
+        }
+    }
+
+    void storeSerials(Set<String> addedSerials) throws IOException {
+        serials.addAll(addedSerials);
+        if (storedSerials.size() < serials.size()) {
             AtomicFiles.createDirectories(directory);
             for (String serial : Sets.difference(serials, storedSerials)) {
                 AtomicFiles.openLog(directory.resolve(serial)).close();
             }
             AtomicFiles.syncPath(directory);
             storedSerials.addAll(serials);
-        } catch (IOException e) {
-            writeError = e.toString();
         }
     }
 

@@ -65,10 +65,14 @@ record TlsSnapshot(
         }
     }
 
+    static boolean isSerial(String text) {
+        return !text.isEmpty() && HEX_DIGITS.matchesAllOf(text);
+    }
+
     /** Returns {@code text} as {@link Caller#serial} has it, or throws {@link IllegalArgumentException}. */
     static String normalizeSerial(String text) {
         String serial = Ascii.toLowerCase(text);
-        if (serial.isEmpty() || !HEX_DIGITS.matchesAllOf(serial)) {
+        if (!isSerial(serial)) {
             throw new IllegalArgumentException("The serial number (" + text + ") must be hexadecimal.");
         }
         return new BigInteger(serial, 16).toString(16);

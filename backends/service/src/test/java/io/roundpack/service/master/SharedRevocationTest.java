@@ -16,6 +16,8 @@ import io.roundpack.rpc.Role;
 import io.roundpack.rpc.Rpc;
 import io.roundpack.service.proto.RunServiceGrpc;
 import io.roundpack.store.replicated.ReplicaOptions;
+import io.roundpack.store.replicated.backup.BackupFile;
+import io.roundpack.store.replicated.backup.ClusterRestore;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -24,8 +26,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SharedRevocationTest {
     @TempDir
@@ -39,7 +44,7 @@ class SharedRevocationTest {
         Credentials admin = Credentials.readFiles(directory.resolve("admin"));
         String serial = admin.getHolder().serial();
         try (Closer closer = Closer.create()) {
-            List<HostAndPort> addresses = startMasters(authority, closer);
+            List<HostAndPort> addresses = startMasters(authority, 3, closer);
             addresses.forEach(address -> requestStatus(address, admin));
 
             var unusedRevocation = authority.revokeCertificate(serial);
@@ -54,26 +59,52 @@ class SharedRevocationTest {
                                 .hasMessageContaining(serial + " is revoked"));
             }
         }
-        assertThat(Credentials.readFiles(directory.resolve("master-2")).listRevokedSerials())
+        assertThat(Credentials.readStoredRevocations(directory.resolve("data-2")))
                 .containsExactly(serial);
     }
 
-    private List<HostAndPort> startMasters(CertificateAuthority authority, Closer closer) throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"backup", "data-0"})
+    void restoreKeepsARevocationThatTheFileNoLongerLists(String backupName) throws IOException {
+        CertificateAuthority authority = new CertificateAuthority(directory.resolve("authority"));
+        assertThat(authority.createIfMissing()).isTrue();
+        Credentials.storeRevocations(directory.resolve("data-0"), List.of("abc"));
+        try (Closer closer = Closer.create()) {
+            HostAndPort address = startMasters(authority, 1, closer).get(0);
+            Credentials admin = Credentials.readFiles(directory.resolve("authority"));
+            await().atMost(MasterFixture.TIMEOUT)
+                    .ignoreExceptions()
+                    .until(() -> BackupFile.downloadBackup(address, admin, directory.resolve("backup"))
+                            .gaps()
+                            .isEmpty());
+        }
+        Path restored = directory.resolve("restored");
+
+        var unused = ClusterRestore.restoreBackup(
+                directory.resolve(backupName), restored, OptionalInt.empty(), /* allowsGaps= */ false, run -> true);
+
+        assertThat(Credentials.readFiles(directory.resolve("master-0"), restored)
+                        .listRevokedSerials())
+                .containsExactly("abc");
+    }
+
+    private List<HostAndPort> startMasters(CertificateAuthority authority, int masterCount, Closer closer)
+            throws IOException {
         List<HostAndPort> addresses = new ArrayList<>();
-        for (int index = 0; index < 3; index++) {
+        for (int index = 0; index < masterCount; index++) {
             Socket portReservation = closer.register(new Socket());
             portReservation.setReuseAddress(true);
             portReservation.bind(new InetSocketAddress("127.0.0.1", 0));
             addresses.add(HostAndPort.fromParts("127.0.0.1", portReservation.getLocalPort()));
         }
-        for (int index = 0; index < 3; index++) {
+        for (int index = 0; index < masterCount; index++) {
             String name = "master-" + index;
             var unused = authority.issueIdentity(directory.resolve(name), name, Role.MASTER, "default");
             ReplicaOptions replica = new ReplicaOptions(
                     directory.resolve("data-" + index), addresses, index, ReplicaOptions.StartMode.CREATE);
             MasterNode master = MasterNode.start(
                     new MasterNode.Options(addresses.get(index), replica, SchedulerOptions.DEFAULT, RunPolicy.DEFAULT),
-                    Credentials.readFiles(directory.resolve(name)),
+                    Credentials.readFiles(directory.resolve(name), replica.dataDirectory()),
                     MasterFixture.createFunction(),
                     new SimpleMeterRegistry());
             closer.register(master::close);

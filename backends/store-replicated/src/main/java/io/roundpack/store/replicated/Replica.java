@@ -171,7 +171,7 @@ public final class Replica implements Closeable {
     }
 
     public BindableService getBackupService() {
-        return new BackupService(catalogLog, fetcher, members);
+        return new BackupService(catalogLog, fetcher, members, credentials);
     }
 
     /** Returns the service that adds and removes masters. */

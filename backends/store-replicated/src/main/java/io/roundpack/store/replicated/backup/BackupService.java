@@ -4,6 +4,7 @@ import io.grpc.Context;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import io.roundpack.rpc.Credentials;
 import io.roundpack.store.PackId;
 import io.roundpack.store.replicated.catalog.CatalogLog;
 import io.roundpack.store.replicated.catalog.CatalogState;
@@ -24,8 +25,10 @@ public final class BackupService extends BackupGrpc.BackupImplBase {
     private final CatalogLog log;
     private final PackFetcher fetcher;
     private final Members members;
+    private final Credentials credentials;
 
-    public BackupService(CatalogLog log, PackFetcher fetcher, Members members) {
+    public BackupService(CatalogLog log, PackFetcher fetcher, Members members, Credentials credentials) {
+        this.credentials = credentials;
         this.log = log;
         this.fetcher = fetcher;
         this.members = members;
@@ -60,6 +63,7 @@ public final class BackupService extends BackupGrpc.BackupImplBase {
                 BackupRecord.newBuilder()
                         .setSummary(BackupRecord.Summary.newBuilder()
                                 .setCatalog(remainder)
+                                .addAllRevokedSerials(credentials.listRevokedSerials())
                                 .setMasterCount(
                                         members.get().list().getOldVoters().size())));
     }

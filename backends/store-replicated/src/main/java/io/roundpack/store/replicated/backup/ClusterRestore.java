@@ -130,6 +130,9 @@ public final class ClusterRestore {
                 ClusterRestore restore =
                         new ClusterRestore(backup, isValidRun, stagingDirectory, checkedContent.getRuns());
                 BackupReport report = restore.writeDirectory(masterCount, allowsGaps);
+                // Before the log, without which no master starts.
+                Credentials.storeRevocations(
+                        dataDirectory, checkedContent.getSummary().getRevokedSerialsList());
                 restore.publishDirectory(dataDirectory);
                 return report;
             } finally {

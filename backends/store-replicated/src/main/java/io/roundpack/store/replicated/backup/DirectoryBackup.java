@@ -3,6 +3,7 @@ package io.roundpack.store.replicated.backup;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.protobuf.Parser;
+import io.roundpack.rpc.Credentials;
 import io.roundpack.store.BlobId;
 import io.roundpack.store.ChecksummedFiles;
 import io.roundpack.store.FileLocks;
@@ -92,6 +93,7 @@ final class DirectoryBackup {
             consumer.acceptRecord(BackupRecord.newBuilder()
                     .setSummary(BackupRecord.Summary.newBuilder()
                             .setCatalog(catalog.toBuilder().clearRuns())
+                            .addAllRevokedSerials(Credentials.readStoredRevocations(root))
                             .setMasterCount(masterCount))
                     .build());
         }
