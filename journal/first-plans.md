@@ -66,6 +66,23 @@ A run that returns to the queue needs one more step to be closed. With 2,000 run
 was on time but left the workers idle from the fifth second: 554 rounds against 856. The cause of the delay was elsewhere: all admitted runs stop at the same instant, and each
 had reserved only its own commit. Now a driver also reserves 3 ms for each admitted run. The queue closes one run for each 3 ms that it is short of, the worst rank first.
 
+## The limit on preemption
+
+Rule 1 had no limit at first, and a preempted task restarts, so [tiny nights starved a run](bugs/tiny-nights-starve-improvements.md) whose tasks outlasted their interval.
+In simulation, an improvement has two tasks of 15 s for each slot, and first results take all slots for 1 s in every 5 s, for 10 minutes. There are six cases: 1, 2 and 8 slots in one team, and three with other teams.
+
+| Option | Cases in which the improvement ends only after the stream |
+|---|---|
+| No limit | 5 |
+| Protect repeated attempts on half of the team's slots | 2: those with more teams than slots, because `TeamDispatcher` does not know that protection |
+| Also protect a task that has lost over twice its expected duration (chosen) | 0. Each ends within 3 minutes |
+
+`TaskState.isPreemptible` holds the limit, and every choice of a victim obeys it. A task thus loses at most twice its expected duration plus one attempt, per leader.
+A limit on the number of preemptions was not tried: a few preemptions of young attempts, which lose almost nothing, would close all slots to first results. The factor 2 is not tuned. It lets the protected half
+of the slots end their tasks before the other half reaches the limit. The cost is that a first result or a team waits for the end of one task if all slots hold tasks at the limit.
+
+With real processes on two slots and a night of 12 VMs every 2 s, a run with tasks of 6 s committed 5 rounds in 45 s instead of none, with 19 preempted attempts instead of 46. Each is one run on busy cores.
+
 ## Costs
 
 - Under overload a night that wants a second round waits for all first plans of its team, even with a much earlier deadline. The p90 of the 10,000 nights rose from 95 to 108 s. Proof checks wait likewise.

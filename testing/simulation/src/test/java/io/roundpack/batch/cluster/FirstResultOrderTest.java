@@ -15,6 +15,8 @@ import io.roundpack.batch.cluster.simulation.SimulatedCluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -97,6 +99,31 @@ class FirstResultOrderTest {
                 .extracting(Attempt::taskIndex)
                 .isNotEmpty()
                 .doesNotHaveDuplicates();
+    }
+
+    /** With {@code otherTeamCount} 0, the first results belong to the team of the improvement. */
+    @ParameterizedTest
+    @CsvSource({"1, 0", "2, 0", "8, 0", "1, 1", "2, 2", "8, 1"})
+    void aStreamOfFirstResultsDiscardsBoundedWorkOfEachTask(int slotCount, int otherTeamCount) {
+        SimulatedCluster cluster = createCluster(LONG_TASKS, slotCount);
+        cluster.getWorkers().forEach(worker -> worker.setSlowdown(1));
+        for (int wave = 0; wave < 120; wave++) {
+            for (int index = 0; index < Math.max(1, otherTeamCount); index++) {
+                Job first = createFirstJob(LONG_TASKS, "first-" + wave + "-" + index, slotCount, Duration.ofSeconds(1));
+                Job job = otherTeamCount == 0 ? first : first.withTeam("team-" + index);
+                cluster.scheduleAction(Duration.ofSeconds(1 + 5 * wave), () -> cluster.submitJob(job, result -> {}));
+            }
+        }
+
+        JobResult result = cluster.runJob(LONG_TASKS.createJob("large", 1, 2 * slotCount, ONE_HOUR));
+
+        assertThat(result.status()).isEqualTo(Status.COMPLETE);
+        assertThat(result.elapsed()).isLessThan(Duration.ofMinutes(3));
+        // An attempt runs for about 4 s between two waves, and a task may lose 30 s.
+        Map<Integer, Long> preemptionCountByTask = result.attempts().stream()
+                .filter(attempt -> attempt.outcome() == Attempt.Outcome.PREEMPTED && !attempt.speculative())
+                .collect(Collectors.groupingBy(Attempt::taskIndex, Collectors.counting()));
+        assertThat(preemptionCountByTask.values()).isNotEmpty().allMatch(count -> count <= 10);
     }
 
     @ParameterizedTest

@@ -343,7 +343,7 @@ final class FairDispatcher {
                 .filter(owner -> (double) owner.rank.deadlineNanos() > minDeadlineNanos && precedes(next, owner))
                 .flatMap(owner -> owner.jobs.stream())
                 .flatMap(job -> job.attempts.active.stream())
-                .filter(attempt -> !attempt.task.isCombination() && !protectedAttempts.contains(attempt))
+                .filter(attempt -> attempt.task.isPreemptible() && !protectedAttempts.contains(attempt))
                 .max(Comparator.comparingLong(attempt -> attempt.startNanos))
                 .ifPresent(attempt -> attempt.job.preemptAttempt(attempt));
     }
@@ -366,7 +366,7 @@ final class FairDispatcher {
         attempts.stream()
                 .filter(attempt -> !attempt.job.job.progress().lacksResult()
                         && !protectedAttempts.contains(attempt)
-                        && !attempt.task.isCombination()
+                        && attempt.task.isPreemptible()
                         && !endsSoon(attempt))
                 .sorted(Comparator.comparingLong(attempt -> -attempt.startNanos))
                 .limit(Math.max(
@@ -440,6 +440,7 @@ final class FairDispatcher {
                         .flatMap(job -> job.attempts.active.stream())
                         .filter(attempt -> !attempt.task.isCombination())
                         .skip((long) Math.ceil(owner.slotShare))
+                        .filter(attempt -> attempt.task.isPreemptible())
                         .map(attempt ->
                                 new Victim(owner, attempt, owner.weight * (double) (nowNanos - attempt.startNanos))))
                 .sorted(Comparator.comparingDouble(Victim::cost))

@@ -101,6 +101,7 @@ final class JobState {
     void preemptAttempt(AttemptState attempt) {
         attempts.stopAttempt(attempt, Outcome.PREEMPTED);
         attempt.task.wasPreempted = true;
+        attempt.task.preemptedNanos += attempt.stopNanos - attempt.startNanos;
         updateQueue(attempt.task);
     }
 

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A node of a job's combine tree: one of the job's tasks, or the combination of its children's summaries. */
 final class TaskState {
+    /** The limit of {@link #preemptedNanos}, as a multiple of {@link #expectedNanos}. See journal/first-plans.md. */
+    private static final double MAX_PREEMPTED_WORK_RATIO = 2;
+
     final CombineTree.Node node;
     final ByteString input;
     final long expectedNanos;
@@ -48,6 +51,9 @@ final class TaskState {
     boolean queued;
 
     boolean wasPreempted;
+    /** The total run time of the task's preempted attempts. */
+    long preemptedNanos;
+
     int failureCount;
     int lossCount;
     /** The part of {@link #lossCount} in which the worker was lost while it ran the task. */
@@ -64,6 +70,11 @@ final class TaskState {
 
     boolean isCombination() {
         return node.level() > 0;
+    }
+
+    /** Returns whether any owner or team may take the task's slot. A preempted task restarts, so without a limit it might never end. */
+    boolean isPreemptible() {
+        return !isCombination() && preemptedNanos <= MAX_PREEMPTED_WORK_RATIO * expectedNanos;
     }
 
     boolean isFinished() {

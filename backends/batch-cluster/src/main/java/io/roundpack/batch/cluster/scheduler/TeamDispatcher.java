@@ -130,7 +130,7 @@ final class TeamDispatcher {
                         attempts.stream().filter(team.owners::endsSoon).count());
                 missingCount -= endingCount;
                 attempts.stream()
-                        .filter(attempt -> !attempt.task.isCombination() && !team.owners.endsSoon(attempt))
+                        .filter(attempt -> attempt.task.isPreemptible() && !team.owners.endsSoon(attempt))
                         .sorted(VICTIM_ORDER)
                         .limit(excessCount - endingCount)
                         .forEach(victims::add);
