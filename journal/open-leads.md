@@ -19,6 +19,8 @@ Models noted these while they tested or fixed the code. None has a test. "Seen" 
 - More time can give a worse first round: 30,000 VMs on three cores had 3,688 hosts after 12 s and 3,967 after 16 s (seen, as in 0.8.0).
 - `CpuContention` counts the command's own threads as other processes, and reported a slowdown of 5 on one idle core (seen).
 - A staged result replaces the stop `cancelled` by `deadline` (seen), and states the whole deadline as its wall time.
+- 100,000 VMs on two shared cores with 36 or 40 s were late in 3 of 9 runs, and in 1 of 4 with 0.8.0 (seen). Five profiled runs did not repeat it.
+- For a cluster that is fetched by id, `--max-hosts` answers for that cluster alone, and `resume --max-moves` is refused.
 - The order of first plans was measured only in simulation. With a leader's heap of 2 GiB it misses its target.
 - `apply` on 1,000 clusters starts about 2,000 driver processes at once (seen).
 
@@ -29,6 +31,7 @@ Models noted these while they tested or fixed the code. None has a test. "Seen" 
 - A plan may return a stopped VM to its own barred host, which `MoveCheck` refuses.
 - An affinity member that moves to a filtered host between `solve` and `apply` counts as gone (seen).
 - A namesake in a skipped or filtered cluster is not found, and a name may change between `NAME` and `NAMESPACE/NAME`.
+- A server in ERROR on its target counts as moved if `apply` was killed during that move. A raised allocation ratio understates the capacities.
 - The next `solve` reads an empty host with a system VM as disconnected.
 - OpenStack: an inherited migration is never aborted, `Retry-After` is ignored, and an image's huge pages or TPM pin nothing. A host above its capacity could be relieved since Placement 14.
 - OpenStack: a host that an operator enables during the wait for the scheduler is still powered off (seen), and recording a power-off blocks for 60 s (seen).
@@ -42,6 +45,8 @@ Models noted these while they tested or fixed the code. None has a test. "Seen" 
 - A replacement master with the same `--address` through DNS is not told from the lost one.
 - A running backup continues after its certificate is revoked, and a worker's failed reload of credentials is only logged.
 - In a damaged backup of 0.8.0, a flipped bit in a run's id, team, labels or limits cannot be detected.
+- Appending to a `revoked.txt` without a final line break joins two serial numbers. Untrusted handshakes are audited without a limit on their rate, and a partial write cuts one audit entry.
+- A client that only the leader refuses waits until its deadline.
 - After a return to 0.7.0, one run of 0.8.0 makes `list` fail for all runs (seen).
 
 ## Not tested
