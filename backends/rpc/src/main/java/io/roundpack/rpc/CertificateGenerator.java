@@ -30,7 +30,7 @@ final class CertificateGenerator {
     // Valid at any time: neither clock skew nor an expiry date may stop an unattended run (RFC 5280, 4.1.2.5).
     private static final Instant NOT_BEFORE = Instant.EPOCH;
     private static final Instant NOT_AFTER = Instant.parse("9999-12-31T23:59:59Z");
-    private static final int SERIAL_BIT_COUNT = 64;
+    static final int SERIAL_BIT_COUNT = 64;
 
     private CertificateGenerator() {}
 

@@ -75,7 +75,12 @@ record TlsSnapshot(
         if (!isSerial(serial)) {
             throw new IllegalArgumentException("The serial number (" + text + ") must be hexadecimal.");
         }
-        return new BigInteger(serial, 16).toString(16);
+        BigInteger number = new BigInteger(serial, 16);
+        if (number.bitLength() > CertificateGenerator.SERIAL_BIT_COUNT) {
+            throw new IllegalArgumentException("The serial number (" + text + ") has more than "
+                    + CertificateGenerator.SERIAL_BIT_COUNT / 4 + " digits. Two may be on one line.");
+        }
+        return number.toString(16);
     }
 
     static Set<String> readRevokedSerials(Path file) throws IOException {

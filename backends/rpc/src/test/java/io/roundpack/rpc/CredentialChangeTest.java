@@ -153,6 +153,14 @@ class CredentialChangeTest {
     }
 
     @Test
+    void twoSerialNumbersOnOneLineAreRefused() throws IOException {
+        String serial = TlsSnapshot.readFiles(masterFiles).holder().serial();
+        Files.writeString(masterFiles.getRevocationFile(), serial + serial + "\n");
+
+        assertThatThrownBy(() -> TlsSnapshot.readFiles(masterFiles)).hasMessageContaining("Two may be on one line");
+    }
+
+    @Test
     void filesAreParsedOnceForEachVersionButTheirPermissionsAreAlwaysChecked() throws IOException {
         TlsSnapshot first = TlsSnapshot.readFiles(masterFiles);
         assertThat(TlsSnapshot.readFiles(masterFiles)).isSameAs(first);
