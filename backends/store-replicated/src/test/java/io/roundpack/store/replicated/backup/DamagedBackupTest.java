@@ -35,14 +35,7 @@ class DamagedBackupTest extends ReplicaFixture {
             byte[] damagedContent = content.clone();
             damagedContent[offset] ^= (byte) (1 << (bitIndex % Byte.SIZE));
 
-            BackupContent restored = readBackup(damagedContent);
-
-            assertThat(restored.createReport().gaps()).isNotEmpty();
-            assertThat(restored.getRuns()).as("bit %d", bitIndex).containsAll(listRunsOutside(offset, offset + 1));
-            assertThat(restored.getRuns()).hasSizeLessThanOrEqualTo(runs.size());
-            for (CatalogSnapshot.Run run : restored.getRuns()) {
-                assertThat(runs).as("bit %d", bitIndex).anyMatch(original -> isPrefix(run, original, hasChecksums));
-            }
+            assertPartialRestore(damagedContent, offset, offset + 1, hasChecksums);
         }
     }
 
@@ -55,11 +48,26 @@ class DamagedBackupTest extends ReplicaFixture {
             int endOffset = Math.min(content.length, offset + 256);
             byte[] damagedContent = content.clone();
             Arrays.fill(damagedContent, offset, endOffset, (byte) 0);
-            assertThat(readBackup(damagedContent).getRuns()).containsAll(listRunsOutside(offset, endOffset));
-            if (offset >= endOffsets.get(0)) {
-                assertThat(readBackup(Arrays.copyOf(content, offset)).getRuns())
-                        .containsAll(listRunsOutside(offset, content.length));
+            if (!Arrays.equals(damagedContent, content)) {
+                assertPartialRestore(damagedContent, offset, endOffset, hasChecksums);
             }
+            if (offset >= endOffsets.get(0)) {
+                assertPartialRestore(Arrays.copyOf(content, offset), offset, content.length, hasChecksums);
+            }
+        }
+    }
+
+    private void assertPartialRestore(byte[] damagedContent, int startOffset, int endOffset, boolean hasChecksums)
+            throws IOException {
+        BackupContent restored = readBackup(damagedContent);
+
+        assertThat(restored.createReport().gaps()).as("offset %d", startOffset).isNotEmpty();
+        assertThat(restored.getRuns())
+                .as("offset %d", startOffset)
+                .containsAll(listRunsOutside(startOffset, endOffset));
+        assertThat(restored.getRuns()).hasSizeLessThanOrEqualTo(runs.size());
+        for (CatalogSnapshot.Run run : restored.getRuns()) {
+            assertThat(runs).as("offset %d", startOffset).anyMatch(original -> isPrefix(run, original, hasChecksums));
         }
     }
 
