@@ -171,6 +171,51 @@ class StoppedVmRunTest extends CommandTestBase {
         assertThat(result.get("exempt_vms").intValue()).isZero();
     }
 
+    /** The group "apart" has more members than there are hosts, and h0 is overloaded. */
+    @Test
+    void runningPartnerOfAStoppedVmThatStaysKeepsItsHost() throws IOException {
+        solveTables(
+                0,
+                "name,cpu,memory,current_host,state,affinity_group,anti_affinity_group/queue,6,4,h0,running,g,"
+                        + "/batch,6,16,h0,running,,/mail,6,16,h0,running,,/web,2,4,h1,running,,apart/db,2,4,h2,running,,apart"
+                        + "/archive,2,4,h0,stopped,,apart/render,2,4,h0,stopped,g,apart",
+                "name,cpu,memory/h0,16,64/h1,16,64/h2,16,64");
+
+        assertThat(readFile("migrations.csv")).doesNotContain("queue");
+    }
+
+    @Test
+    @ExpectedFailure("the outcome if only batch moves")
+    void partnerThatNeedsARestartKeepsTheHostOfAStoppedVm() throws IOException {
+        Files.writeString(harness.resolvePath("vms.csv"), """
+                name,cpu,memory,current_host,state,affinity_group,required_labels
+                queue,6,4,h0,running,g,
+                render,2,4,h0,stopped,g,gpu
+                batch,6,16,h0,running,,
+                web,10,16,h1,running,,
+                db,10,16,h2,running,,
+                """);
+        Files.writeString(
+                harness.resolvePath("hosts.csv"),
+                "name,cpu,memory,labels\nh0,16,64,gpu\nh1,16,64,\nh2,16,64,\nh3,16,64,\n");
+
+        harness.startCommand(
+                        "solve",
+                        "vms.csv",
+                        "--hosts=hosts.csv",
+                        "--workers=1",
+                        "--tolerate-failures=1",
+                        "--output",
+                        output)
+                .getHandle()
+                .onExit()
+                .join();
+
+        assertThat(output.readResult().get("outcome").textValue())
+                .as("the outcome if only batch moves")
+                .isEqualTo("executable");
+    }
+
     @Test
     @ExpectedFailure("the hosts if db restarts on h3")
     void stoppedPartnerOnAHostThatIsOffHindersNoRestart() throws IOException {
