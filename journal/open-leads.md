@@ -13,6 +13,7 @@ Models noted these while they tested or fixed the code. None has a test. "Seen" 
 - Separate runs with `--include cluster=x` and `--include cluster=y` may move two members of a spread group into one third rack.
 - An excluded VM in the rack of a disconnected partner still refuses its cluster (seen).
 - With `--tolerate-failures 1`, one standalone host of an RVTools export gives the whole input status 7 (seen).
+- A plan that leaves the spares is compared with the bound on moves of the cheapest cost, so a deadline can give it status 5 (seen).
 
 ## Deadlines and overload
 
@@ -32,6 +33,7 @@ Models noted these while they tested or fixed the code. None has a test. "Seen" 
 - An affinity member that moves to a filtered host between `solve` and `apply` counts as gone (seen).
 - A namesake in a skipped or filtered cluster is not found, and a name may change between `NAME` and `NAMESPACE/NAME`.
 - A server in ERROR on its target counts as moved if `apply` was killed during that move. A raised allocation ratio understates the capacities.
+- With the command driver, a repeated power-off cannot tell a host that an operator has since booted.
 - The next `solve` reads an empty host with a system VM as disconnected.
 - OpenStack: an inherited migration is never aborted, `Retry-After` is ignored, and an image's huge pages or TPM pin nothing. A host above its capacity could be relieved since Placement 14.
 - OpenStack: a host that an operator enables during the wait for the scheduler is still powered off (seen), and recording a power-off blocks for 60 s (seen).
@@ -45,7 +47,8 @@ Models noted these while they tested or fixed the code. None has a test. "Seen" 
 - A replacement master with the same `--address` through DNS is not told from the lost one.
 - A running backup continues after its certificate is revoked, and a worker's failed reload of credentials is only logged.
 - In a damaged backup of 0.8.0, a flipped bit in a run's id, team, labels or limits cannot be detected.
-- Appending to a `revoked.txt` without a final line break joins two serial numbers. Untrusted handshakes are audited without a limit on their rate, and a partial write cuts one audit entry.
+- Untrusted handshakes are audited without a limit on their rate, and a partial write cuts one audit entry.
+- A restore loses a revocation from after its backup, if `revoked.txt` lacks it too.
 - A client that only the leader refuses waits until its deadline.
 - After a return to 0.7.0, one run of 0.8.0 makes `list` fail for all runs (seen).
 

@@ -15,6 +15,8 @@ Every search for a plan selects hosts by their cost, and none limited their numb
 If no plan leaves the spares, `SpareSearch` repairs the placement on as many hosts as may run VMs, and bisects on how many of them are the largest ones. It finds the cost 560 of that example.
 The bound still ignores the spares, so the result has a gap.
 
+A model then showed the same symptom with `--tolerate-failures 1`, which is open. `SpareSearch` ignores the failure rules, and no search that knows them limits the number of hosts.
+
 ## Test
 
-`CostRunTest.cheapestPlanLeavesTheSpares`.
+`CostRunTest.cheapestPlanLeavesTheSpares`. `cheapestPlanThatToleratesAFailureLeavesTheSpares` is expected to fail.

@@ -25,10 +25,10 @@ import java.util.OptionalLong;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 
-/** Each test shows a row of docs/known-issues.md. Its last assertion states the right behaviour, and is expected to fail. */
+/** Each test shows a known issue of README.md. Its last assertion states the right behaviour, and is expected to fail. */
 class KnownApplyIssueTest extends NightTestBase {
     private static void expectFailure(ThrowingCallable assertion, String expectedMessage) {
-        assertThatThrownBy(assertion, "The assertion passed: unwrap it, and remove its row of docs/known-issues.md.")
+        assertThatThrownBy(assertion, "The assertion passed: unwrap it, and remove its row of README.md.")
                 .isInstanceOf(AssertionError.class)
                 .hasMessageContaining(expectedMessage);
     }

@@ -3,6 +3,7 @@ package io.roundpack.system.commands;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.roundpack.system.harness.ExpectedFailure;
 import io.roundpack.system.harness.RoundpackProcess;
 import io.roundpack.system.harness.RunOutput;
 import io.roundpack.system.harness.TestCluster;
@@ -223,5 +224,42 @@ class CostRunTest extends CommandTestBase {
                         "--output",
                         output)
                 .expectExit(0);
+    }
+
+    /** Nine large hosts meet all rules. */
+    @Test
+    @ExpectedFailure("the outcome on existing hosts")
+    void cheapestPlanThatToleratesAFailureLeavesTheSpares() throws IOException {
+        StringBuilder hosts = new StringBuilder("name,cpu,memory,cost,state\n");
+        StringBuilder vms = new StringBuilder("name,cpu,memory,current_host\n");
+        for (int host = 0; host < 40; host++) {
+            hosts.append("s%d,16,64,10,%s\n".formatted(host, host == 0 ? "maintenance" : host > 30 ? "off" : "on"));
+        }
+        for (int host = 0; host < 10; host++) {
+            hosts.append("l%d,64,256,100,%s\n".formatted(host, host > 6 ? "off" : "on"));
+        }
+        for (int vm = 0; vm < 120; vm++) {
+            vms.append("v%d,4,16,s%d\n".formatted(vm, vm / 4));
+        }
+        Files.writeString(harness.resolvePath("hosts.csv"), hosts);
+        Files.writeString(harness.resolvePath("vms.csv"), vms);
+
+        harness.startCommand(
+                        "solve",
+                        "vms.csv",
+                        "--hosts=hosts.csv",
+                        "--minimize=cost",
+                        "--spare-hosts=28",
+                        "--tolerate-failures=1",
+                        "--workers=1",
+                        "--output",
+                        output)
+                .getHandle()
+                .onExit()
+                .join();
+
+        assertThat(output.readResult().get("outcome").textValue())
+                .as("the outcome on existing hosts")
+                .isEqualTo("executable");
     }
 }

@@ -3,6 +3,7 @@ package io.roundpack.system.commands;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roundpack.system.harness.Distribution;
+import io.roundpack.system.harness.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -65,6 +66,22 @@ class NightExampleTest extends CommandTestBase {
         runNight(LAUNCHER, 3);
 
         assertThat(harness.resolvePath("calls")).hasContent("apply nights/2020-01-02/run\nexport --driver");
+    }
+
+    @Test
+    @ExpectedFailure("the calls of the third night")
+    void aPowerOffThatFailedOnTwoNightsIsRepeatedOnTheThird() throws IOException {
+        writeFile("2020-01-01/run/apply/journal.jsonl", "");
+        writeFile("2020-01-01/run/apply/result.json", "The outcome is unknown of: power-off");
+        writeFile("2020-01-02/run/apply/journal.jsonl", "");
+        writeFile("2020-01-02/run/apply/result.json", "");
+
+        runNight(LAUNCHER, 3);
+
+        assertThat(harness.resolvePath("calls"))
+                .content()
+                .as("the calls of the third night")
+                .contains("apply nights/2020-01-01/run");
     }
 
     @Test
