@@ -240,9 +240,9 @@ class Host:
             return [self.name, "off", *size], []
         if not self.disabled_file.exists():
             return [self.name, "on", *size], domains
-        # A pin on a host in maintenance would refuse the whole cluster.
-        is_stuck = any(domain.pin_reason and domain.is_active for domain in domains)
-        return [self.name, "disconnected" if is_stuck else "maintenance", *size], domains
+        # A running domain's pin would refuse the whole cluster. Its migration fails instead, with the pin_reason.
+        return [self.name, "maintenance", *size], [
+            domain._replace(pin_reason=None) if domain.is_active else domain for domain in domains]
 
     def may_be_shutting_down(self) -> bool:
         return any(file.exists() and time.time() - file.stat().st_mtime < SHUTDOWN_SECONDS

@@ -135,13 +135,16 @@ class LibvirtExampleTest extends CommandTestBase {
         assertThat(readInventory("hosts.csv")).contains("kvm1,disconnected,16,65536");
     }
 
-    @ParameterizedTest
-    @CsvSource({"active, maintenance", "active checkpoint, disconnected"})
-    void disabledHostIsEvacuatedOnlyIfItsDomainsCanMove(String flags, String expectedState) throws IOException {
-        createDomain(flags, null);
+    @Test
+    void disabledHostIsEvacuatedAlthoughOneDomainCannotMove() throws IOException {
+        createDomain("active checkpoint", null);
         startDriver("disable", "kvm1").expectExit(0);
 
-        assertThat(readInventory("hosts.csv")).contains("kvm1," + expectedState + ",16,65536");
+        assertThat(readInventory("hosts.csv")).contains("kvm1,maintenance,16,65536");
+        assertThat(readInventory("vms.csv")).anyMatch(row -> row.endsWith(",running,false"));
+        assertThat(startDriver("migrate", "db", "kvm1", "kvm2").expectExit(1).readStderr())
+                .contains("checkpoint");
+        assertThat(harness.resolvePath("kvm1/db")).exists();
     }
 
     @Test
