@@ -32,7 +32,7 @@ Models noted these while they tested or fixed the code. None has a test. "Seen" 
 - A plan may return a stopped VM to its own barred host, which `MoveCheck` refuses.
 - An affinity member that moves to a filtered host between `solve` and `apply` counts as gone (seen).
 - A namesake in a skipped or filtered cluster is not found, and a name may change between `NAME` and `NAMESPACE/NAME`.
-- A server in ERROR on its target counts as moved if `apply` was killed during that move. A raised allocation ratio understates the capacities.
+- A raised allocation ratio understates the capacities.
 - With the command driver, a repeated power-off cannot tell a host that an operator has since booted.
 - The next `solve` reads an empty host with a system VM as disconnected.
 - OpenStack: an inherited migration is never aborted, `Retry-After` is ignored, and an image's huge pages or TPM pin nothing. A host above its capacity could be relieved since Placement 14.

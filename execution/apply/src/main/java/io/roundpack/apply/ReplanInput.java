@@ -129,6 +129,7 @@ final class ReplanInput {
         return row.host != null
                 && (state.findMove(row.id).isPresent()
                         || (history.isAbandoned(row.id) && !state.isStranded(row))
+                        || history.faultyArrivals.containsKey(row.host)
                         || state.listRows(row.id).size() > 1);
     }
 
@@ -235,7 +236,7 @@ final class ReplanInput {
     private Host.State selectState(String host) {
         Host.State hostState = state.getHostState(host);
         boolean isUsable = switch (hostState) {
-            case ON -> history.allowsTarget(host);
+            case ON -> history.allowsTarget(host) && !history.faultyArrivals.containsKey(host);
             case OFF ->
                 !history.mayBeShuttingDown(host, now)
                         && !history.isAbandoned(new HostChange(

@@ -180,6 +180,28 @@ class ApprovedGoalsTest extends NightTestBase {
     }
 
     @Test
+    void aFurtherPlanAvoidsTheHostOnWhichAMoveHasFailed() throws IOException, InterruptedException {
+        platform.addVm("db", "b", 4);
+        platform.getHost("b").isEnabled = false;
+        SimulatedPlatform.SimHost spare = platform.addHost("c");
+        spare.isOn = false;
+        spare.isEnabled = false;
+        solveNight(Nights.INPUT, new SolveOptions().setMaxParallelMoves(1));
+        platform.fates = action -> {
+            if (action instanceof Migration move && move.toHost().equals("a")) {
+                platform.getVm(move.vmId()).host = "a";
+                return Fate.FAIL;
+            }
+            return Fate.SUCCEED;
+        };
+
+        applyPlan();
+
+        assertThat(List.of(platform.getVm("web").host, platform.getVm("db").host))
+                .containsExactlyInAnyOrder("a", "c");
+    }
+
+    @Test
     void aFurtherPlanMaySaveAnotherHost() throws IOException, InterruptedException {
         platform.getVm("base").isPinned = false;
         platform.addVm("db", "a", 4);

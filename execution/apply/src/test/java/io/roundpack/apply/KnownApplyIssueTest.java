@@ -72,6 +72,48 @@ class KnownApplyIssueTest extends NightTestBase {
     }
 
     @Test
+    void aMoveThatFailsOnItsTargetDuringAKillIsReported() throws IOException, InterruptedException {
+        solveNight();
+        platform.fates = action -> {
+            if (!action.equals(WEB_MOVE)) {
+                return Fate.SUCCEED;
+            }
+            platform.getVm("web").host = "a";
+            return Fate.FAIL;
+        };
+        killDuring(WEB_MOVE);
+        platform.finishActions();
+
+        String problems = joinProblems(applyPlan());
+
+        assertThat(platform.calls).containsOnlyOnce(WEB_MOVE);
+        expectFailure(() -> assertThat(problems).contains("Check the VM of"), "Check the VM of");
+    }
+
+    @Test
+    void aMoveThatFailsOnItsTargetDoesNotSplitAnAffinityGroup() throws IOException, InterruptedException {
+        platform.getVm("web").affinityGroup = "pair";
+        platform.addVm("cache", "b", 4).affinityGroup = "pair";
+        platform.getHost("b").isEnabled = false;
+        solveNight();
+        platform.fates = action -> {
+            if (action.equals(WEB_MOVE)) {
+                platform.getVm("web").host = "a";
+            }
+            return platform.calls.size() <= 2 ? Fate.FAIL : Fate.SUCCEED;
+        };
+
+        applyPlan();
+
+        assertThat(platform.getVm("web").host).isEqualTo("a");
+        expectFailure(
+                () -> assertThat(platform.getVm("cache").host)
+                        .as("the host of cache")
+                        .isEqualTo("a"),
+                "the host of cache");
+    }
+
+    @Test
     void aVmThatArrivesAfterTheInventoryPreventsAMove() throws IOException, InterruptedException {
         solveNight();
         platform.beforeAction = action -> platform.addVm("arrival", "a", 40);
