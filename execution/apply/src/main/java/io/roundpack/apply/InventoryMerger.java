@@ -188,9 +188,13 @@ final class InventoryMerger {
 
     /** Compares the capacities times their overcommit, which the platform may have lowered, and returns one for that of {@code fresh}. */
     private static BigDecimal selectLowerCapacity(Resource fresh, Resource own) {
+        // The reserved quantity counts with the overcommit too.
+        BigDecimal lostReserve = own.reserved().multiply(own.overcommit().subtract(fresh.overcommit()));
         return fresh.hostCapacity()
                 .min(own.hostCapacity()
                         .multiply(own.overcommit())
+                        .subtract(lostReserve.max(BigDecimal.ZERO))
+                        .max(BigDecimal.ZERO)
                         .divide(
                                 fresh.overcommit(),
                                 Math.max(0, own.hostCapacity().scale()) + CAPACITY_DECIMAL_COUNT,

@@ -135,6 +135,22 @@ class InventoryConditionsTest extends NightTestBase {
     }
 
     @Test
+    void aLowerOvercommitWithAGreaterCapacityKeepsTheHeadroom() throws IOException, InterruptedException {
+        platform.hosts.values().forEach(host -> host.cluster = "zone");
+        solveNight(
+                Nights.INPUT.withOvercommit(Map.of("memory", "2")).withHeadroom(Map.of("memory", "8GiB")),
+                new SolveOptions());
+        platform.maxOvercommit = Map.of("zone", Map.of("memory", 1.0));
+        platform.getHost("a").memory = 128;
+        // With both other VMs, that is 4 GiB above (64 - 8) * 2.
+        platform.addVm("arrival", "a", 88);
+        options.setMaxReplans(0);
+
+        assertThat(joinProblems(applyPlan())).contains("too little memory");
+        assertThat(platform.calls).isEmpty();
+    }
+
+    @Test
     void aDisabledHostIsEnabledAfterTwoFailedInventories() throws IOException, InterruptedException {
         solveNight();
         AtomicInteger failureCount = new AtomicInteger();
