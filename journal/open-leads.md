@@ -32,8 +32,8 @@ Models noted these while they tested or fixed the code. None has a test. "Seen" 
 - A plan may return a stopped VM to its own barred host, which `MoveCheck` refuses.
 - An affinity member that moves to a filtered host between `solve` and `apply` counts as gone (seen).
 - A namesake in a skipped or filtered cluster is not found, and a name may change between `NAME` and `NAMESPACE/NAME`.
-- A raised allocation ratio understates the capacities.
 - With the command driver, a repeated power-off cannot tell a host that an operator has since booted.
+- SIGTERM waits for the evidence of a move whose program has exited with 255, by default for five minutes (seen). Nothing clears a move that has failed on its target, so its directory never reaches `all`.
 - The next `solve` reads an empty host with a system VM as disconnected.
 - OpenStack: an inherited migration is never aborted, `Retry-After` is ignored, and an image's huge pages or TPM pin nothing. A host above its capacity could be relieved since Placement 14.
 - OpenStack: a host that an operator enables during the wait for the scheduler is still powered off (seen), and recording a power-off blocks for 60 s (seen).

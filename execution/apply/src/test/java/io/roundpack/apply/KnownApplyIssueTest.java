@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
@@ -111,6 +112,21 @@ class KnownApplyIssueTest extends NightTestBase {
                         .as("the host of cache")
                         .isEqualTo("a"),
                 "the host of cache");
+    }
+
+    @Test
+    void aHigherOvercommitWithASmallerCapacityAllowsTheSameLoad() throws IOException, InterruptedException {
+        platform.hosts.values().forEach(host -> host.cluster = "zone");
+        platform.vms.values().forEach(vm -> vm.cpu = 12);
+        platform.getHost("a").cpu = 32;
+        solveNight(InputOptions.NONE, new SolveOptions());
+        platform.maxOvercommit = Map.of("zone", Map.of("cpu", 2.0));
+        platform.getHost("a").cpu = 16;
+        options.setMaxReplans(0);
+
+        String problems = joinProblems(applyPlan());
+
+        expectFailure(() -> assertThat(problems).isEmpty(), "too little cpu");
     }
 
     @Test
