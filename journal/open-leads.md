@@ -49,6 +49,9 @@ Models noted these while they tested or fixed the code. None has a test. "Seen" 
 - In a damaged backup of 0.8.0, a flipped bit in a run's id, team, labels or limits cannot be detected.
 - Untrusted handshakes are audited without a limit on their rate, and a partial write cuts one audit entry.
 - A restore loses a revocation from after its backup, if `revoked.txt` lacks it too.
+- An empty master that starts before the others have the new `--cluster` adopts their list, and reports a conflict until it restarts (seen).
+- A backup with a damaged summary may restore without its revocations, and without a warning about them.
+- `WaitingMasterTest` has no full former leader, and `ClockFaultTest` no suspension of two masters of three. The latter passes if 7 of 12 minutes count.
 - A client that only the leader refuses waits until its deadline.
 - After a return to 0.7.0, one run of 0.8.0 makes `list` fail for all runs (seen).
 
