@@ -103,6 +103,7 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [Simulating two drivers on one thread](fault-simulation.md)
 - [The duration of the test suite](test-suite-duration.md)
 - [Leads that nobody has followed up](open-leads.md)
+- [Scripts of the testers](scripts/README.md)
 
 ## Rounds
 

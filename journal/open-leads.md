@@ -22,6 +22,7 @@ Models noted these while they tested or fixed the code. None has a test. "Seen" 
 - A staged result replaces the stop `cancelled` by `deadline` (seen), and states the whole deadline as its wall time.
 - 100,000 VMs on two shared cores with 36 or 40 s were late in 3 of 9 runs, and in 1 of 4 with 0.8.0 (seen). Five profiled runs did not repeat it.
 - For a cluster that is fetched by id, `--max-hosts` answers for that cluster alone, and `resume --max-moves` is refused.
+- With more teams than slots, a team with only improvements may have no slot.
 - The order of first plans was measured only in simulation. With a leader's heap of 2 GiB it misses its target.
 - `apply` on 1,000 clusters starts about 2,000 driver processes at once (seen).
 
@@ -52,6 +53,8 @@ Models noted these while they tested or fixed the code. None has a test. "Seen" 
 - An empty master that starts before the others have the new `--cluster` adopts their list, and reports a conflict until it restarts (seen).
 - A backup with a damaged summary may restore without its revocations, and without a warning about them.
 - `WaitingMasterTest` has no full former leader, and `ClockFaultTest` no suspension of two masters of three. The latter passes if 7 of 12 minutes count.
+- A master writes `revocations/` before it checks whose directory it has.
+- With an outdated `--cluster` and an empty master at the former address, a restarting master applies the move and a caught-up one does not.
 - A client that only the leader refuses waits until its deadline.
 - After a return to 0.7.0, one run of 0.8.0 makes `list` fail for all runs (seen).
 

@@ -1,0 +1,14 @@
+# Scripts of the testers
+
+Models wrote these while they tested. They are records, so nothing maintains, lints or runs them. To use one, copy all to an empty directory without the suffix `.txt`,
+make `simulated_platform.py` an executable with a `#!` line, and set `ROUNDPACK` to an installation's launcher. A script that shows a bug exits with 1, and `--control` omits its trigger.
+
+| Script | Purpose |
+|---|---|
+| `second_majority.py` | Shows that [an empty master joins a replaced one](../bugs/empty-master-adopts-replaced-list.md). `OLD_OPTION=1 NO_PAUSE=1` with `--control` is the second trigger |
+| `hidden_failed_move.py`, with `harness.py` and `simulated_platform.py` | Shows that a kill hides a move that has failed on its target |
+| `tiny_nights.py` | Showed that [tiny nights starve a run](../bugs/tiny-nights-starve-improvements.md). It needs idle cores: on busy ones its control fails too |
+| `load.py`, with `cluster.py`, `shim.c` and `ApiClient.java` | Drives a cluster under faults, and records each request and reply |
+| `check_history.py` | Checks that record against the promises |
+
+The other open finds have an expected-failure test with the same input or trigger.
