@@ -10,7 +10,6 @@ import io.roundpack.batch.slurm.JobDirectory.Claim;
 import io.roundpack.batch.slurm.proto.AttemptInput;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -52,13 +51,13 @@ final class JobMonitor {
     private final Set<String> timedOutArrays = new HashSet<>();
     private Map<ElementId, ElementStatus> elements = Map.of();
     private final UnusedArrays unusedArrays = new UnusedArrays();
-    /**
-     * For each array that excludes nodes which may be healthy, the time after which a second array may use those. No other node
-     * may ever be free.
-     */
-    private final Map<String, Duration> fallbackTimeByArrayId = new HashMap<>();
-    /** That of the last submission. A query, which shows its id, precedes the next one. */
-    private Optional<Duration> lastFallbackTime = Optional.empty();
+    /** The arrays that avoid the nodes of stragglers. While one waits for other nodes, a second array may use those. */
+    private final Set<String> stragglerArrayIds = new HashSet<>();
+    /** The arrays that avoid suspects, which may be healthy. */
+    private final Set<String> suspectArrayIds = new HashSet<>();
+    // These describe the last submission. A query, which shows its id, precedes the next one.
+    private boolean lastArrayAvoidsStragglers;
+    private boolean lastArrayAvoidsSuspects;
 
     private int blameCount;
     private int closedQueueCount;
@@ -221,8 +220,13 @@ final class JobMonitor {
             LOGGER.warn("Cannot query Slurm job {}: {}", directory.getJobName(), e.getMessage());
             return false;
         }
-        lastFallbackTime.ifPresent(time -> Sets.difference(listArrayIds(), knownArrayIds)
-                .forEach(arrayId -> fallbackTimeByArrayId.put(arrayId, time)));
+        Set<String> newArrayIds = Sets.difference(listArrayIds(), knownArrayIds);
+        if (lastArrayAvoidsStragglers) {
+            stragglerArrayIds.addAll(newArrayIds);
+        }
+        if (lastArrayAvoidsSuspects) {
+            suspectArrayIds.addAll(newArrayIds);
+        }
         tracker.recordElements(elements, stopwatch.elapsed());
         unusedArrays.recordElements(elements);
         elements.forEach((element, status) -> {
@@ -265,6 +269,7 @@ final class JobMonitor {
             throw new IOException("Slurm will never start job " + directory.getJobName() + ", which is " + active.get(0)
                     + " in partition " + active.get(0).partitions() + ". Change the sbatch options.");
         }
+        releaseSuspects();
         if (unusedArrays.allowsSubmission()) {
             submitMissingElements();
         } else if (unusedArrays.hasFailed() && countActiveElements() == 0) {
@@ -273,6 +278,23 @@ final class JobMonitor {
                             .findFirst()
                             .map(this::describeElement)
                             .orElse(""));
+        }
+    }
+
+    /**
+     * Lets the pending arrays use the suspects after half of the time limit, because no other node may ever be free. The arrays keep
+     * their priority. A second array would wait behind them until Slurm's next backfill pass.
+     */
+    private void releaseSuspects() throws IOException, InterruptedException {
+        if (stopwatch.elapsed().compareTo(job.timeLimit().dividedBy(2)) < 0
+                || countPendingElements(suspectArrayIds) == 0) {
+            return;
+        }
+        try {
+            client.setExcludedNodes(directory, listExcludedNodes(List.of()), getRemainingTime());
+            suspectArrayIds.clear();
+        } catch (TemporaryRejectionException e) {
+            LOGGER.warn("Cannot update Slurm job {}: {}", directory.getJobName(), e.getMessage());
         }
     }
 
@@ -322,19 +344,12 @@ final class JobMonitor {
         files.recordAcceptedOptions(client.getSbatchOptions());
     }
 
-    /**
-     * Returns the nodes that the next array avoids although they may be healthy, and sets its fallback time. A straggler's node is
-     * used again as soon as no other is free. A suspect would spoil the attempts of an array that only waits for its turn.
-     */
+    /** Returns the nodes that the next array avoids although they may be healthy. A straggler's node is used as soon as no other is free. */
     private List<String> selectDoubtfulNodes() {
-        boolean isFallback = countRestrictedElements() > 0;
-        List<String> stragglerNodes = isFallback ? List.of() : listStragglerNodes();
-        Duration suspectEndTime = job.timeLimit().dividedBy(2);
-        List<String> suspects =
-                isFallback && stopwatch.elapsed().compareTo(suspectEndTime) >= 0 ? List.of() : listSuspects();
-        lastFallbackTime = stragglerNodes.isEmpty()
-                ? Optional.of(suspectEndTime).filter(time -> !suspects.isEmpty())
-                : Optional.of(Duration.ZERO);
+        List<String> stragglerNodes = countPendingElements(stragglerArrayIds) > 0 ? List.of() : listStragglerNodes();
+        List<String> suspects = listSuspects();
+        lastArrayAvoidsStragglers = !stragglerNodes.isEmpty();
+        lastArrayAvoidsSuspects = !suspects.isEmpty();
         return Stream.concat(stragglerNodes.stream(), suspects.stream()).toList();
     }
 
@@ -352,7 +367,7 @@ final class JobMonitor {
 
     private int countMissingElements() {
         // While an array waits for the other nodes, a replacement of an idle element would only start beside it.
-        int restrictedCount = countRestrictedElements();
+        int restrictedCount = countPendingElements(stragglerArrayIds);
         int unavailableCount = restrictedCount > 0 ? restrictedCount : countIdleElementsBesideStragglers();
         return tracker.countMissingElements(
                 countActiveElements() - unavailableCount, client.getMaxArraySize(), stopwatch.elapsed());
@@ -367,16 +382,8 @@ final class JobMonitor {
                 .count();
     }
 
-    /** Counts the active elements that wait for other than doubtful nodes, after their fallback time. */
-    private int countRestrictedElements() {
-        return (int) Maps.filterKeys(
-                        elements,
-                        element -> fallbackTimeByArrayId
-                                        .getOrDefault(element.getArrayId(), job.timeLimit())
-                                        .compareTo(stopwatch.elapsed())
-                                <= 0)
-                .values()
-                .stream()
+    private int countPendingElements(Set<String> arrayIds) {
+        return (int) Maps.filterKeys(elements, element -> arrayIds.contains(element.getArrayId())).values().stream()
                 .filter(status -> status.isActive() && status.state().equals("PENDING"))
                 .count();
     }

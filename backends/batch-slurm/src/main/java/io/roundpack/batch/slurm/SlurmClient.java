@@ -14,6 +14,8 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.zeroturnaround.exec.ProcessExecutor;
 import org.zeroturnaround.exec.ProcessInitException;
 import org.zeroturnaround.exec.ProcessResult;
@@ -25,6 +27,7 @@ import org.zeroturnaround.exec.ProcessResult;
 final class SlurmClient {
     static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(30);
 
+    private static final Logger LOGGER = LoggerFactory.getLogger(SlurmClient.class);
     private static final Pattern ARRAY_LIMIT = Pattern.compile("(?:MaxArraySize\\s*=\\s*|max_array_tasks=)(\\d+)");
     private static final Pattern ELEMENT_LINE =
             Pattern.compile("(\\d+)\\|(\\d+)\\|(\\d+)\\|(\\w+)\\|([^|]*)\\|([^|]*)\\|(.*)\\|");
@@ -74,10 +77,8 @@ final class SlurmClient {
             return;
         }
         StringBuilder configurations = new StringBuilder();
-        // Unlike the other programs, scontrol takes only one cluster, by its name.
-        for (String name : Splitter.on(',').split(config.findClusters())) {
-            configurations.append(runOnClusters(
-                    name.equals("all") ? "" : name, List.of("scontrol", "show", "config"), remainingTime));
+        for (String name : listControlledClusters()) {
+            configurations.append(runOnClusters(name, List.of("scontrol", "show", "config"), remainingTime));
         }
         int arrayLimit = ARRAY_LIMIT
                 .matcher(configurations)
@@ -89,6 +90,14 @@ final class SlurmClient {
         }
         maxArraySize = arrayLimit;
         hasArrayLimit = true;
+    }
+
+    /** Unlike the other programs, scontrol takes only one cluster, by its name. */
+    private List<String> listControlledClusters() {
+        return Splitter.on(',')
+                .splitToStream(config.findClusters())
+                .map(name -> name.equals("all") ? "" : name)
+                .toList();
     }
 
     List<String> getSbatchOptions() {
@@ -205,7 +214,7 @@ final class SlurmClient {
         }
         command.addAll(config.sbatchOptions());
         if (!excludedNodes.isEmpty()) {
-            command.add("--exclude=" + String.join(",", Iterables.concat(config.readExcludedNodes(), excludedNodes)));
+            command.add("--exclude=" + formatExcludedNodes(excludedNodes));
         }
         if (!partitions.isEmpty()) {
             command.add("--partition=" + partitions);
@@ -218,6 +227,30 @@ final class SlurmClient {
         command.addAll(config.elementCommand());
         command.add(job.path().toString());
         return command;
+    }
+
+    private String formatExcludedNodes(List<String> excludedNodes) throws IOException {
+        return String.join(",", Iterables.concat(config.readExcludedNodes(), excludedNodes));
+    }
+
+    /** Replaces the nodes that the job's pending elements avoid beside those of the site's options. */
+    void setExcludedNodes(JobDirectory job, List<String> excludedNodes, Duration remainingTime)
+            throws IOException, InterruptedException {
+        List<String> command = List.of(
+                "scontrol",
+                "update",
+                "JobName=" + job.getJobName(),
+                "ExcNodeList=" + formatExcludedNodes(excludedNodes));
+        for (String name : listControlledClusters()) {
+            try {
+                runOnClusters(name, command, remainingTime);
+            } catch (TemporaryRejectionException e) {
+                throw e;
+            } catch (IOException e) {
+                // scontrol updates the pending elements, and still fails for those that have started or ended.
+                LOGGER.debug("{}", e.getMessage());
+            }
+        }
     }
 
     Map<ElementId, ElementStatus> listElements(JobDirectory job, Duration remainingTime)

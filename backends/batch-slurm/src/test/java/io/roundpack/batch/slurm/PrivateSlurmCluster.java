@@ -42,6 +42,7 @@ public final class PrivateSlurmCluster implements AutoCloseable {
             MpiDefault=none
             SelectType=select/cons_tres
             SelectTypeParameters=CR_CPU
+            SchedulerType=sched/builtin
             SchedulerParameters=batch_sched_delay=0,sched_min_interval=0,sched_interval=1
             SlurmdParameters=config_overrides
             KillWait=1
