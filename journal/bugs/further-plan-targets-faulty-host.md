@@ -14,8 +14,8 @@ Only the check before each move knew of the failure.
 
 A further plan treats that host as unavailable, and its VMs as immovable. Without the latter, the plan evacuated the host.
 
-The same model showed that a kill or an outage of the inventory loses the failure, which is only in memory until an inventory judges it. That is open. So is an affinity group that stays split because one member is on that host and the others' host is in maintenance.
+The same model showed that [a kill lost the failure](kill-hides-move-that-failed-on-its-target.md). Still open is an affinity group that stays split because one member is on that host and the others' host is in maintenance.
 
 ## Tests
 
-`ApprovedGoalsTest.aFurtherPlanAvoidsTheHostOnWhichAMoveHasFailed`. `KnownApplyIssueTest.aMoveThatFailsOnItsTargetDuringAKillIsReported` and `aMoveThatFailsOnItsTargetDoesNotSplitAnAffinityGroup` are expected to fail.
+`ApprovedGoalsTest.aFurtherPlanAvoidsTheHostOnWhichAMoveHasFailed`. `KnownApplyIssueTest.aMoveThatFailsOnItsTargetDoesNotSplitAnAffinityGroup` is expected to fail.

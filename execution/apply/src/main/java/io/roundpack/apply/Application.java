@@ -77,7 +77,11 @@ public final class Application implements Closeable {
         Path scratchDirectory = Files.createTempDirectory("roundpack-apply-");
         resources.register(() -> MoreFiles.deleteRecursively(scratchDirectory, RecursiveDeleteOption.ALLOW_INSECURE));
         Platform platform = new DriverPlatform(
-                driver, results.inventoryOptions(), scratchDirectory, options.selectTimeout(Duration.ZERO));
+                driver,
+                results.inventoryOptions(),
+                scratchDirectory,
+                new FailureFiles(getStateDirectory().resolve("failures")),
+                options.selectTimeout(Duration.ZERO));
         loop = new EventLoop(
                 clusters,
                 isDryRun ? new DryRunPlatform(platform, results.usesIds()) : platform,

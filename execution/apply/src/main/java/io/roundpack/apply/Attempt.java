@@ -139,7 +139,10 @@ final class Attempt {
         if (inventory.isRunning(action)) {
             return Optional.empty();
         } else if (isDone(action, state)) {
-            return Optional.of(new Verdict(Kind.COMPLETED, ""));
+            Optional<String> fault =
+                    action instanceof Migration move ? inventory.failures().apply(move) : Optional.empty();
+            return Optional.of(new Verdict(
+                    Kind.COMPLETED, fault.map(ApplyEvent.FAULT_PREFIX::concat).orElse("")));
         }
         if (!(action instanceof Migration move)) {
             return Optional.empty();

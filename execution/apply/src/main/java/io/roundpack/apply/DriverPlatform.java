@@ -16,7 +16,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 
 /**
  * The real platform.
@@ -25,13 +27,18 @@ import java.util.Set;
  * @param scratchDirectory gets a new directory for each inventory, because the program of a killed apply may still write to its own
  */
 record DriverPlatform(
-        PlatformDriver driver, InputOptions inputOptions, Path scratchDirectory, Duration inventoryTimeout)
+        PlatformDriver driver,
+        InputOptions inputOptions,
+        Path scratchDirectory,
+        FailureFiles failureFiles,
+        Duration inventoryTimeout)
         implements Platform {
     @Override
     public Inventory readInventory() throws IOException, InterruptedException {
         Path directory = Files.createTempDirectory(scratchDirectory, "inventory-");
         try {
             Set<Action> runningActions = driver.writeInventory(directory, inventoryTimeout);
+            Function<Action.Migration, Optional<String>> failures = failureFiles.readFailures();
             InputOptions options = inputOptions.withReading(inputOptions.reading().toBuilder()
                     .setIsObservation(true)
                     .setSchema(limitOvercommit())
@@ -44,7 +51,8 @@ record DriverPlatform(
                     WorkloadReader.readFleet(directory.resolve(PlatformDriver.VMS_FILE_NAME), options),
                     runningActions,
                     driver.listsAllMigrations(),
-                    driver.derivesLabelsFromHost());
+                    driver.derivesLabelsFromHost(),
+                    move -> failures.apply(move).or(() -> driver.findFailure(move)));
         } finally {
             MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
         }
@@ -82,6 +90,10 @@ record DriverPlatform(
 
     @Override
     public void performAction(Action action, Duration timeout) throws IOException, InterruptedException {
-        driver.performAction(action, timeout);
+        if (action instanceof Action.Migration move) {
+            failureFiles.performMigration(driver, move, timeout);
+        } else {
+            driver.performAction(action, timeout);
+        }
     }
 }

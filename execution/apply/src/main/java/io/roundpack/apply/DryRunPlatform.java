@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +41,8 @@ final class DryRunPlatform implements Platform {
                 workloads.stream().map(this::applyActions).toList(),
                 Set.of(),
                 /* listsAllMigrations= */ false,
-                /* derivesLabelsFromHost= */ false);
+                /* derivesLabelsFromHost= */ false,
+                move -> Optional.empty());
     }
 
     private Workload applyActions(Workload workload) {

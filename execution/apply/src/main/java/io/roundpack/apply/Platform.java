@@ -5,16 +5,23 @@ import io.roundpack.model.Workload;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 
 /** A driver whose inventory is read with the options of a run. */
 interface Platform {
-    /** The state of all clusters. {@code runningActions} may end before the state is read. */
+    /**
+     * The state of all clusters. {@code runningActions} may end before the state is read.
+     *
+     * @param failures gives the failure of a move that is not running and whose VM is on its target, whichever process has started it
+     */
     record Inventory(
             List<Workload> workloads,
             Set<Action> runningActions,
             boolean listsAllMigrations,
-            boolean derivesLabelsFromHost) {
+            boolean derivesLabelsFromHost,
+            Function<Action.Migration, Optional<String>> failures) {
         boolean isRunning(Action action) {
             return runningActions.contains(action)
                     || (action instanceof Action.Migration move

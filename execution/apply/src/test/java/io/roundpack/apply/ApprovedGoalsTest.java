@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -177,6 +178,35 @@ class ApprovedGoalsTest extends NightTestBase {
         assertThat(joinProblems(applyPlan())).contains("Check the VM of: migrate", "Injected failure.");
         assertThat(applyPlan().getStatus()).isEqualTo(Status.PART);
         assertThat(platform.calls).hasSize(1);
+    }
+
+    @Test
+    void aFailureThatThePlatformShowsOnTheTargetIsReportedAfterAKill() throws IOException, InterruptedException {
+        solveNight();
+        killDuring(WEB_MOVE);
+        platform.finishActions();
+        platform.getVm("web").host = "a";
+        platform.failedVmIds = Set.of("web");
+
+        assertThat(joinProblems(applyPlan())).contains("Check the VM of: migrate", "Injected failure.");
+    }
+
+    @Test
+    void aMoveThatFailsOnItsTargetBeforeAnOutageOfTheInventoryIsReported() throws IOException, InterruptedException {
+        solveNight();
+        platform.fates = action -> {
+            if (!action.equals(WEB_MOVE)) {
+                return Fate.SUCCEED;
+            }
+            platform.getVm("web").host = "a";
+            return Fate.FAIL;
+        };
+        platform.failsInventory = () -> platform.calls.contains(WEB_MOVE);
+        assertThat(joinProblems(applyPlan())).contains("Not confirmed: " + WEB_MOVE.formatText());
+        platform.failsInventory = () -> false;
+
+        assertThat(joinProblems(applyPlan())).contains("Check the VM of: migrate", "Injected failure.");
+        assertThat(platform.calls).containsOnlyOnce(WEB_MOVE);
     }
 
     @Test

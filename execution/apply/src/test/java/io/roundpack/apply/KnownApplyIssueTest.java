@@ -73,25 +73,6 @@ class KnownApplyIssueTest extends NightTestBase {
     }
 
     @Test
-    void aMoveThatFailsOnItsTargetDuringAKillIsReported() throws IOException, InterruptedException {
-        solveNight();
-        platform.fates = action -> {
-            if (!action.equals(WEB_MOVE)) {
-                return Fate.SUCCEED;
-            }
-            platform.getVm("web").host = "a";
-            return Fate.FAIL;
-        };
-        killDuring(WEB_MOVE);
-        platform.finishActions();
-
-        String problems = joinProblems(applyPlan());
-
-        assertThat(platform.calls).containsOnlyOnce(WEB_MOVE);
-        expectFailure(() -> assertThat(problems).contains("Check the VM of"), "Check the VM of");
-    }
-
-    @Test
     void aMoveThatFailsOnItsTargetDoesNotSplitAnAffinityGroup() throws IOException, InterruptedException {
         platform.getVm("web").affinityGroup = "pair";
         platform.addVm("cache", "b", 4).affinityGroup = "pair";

@@ -108,6 +108,9 @@ final class SimulatedPlatform {
     boolean showsIds = true;
     Map<String, Map<String, Double>> maxOvercommit = Map.of();
     BooleanSupplier failsInventory = () -> false;
+    /** The VMs that the inventory shows as failed. */
+    Set<String> failedVmIds = Set.of();
+
     String failureMessage = "Injected failure.";
     boolean derivesLabels;
     boolean showsPins;
@@ -254,6 +257,13 @@ final class SimulatedPlatform {
                     }
                     afterInventory.run();
                     return actions;
+                }
+            }
+
+            @Override
+            public Optional<String> findFailure(Migration move) {
+                synchronized (SimulatedPlatform.this) {
+                    return Optional.of(failureMessage).filter(message -> failedVmIds.contains(move.vmId()));
                 }
             }
 

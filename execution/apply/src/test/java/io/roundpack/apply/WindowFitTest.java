@@ -54,7 +54,12 @@ class WindowFitTest {
             ApplyResult.Cluster cluster = execution.executePlan(
                     result,
                     new ApplyOptions().setWindow(window),
-                    new DriverPlatform(platform.connect(), results.inventoryOptions(), directory, Duration.ZERO),
+                    new DriverPlatform(
+                            platform.connect(),
+                            results.inventoryOptions(),
+                            directory,
+                            new FailureFiles(directory.resolve("failures")),
+                            Duration.ZERO),
                     move -> new MoveDurations.Copy<>(
                             1024 * platform.getVm(move.vmId()).memory,
                             move.fromHost(),

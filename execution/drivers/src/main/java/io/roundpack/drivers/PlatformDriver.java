@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -36,6 +37,21 @@ public interface PlatformDriver extends Closeable {
      * @throws IOException if its outcome is unknown, so that it may still take effect
      */
     void performAction(Action action, Duration timeout) throws IOException, InterruptedException;
+
+    /**
+     * As {@link #performAction}. A driver whose work outlives this process, and can fail without a trace on the platform, overrides it.
+     *
+     * @param failureFile gets the message of a failure, in UTF-8, before the move ceases to be listed as running. Its directory exists.
+     */
+    default void performMigration(Action.Migration move, Duration timeout, Path failureFile)
+            throws IOException, InterruptedException {
+        performAction(move, timeout);
+    }
+
+    /** Returns the failure that the last inventory shows of {@code move}, whose VM is on its target, whoever has started it. */
+    default Optional<String> findFailure(Action.Migration move) {
+        return Optional.empty();
+    }
 
     /**
      * Returns whether the last inventory has listed every migration that may still take effect, whatever became of the call that

@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVRecord;
@@ -28,9 +29,6 @@ public final class CommandDriver implements PlatformDriver {
     private static final String RUNNING_FILE_NAME = "running-migrations.csv";
     private static final List<String> RUNNING_HEADER = List.of("vm", "from_host", "to_host");
     private static final int MAX_OUTPUT_BYTES = 1000;
-    private static final int TIMEOUT_STATUS = 124;
-    /** A higher exit status stands for a signal, or for a connection that ssh has lost. */
-    private static final int MAX_FAILURE_STATUS = 127;
 
     private final SupervisedProgram program;
     private volatile boolean listsAllMigrations;
@@ -63,7 +61,7 @@ public final class CommandDriver implements PlatformDriver {
     @Override
     public Set<Action> writeInventory(Path directory, Duration timeout) throws IOException, InterruptedException {
         Set<Action> actions = new HashSet<>(listRunningActions());
-        runProgram(List.of("inventory", directory.toAbsolutePath().toString()), timeout);
+        runProgram(List.of("inventory", directory.toAbsolutePath().toString()), timeout, Optional.empty());
         Path runningFile = directory.resolve(RUNNING_FILE_NAME);
         listsAllMigrations = Files.exists(runningFile);
         if (listsAllMigrations) {
@@ -96,6 +94,17 @@ public final class CommandDriver implements PlatformDriver {
 
     @Override
     public void performAction(Action action, Duration timeout) throws IOException, InterruptedException {
+        runAction(action, timeout, Optional.empty());
+    }
+
+    @Override
+    public void performMigration(Action.Migration move, Duration timeout, Path failureFile)
+            throws IOException, InterruptedException {
+        runAction(move, timeout, Optional.of(failureFile));
+    }
+
+    private void runAction(Action action, Duration timeout, Optional<Path> failureFile)
+            throws IOException, InterruptedException {
         for (String argument : action.listArguments()) {
             // The JVM would replace each such character with a question mark.
             if (!Charset.forName(System.getProperty("native.encoding"))
@@ -105,16 +114,17 @@ public final class CommandDriver implements PlatformDriver {
                         "The locale cannot encode the argument " + quoteText(argument) + ". Set LC_ALL=C.UTF-8.");
             }
         }
-        runProgram(action.listArguments(), timeout);
+        runProgram(action.listArguments(), timeout, failureFile);
     }
 
-    private void runProgram(List<String> arguments, Duration timeout) throws IOException, InterruptedException {
+    private void runProgram(List<String> arguments, Duration timeout, Optional<Path> failureFile)
+            throws IOException, InterruptedException {
         // With a pipe, a program that outlives this process would die at its next write.
         Path outputFile = Files.createTempFile("roundpack-driver-", ".log");
         try (RandomAccessFile output = new RandomAccessFile(outputFile.toFile(), "r")) {
             Process process;
             try {
-                process = program.createBuilder(arguments, timeout)
+                process = program.createBuilder(arguments, timeout, failureFile)
                         .redirectInput(new File("/dev/null"))
                         .redirectOutput(outputFile.toFile())
                         .redirectErrorStream(true)
@@ -125,12 +135,14 @@ public final class CommandDriver implements PlatformDriver {
                 Files.delete(outputFile);
             }
             int status = process.waitFor();
-            if (status == TIMEOUT_STATUS) {
+            if (status == SupervisedProgram.TIMEOUT_STATUS) {
                 throw new IOException("The program was stopped at its timeout." + readTail(output));
             }
             if (status != 0) {
                 String message = "The program exited with status " + status + "." + readTail(output);
-                throw status <= MAX_FAILURE_STATUS ? new ActionFailedException(message) : new IOException(message);
+                throw status <= SupervisedProgram.MAX_FAILURE_STATUS
+                        ? new ActionFailedException(message)
+                        : new IOException(message);
             }
         }
     }

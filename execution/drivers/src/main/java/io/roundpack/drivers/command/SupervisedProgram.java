@@ -10,7 +10,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Runs a program as a child of timeout(1). That parent enforces the timeout even if this process is killed, takes the program
@@ -18,8 +20,21 @@ import java.util.List;
  * long as the program runs. See journal/apply.md.
  */
 final class SupervisedProgram {
+    static final int TIMEOUT_STATUS = 124;
+    /** A higher exit status stands for a signal, or for a connection that ssh has lost. */
+    static final int MAX_FAILURE_STATUS = 127;
+
     private static final List<String> SUPERVISOR = List.of("timeout", "--kill-after=10s");
     private static final int PROGRAM_INDEX = SUPERVISOR.size() + 1;
+    /** Runs its arguments, and writes a status that is a failure to the file $0. */
+    private static final String RECORDING_SCRIPT = """
+            "$@" && exit
+            status=$?
+            if ((status <= %d && status != %d)); then
+                echo "The program exited with status $status." >"$0" && sync "$0"
+            fi
+            exit "$status"
+            """.formatted(MAX_FAILURE_STATUS, TIMEOUT_STATUS);
 
     private final Path path;
     private final Path realPath;
@@ -37,8 +52,18 @@ final class SupervisedProgram {
         return realPath.toString();
     }
 
-    ProcessBuilder createBuilder(List<String> arguments, Duration timeout) {
-        List<String> command = new ArrayList<>(SUPERVISOR);
+    /** {@code failureFile} gets a failure even if this process has ended by then. */
+    ProcessBuilder createBuilder(List<String> arguments, Duration timeout, Optional<Path> failureFile) {
+        List<String> command = new ArrayList<>();
+        // Without a duration, timeout only gives the shell its own process group.
+        failureFile.ifPresent(file -> command.addAll(List.of(
+                "timeout",
+                "0",
+                "bash",
+                "-c",
+                RECORDING_SCRIPT,
+                file.toAbsolutePath().toString())));
+        command.addAll(SUPERVISOR);
         // A duration of 0 would disable the timeout.
         command.add(BigDecimal.valueOf(Math.max(1, timeout.toMillis()), 3).toPlainString());
         command.add(path.toString());
@@ -53,7 +78,10 @@ final class SupervisedProgram {
             try {
                 // ProcessHandle.Info omits the arguments of a long command line.
                 byte[] content = Files.readAllBytes(Path.of("/proc", Long.toString(process.pid()), "cmdline"));
-                List<String> command = Splitter.on('\0').splitToList(new String(content, UTF_8));
+                List<String> words = Splitter.on('\0').splitToList(new String(content, UTF_8));
+                // The shell that records a failure has the same words after its own, and ends last.
+                List<String> command =
+                        words.subList(Math.max(0, Collections.indexOfSubList(words, SUPERVISOR)), words.size());
                 if (command.size() > PROGRAM_INDEX + 1
                         && command.subList(0, SUPERVISOR.size()).equals(SUPERVISOR)
                         && Files.isSameFile(Path.of(command.get(PROGRAM_INDEX)), realPath)) {

@@ -27,7 +27,7 @@ record LiveMigration(ApiClient client, Poller poller, Action.Migration move) {
             }
         }
         Server server = findServer().orElseThrow(() -> new ActionFailedException("The server was deleted."));
-        if (!server.host().equals(move.toHost()) || server.status().equals("ERROR")) {
+        if (!server.host().equals(move.toHost()) || server.hasFailed()) {
             String status = CloudReader.findLastMigration(client, server.id())
                     .map(migration -> migration.path("status").asText())
                     .orElse("missing");

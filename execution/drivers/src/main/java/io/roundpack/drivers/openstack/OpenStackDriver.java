@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /** Reads a region from Nova and Placement, migrates its servers and disables its hosts. A program may power them. */
 public final class OpenStackDriver implements PlatformDriver {
@@ -43,6 +44,7 @@ public final class OpenStackDriver implements PlatformDriver {
     private final Set<String> settledHosts = ConcurrentHashMap.newKeySet();
 
     private volatile Map<String, Map<String, Double>> maxOvercommit = Map.of();
+    private volatile Set<String> failedServerIds = Set.of();
 
     /**
      * Authenticates at the cloud.
@@ -95,7 +97,18 @@ public final class OpenStackDriver implements PlatformDriver {
         Files.write(directory.resolve(VMS_FILE_NAME), tables.formatVms());
         Files.write(directory.resolve(HOSTS_FILE_NAME), tables.formatHosts());
         maxOvercommit = tables.getOvercommit();
+        failedServerIds = cloud.servers().stream()
+                .filter(Server::hasFailed)
+                .map(Server::id)
+                .collect(Collectors.toSet());
         return actions;
+    }
+
+    @Override
+    public Optional<String> findFailure(Action.Migration move) {
+        return failedServerIds.contains(move.vmId())
+                ? Optional.of("The server has the status ERROR. Its events in Nova have the cause.")
+                : Optional.empty();
     }
 
     @Override

@@ -51,4 +51,8 @@ record Server(
     boolean isMigrating() {
         return taskState.equals("migrating");
     }
+
+    boolean hasFailed() {
+        return status.equals("ERROR");
+    }
 }

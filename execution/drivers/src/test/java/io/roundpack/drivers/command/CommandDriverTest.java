@@ -2,6 +2,7 @@ package io.roundpack.drivers.command;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.roundpack.drivers.Action.HostChange;
 import io.roundpack.drivers.Action.Migration;
@@ -15,6 +16,8 @@ import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CommandDriverTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(5);
@@ -56,6 +59,27 @@ class CommandDriverTest {
                 .hasMessageContaining("timeout");
         assertThatThrownBy(() -> createDriver("kill -9 $$").performAction(DISABLE, TIMEOUT))
                 .isExactlyInstanceOf(IOException.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "1, true", "124, false", "127, true", "255, false"})
+    void aFailureIsRecordedAfterTheCallerHasLeft(int status, boolean isFailure) throws IOException {
+        CommandDriver driver = createDriver("until [ -e release ]; do sleep 0.05; done; exit " + status);
+        Migration move = new Migration("web", "a", "b");
+        Path failureFile = directory.resolve("it's $HOME");
+
+        Thread.currentThread().interrupt();
+        assertThatThrownBy(() -> driver.performMigration(move, TIMEOUT, failureFile))
+                .isInstanceOf(InterruptedException.class);
+        await().atMost(TIMEOUT).until(() -> driver.listRunningActions().contains(move));
+        Files.createFile(directory.resolve("release"));
+        await().atMost(TIMEOUT).until(() -> driver.listRunningActions().isEmpty());
+
+        if (isFailure) {
+            assertThat(failureFile).hasContent("The program exited with status " + status + ".");
+        } else {
+            assertThat(failureFile).doesNotExist();
+        }
     }
 
     @Test

@@ -87,6 +87,10 @@ final class MockCloud implements AutoCloseable {
         return "http://127.0.0.1:" + server.getAddress().getPort();
     }
 
+    synchronized void failServer(String serverId) {
+        getEntry(servers, serverId).put("status", "ERROR");
+    }
+
     /** The next requests, other than those for tokens, get these statuses. */
     synchronized void failRequests(Integer... statuses) {
         failureStatuses.addAll(List.of(statuses));

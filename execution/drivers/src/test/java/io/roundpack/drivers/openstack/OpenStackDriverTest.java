@@ -240,6 +240,19 @@ class OpenStackDriverTest {
     }
 
     @Test
+    void inventoryShowsAServerThatHasFailedAfterTheMigrationOfAnotherProcess() throws Exception {
+        createDriver().performAction(MOVE, TIMEOUT);
+        OpenStackDriver driver = createDriver();
+        driver.writeInventory(directory, TIMEOUT);
+        assertThat(driver.findFailure(MOVE)).isEmpty();
+
+        cloud.failServer(MOVE.vmId());
+        driver.writeInventory(directory, TIMEOUT);
+
+        assertThat(driver.findFailure(MOVE)).get().asString().contains("ERROR");
+    }
+
+    @Test
     void migrationIsAbortedAtItsTimeout() {
         cloud.migrationMode = MigrationMode.HANG;
 
