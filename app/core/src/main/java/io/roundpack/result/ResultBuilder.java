@@ -22,6 +22,7 @@ import io.roundpack.output.proto.ResultRecord;
 import io.roundpack.planning.MigrationPhase;
 import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.result.legacy.LegacyInputs;
+import io.roundpack.result.legacy.LegacyRelocations;
 import io.roundpack.result.legacy.LegacyResultImporter;
 import io.roundpack.runtime.ParallelSteps;
 import io.roundpack.runtime.TaskCode;
@@ -139,7 +140,8 @@ public final class ResultBuilder {
         ResultRecord record = result.record();
         return record.getIndex() > 0
                 && result.result().maxGap().equals(directory.getMaxGap())
-                && record.getManifestId().equals(readManifestId(record.getRound()));
+                && record.getManifestId().equals(readManifestId(record.getRound()))
+                && LegacyRelocations.findDefect(result.result()).isEmpty();
     }
 
     /** Returns the verdict of an earlier command if it still applies to the ledger's bound, {@code lowerBound}. */
@@ -356,6 +358,10 @@ public final class ResultBuilder {
                 record.getSearchedHostCount() != delivered.plan().getObjective() && decoder.needsMoveSearch(result));
         Stop resultStop = selectStop(result);
         record.setStop(RunStop.newBuilder().setReason(resultStop.reason())).setCause(resultStop.cause());
+        if (!workload.placesStoppedVms()) {
+            LegacyRelocations.findDefect(decoder.createResult(delivered, record.build()))
+                    .ifPresent(record::setInputDefect);
+        }
         return new DeliveredResult(record.build(), decoder.createResult(delivered, record.build()));
     }
 

@@ -9,7 +9,6 @@ import io.roundpack.formats.output.PlanCsv;
 import io.roundpack.formats.output.ScheduleCsv;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.HostAction;
-import io.roundpack.model.Outcome;
 import io.roundpack.model.Plan;
 import io.roundpack.model.UnplannedVm;
 import io.roundpack.verifier.VerificationException;
@@ -88,11 +87,7 @@ final class PlanAudit {
             result.checkField("vms_to_relocate", UnplannedAudit.auditFile(plan, content, outcomeName));
             if (!plan.getWorkload().placesStoppedVms() && UnplannedAudit.allowsExecution(outcomeName)) {
                 Map<UnplannedVm, String> targets = UnplannedAudit.parseTargets(plan.getWorkload(), content);
-                boolean relocatesFirst = outcomeName.equals(Outcome.RELOCATION_REQUIRED.formatName());
-                plan.getWorkload().getUnplannedVms().stream()
-                        .filter(vm -> vm.kind() == UnplannedVm.Kind.STOPPED)
-                        .forEach(vm ->
-                                storedVms.put(relocatesFirst ? targets.getOrDefault(vm, vm.host()) : vm.host(), vm));
+                storedVms = UnplannedAudit.listStoredVms(plan, targets, outcomeName);
                 moveCount += targets.size();
             }
         }

@@ -118,8 +118,7 @@ public final class ScheduleAudit {
         checkDependencies(plan, schedule, ImmutableListMultimap.of());
     }
 
-    private static void checkDependencies(
-            Plan plan, MoveSchedule schedule, ListMultimap<String, UnplannedVm> storedVms) {
+    static void checkDependencies(Plan plan, MoveSchedule schedule, ListMultimap<String, UnplannedVm> storedVms) {
         MigrationReplay replay = new MigrationReplay(plan, Integer.MAX_VALUE);
         storedVms.forEach((host, vm) -> replay.addStorage(vm, host));
         List<Migration> migrations = plan.listMigrations();

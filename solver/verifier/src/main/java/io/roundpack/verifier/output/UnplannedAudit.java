@@ -8,12 +8,14 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Ascii;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Streams;
 import io.roundpack.formats.output.PlanCsv;
 import io.roundpack.model.FailureDomain;
 import io.roundpack.model.HostAction;
+import io.roundpack.model.MoveSchedule;
 import io.roundpack.model.Outcome;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Resource;
@@ -177,6 +179,30 @@ public final class UnplannedAudit {
         } catch (IOException | UncheckedIOException | VerificationException e) {
             throw new VerificationException(e, UNPLANNED_FILE_NAME);
         }
+    }
+
+    /**
+     * Checks the storage of a plan of a release up to 0.8.0 in every order that its files allow, as {@code verify} does.
+     *
+     * @throws VerificationException if {@code outcome} allows its execution, and that is unsafe
+     */
+    public static void auditExecution(Plan plan, MoveSchedule schedule, Outcome outcome) throws IOException {
+        String outcomeName = outcome.formatName();
+        if (allowsExecution(outcomeName)) {
+            byte[] content = PlanCsv.formatUnplannedVms(plan);
+            var unused = auditFile(plan, content, outcomeName);
+            ScheduleAudit.checkDependencies(
+                    plan, schedule, listStoredVms(plan, parseTargets(plan.getWorkload(), content), outcomeName));
+        }
+    }
+
+    /** Returns, by host, the stopped VMs that are there during all moves. */
+    static ListMultimap<String, UnplannedVm> listStoredVms(
+            Plan plan, Map<UnplannedVm, String> targets, String outcomeName) {
+        boolean relocatesFirst = outcomeName.equals(Outcome.RELOCATION_REQUIRED.formatName());
+        return Multimaps.index(
+                Iterables.filter(plan.getWorkload().getUnplannedVms(), vm -> vm.kind() == UnplannedVm.Kind.STOPPED),
+                vm -> relocatesFirst ? targets.getOrDefault(vm, vm.host()) : vm.host());
     }
 
     /** Returns the to_host of each row that has one. {@code content} has passed {@link #auditFile}. */

@@ -232,11 +232,15 @@ class StoppedVmRunTest extends CommandTestBase {
     }
 
     @ParameterizedTest
-    @CsvSource({"max-moves, 1", "no-target, 9"})
+    @CsvSource({"max-moves, 1", "no-target, 9", "waiting-vm, 11", "dependencies, 11", "late-storage, 11"})
     void resumeDoesNotConfirmAnUnsafePlanOfRelease080(String name, int expectedExitStatus) throws IOException {
         copyDirectory(STORED_RUNS.resolve(name));
 
         harness.startCommand("resume", output).expectExit(expectedExitStatus);
+
+        assertThat(output.readResult().get("outcome").textValue()).isNotEqualTo("executable");
+        harness.runCommand("verify", output);
+        harness.startStandaloneChecker(output).expectExit(0);
     }
 
     @Test
@@ -300,18 +304,5 @@ class StoppedVmRunTest extends CommandTestBase {
                 .contains(expectedMessage);
         assertThat(harness.startStandaloneChecker(output).expectExit(1).readStderr())
                 .contains(expectedMessage);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"waiting-vm", "late-storage"})
-    @ExpectedFailure("the plan must not stay executable")
-    void resumeDoesNotConfirmAnUnsafePlanOfRelease080(String name) throws IOException {
-        copyDirectory(STORED_RUNS.resolve(name));
-
-        harness.startCommand("resume", output).getHandle().onExit().join();
-
-        assertThat(output.readResult().get("outcome").textValue())
-                .as("the plan must not stay executable")
-                .isNotEqualTo("executable");
     }
 }
