@@ -8,7 +8,6 @@ import io.roundpack.engine.StopReason;
 import io.roundpack.service.proto.RunStatus;
 import java.io.IOException;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -24,11 +23,8 @@ class ClosingMemoryTest extends MasterFixture {
     private final AtomicInteger loadCount = new AtomicInteger();
 
     @BeforeEach
-    void fillMemory() throws IOException {
-        restartMaster(new RunPolicy(Optional.empty(), 4096, List.of()));
-        taskListener = release::join;
-        submitRun("admitted", 1);
-        waitForStatus("admitted", status -> status.getCommitCount() == 1);
+    void blockLoads() throws IOException {
+        fillMemory("admitted", release);
         loadListener = definition -> {
             loadCount.incrementAndGet();
             release.join();

@@ -32,6 +32,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -99,6 +100,22 @@ abstract class MasterFixture {
     void restartMaster(RunPolicy policy) throws IOException {
         master.close();
         startMaster(policy, ReplicaOptions.DEFAULT_RESERVED_BYTES);
+    }
+
+    /**
+     * Restarts the master with a heap that any one driver fills, and lets {@code runId} hold it until {@code release}. Its task has
+     * started on return, because a job that has not is withdrawn for a more urgent run.
+     */
+    void fillMemory(String runId, CompletableFuture<?> release) throws IOException {
+        restartMaster(new RunPolicy(Optional.empty(), 4096, List.of()));
+        CompletableFuture<Boolean> start = new CompletableFuture<>();
+        taskListener = () -> {
+            start.complete(true);
+            release.join();
+        };
+        submitRun(runId, 1);
+        await().atMost(TIMEOUT).until(start::isDone);
+        waitForStatus(runId, status -> status.getCommitCount() == 1);
     }
 
     void restartMasterWithFullDisk() throws IOException {

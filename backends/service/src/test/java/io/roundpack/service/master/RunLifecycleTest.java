@@ -56,12 +56,8 @@ class RunLifecycleTest extends MasterFixture {
 
     @Test
     void aRunThatWaitsForADriverSaysSoAndStartsWhenAnotherEnds() throws IOException {
-        // Any one driver fills the drivers' share of this heap.
-        restartMaster(new RunPolicy(Optional.empty(), 4096, List.of()));
         CompletableFuture<Boolean> release = new CompletableFuture<>();
-        taskListener = release::join;
-        submitRun("first", 1);
-        waitForStatus("first", status -> status.getCommitCount() == 1);
+        fillMemory("first", release);
 
         submitRun("second", 1);
 
@@ -73,11 +69,8 @@ class RunLifecycleTest extends MasterFixture {
 
     @Test
     void aQueuedRunThatIsCancelledGetsRound0() throws IOException {
-        restartMaster(new RunPolicy(Optional.empty(), 4096, List.of()));
         CompletableFuture<Boolean> release = new CompletableFuture<>();
-        taskListener = release::join;
-        submitRun("first", 1);
-        waitForStatus("first", status -> status.getCommitCount() == 1);
+        fillMemory("first", release);
         submitRun("queued", 1);
 
         RunStatus status = client.cancelRun("queued");
