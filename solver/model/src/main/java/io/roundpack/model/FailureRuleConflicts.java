@@ -8,14 +8,13 @@ import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 
 /** Finds the spread groups and the restarts that the existing hosts cannot provide, however much room they have. */
 final class FailureRuleConflicts {
@@ -60,16 +59,14 @@ final class FailureRuleConflicts {
             int[] domainByHost = hosts.stream()
                     .mapToInt(host -> indexByDomain.computeIfAbsent(host.failureDomain(), key -> indexByDomain.size()))
                     .toArray();
-            Map<BitSet, BitSet> domainsByHosts = new HashMap<>();
+            Map<IndexSet, IndexSet> domainsByHosts = new IdentityHashMap<>();
             List<String> domainNames = List.copyOf(indexByDomain.keySet());
             for (String group : groups) {
                 List<Integer> items = List.copyOf(itemsByGroup.get(group));
-                List<BitSet> candidates = items.stream()
-                        .map(item -> domainsByHosts.computeIfAbsent(conflicts.listCandidates(item), itemHosts -> {
-                            BitSet domains = new BitSet();
-                            itemHosts.stream().forEach(host -> domains.set(domainByHost[host]));
-                            return domains;
-                        }))
+                List<IndexSet> candidates = items.stream()
+                        .map(item -> domainsByHosts.computeIfAbsent(
+                                conflicts.listCandidates(item),
+                                itemHosts -> IndexSet.copyOf(itemHosts.stream().map(host -> domainByHost[host]))))
                         .toList();
                 matchDomains(group, items, candidates, domainNames, problems);
             }
@@ -78,11 +75,9 @@ final class FailureRuleConflicts {
     }
 
     private List<String> checkDomains(String group) {
-        BitSet unknownHosts = new BitSet();
-        IntStream.range(0, hosts.size())
+        IndexSet unknownHosts = IndexSet.createRange(0, hosts.size())
                 .filter(host -> hosts.get(host).acceptsVms()
-                        && hosts.get(host).failureDomain().isEmpty())
-                .forEach(unknownHosts::set);
+                        && hosts.get(host).failureDomain().isEmpty());
         List<String> problems = new ArrayList<>();
         if (hosts.isEmpty() || !unknownHosts.isEmpty()) {
             problems.add("spread_group " + quoteText(group) + " requires a failure_domain for every host, but "
@@ -129,20 +124,17 @@ final class FailureRuleConflicts {
     }
 
     private void matchDomains(
-            String group, List<Integer> items, List<BitSet> candidates, List<String> names, List<String> problems) {
-        BitSet members = HostMatching.findDeficientSet(candidates);
+            String group, List<Integer> items, List<IndexSet> candidates, List<String> names, List<String> problems) {
+        IndexSet members = HostMatching.findDeficientSet(candidates);
         if (members.isEmpty()) {
             return;
         }
-        BitSet domains = new BitSet();
-        BitSet memberHosts = new BitSet();
+        IndexSet domains = HostMatching.joinCandidates(candidates, members);
+        IndexSet memberHosts = HostMatching.joinCandidates(
+                items.stream().map(conflicts::listCandidates).toList(), members);
         List<Vm> vms = new ArrayList<>();
-        members.stream().forEach(member -> {
-            domains.or(candidates.get(member));
-            memberHosts.or(conflicts.listCandidates(items.get(member)));
-            vms.addAll(listSpreadMembers(items.get(member), group));
-        });
-        problems.add("spread_group " + quoteText(group) + " requires " + members.cardinality()
+        members.stream().forEach(member -> vms.addAll(listSpreadMembers(items.get(member), group)));
+        problems.add("spread_group " + quoteText(group) + " requires " + members.size()
                 + " failure domains for " + ItemMerger.describeVms(vms) + ", but "
                 + (domains.isEmpty()
                         ? "no host accepts VMs"
@@ -161,8 +153,8 @@ final class FailureRuleConflicts {
             if (!conflicts.isRestricted(item) || Workload.isStoppedItem(vmsByItem.get(item))) {
                 continue;
             }
-            BitSet candidates = conflicts.listCandidates(item);
-            if (pinnedHosts[item] == Workload.NO_HOST && candidates.cardinality() == 1) {
+            IndexSet candidates = conflicts.listCandidates(item);
+            if (pinnedHosts[item] == Workload.NO_HOST && candidates.size() == 1) {
                 problems.add(OPTION + " requires a second host for " + ItemMerger.describeVms(vmsByItem.get(item))
                         + ", but their rules and physical sizes leave only " + conflicts.formatHosts(candidates)
                         + ". Allow another host, or pin them, which exempts them from restarts.");
@@ -183,18 +175,18 @@ final class FailureRuleConflicts {
 
     /** A member needs two hosts that no other member has: its own, and one to restart on. */
     private void checkGroup(String group, List<Integer> items, int[] pinnedHosts, List<String> problems) {
-        List<BitSet> candidates = items.stream().map(conflicts::listCandidates).toList();
-        Set<BitSet> restartCandidates = new LinkedHashSet<>();
+        List<IndexSet> candidates =
+                items.stream().map(conflicts::listCandidates).toList();
+        Set<IndexSet> restartCandidates = new LinkedHashSet<>();
         for (int member = 0; member < items.size() && restartCandidates.size() < MAX_MATCHING_COUNT; member++) {
             if (pinnedHosts[items.get(member)] != Workload.NO_HOST || !restartCandidates.add(candidates.get(member))) {
                 continue;
             }
-            List<BitSet> withRestart = new ArrayList<>(candidates);
+            List<IndexSet> withRestart = new ArrayList<>(candidates);
             withRestart.add(candidates.get(member));
-            BitSet members = HostMatching.findDeficientSet(withRestart);
+            IndexSet members = HostMatching.findDeficientSet(withRestart);
             if (!members.isEmpty()) {
-                BitSet memberHosts = new BitSet();
-                members.stream().mapToObj(withRestart::get).forEach(memberHosts::or);
+                IndexSet memberHosts = HostMatching.joinCandidates(withRestart, members);
                 List<Vm> vms = members.stream()
                         .filter(index -> index < items.size())
                         .mapToObj(index -> vmsByItem.get(items.get(index)))
@@ -202,7 +194,7 @@ final class FailureRuleConflicts {
                         .filter(vm -> vm.antiAffinityGroups().contains(group))
                         .toList();
                 problems.add("anti_affinity_group " + quoteText(group) + " and " + OPTION + " require "
-                        + members.cardinality() + " hosts for " + ItemMerger.describeVms(vms)
+                        + members.size() + " hosts for " + ItemMerger.describeVms(vms)
                         + " and the restart of one, but their rules leave only " + conflicts.formatHosts(memberHosts)
                         + ".");
                 return;

@@ -1,11 +1,16 @@
 package io.roundpack.model;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.primitives.ImmutableIntArray;
 import com.google.common.primitives.ImmutableLongArray;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * The rules of an instance that depend on which host is which: spread groups over failure domains, and the restart of the items
@@ -21,6 +26,7 @@ public final class FailureRules {
     private final ImmutableSortedSet<Integer> spreadGroups;
     private final ImmutableIntArray pinnedHosts;
     private final BitSet stoppedItems = new BitSet();
+    private final Map<Integer, ImmutableIntArray> hostsByType = new HashMap<>();
     private final int domainCount;
     private final int existingHostCount;
 
@@ -66,6 +72,10 @@ public final class FailureRules {
             throw new IllegalArgumentException(
                     "pinnedHosts must hold only indexes from -1 to " + (hosts.size() - 1) + ".");
         }
+        IntStream.range(0, hosts.size())
+                .boxed()
+                .collect(groupingBy(this::getType))
+                .forEach((type, members) -> hostsByType.put(type, ImmutableIntArray.copyOf(members)));
         domainCount = hosts.stream().mapToInt(host -> host.domain + 1).max().orElse(0);
         existingHostCount = (int)
                 hosts.stream().filter(host -> host.type != Workload.NO_TYPE).count();
@@ -128,6 +138,11 @@ public final class FailureRules {
     /** Returns the type in the instance's {@link HostSupply}, or {@link Workload#NO_TYPE}. */
     public int getType(int host) {
         return host < hosts.size() ? hosts.get(host).type : HostSupply.UNLIMITED_TYPE;
+    }
+
+    /** Returns the listed hosts of {@code type}, in ascending order. */
+    public ImmutableIntArray getHostsOfType(int type) {
+        return hostsByType.getOrDefault(type, ImmutableIntArray.of());
     }
 
     /** Returns the number of domains of the listed hosts. Those of the added hosts follow. */

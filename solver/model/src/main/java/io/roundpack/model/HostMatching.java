@@ -17,7 +17,11 @@ final class HostMatching {
      *
      * @param candidates the hosts that each member may use
      */
-    static BitSet findDeficientSet(List<BitSet> candidates) {
+    static IndexSet findDeficientSet(List<IndexSet> candidates) {
+        // Each member then has a free candidate, whatever the others have taken.
+        if (candidates.stream().allMatch(hosts -> hosts.size() >= candidates.size())) {
+            return IndexSet.EMPTY;
+        }
         Map<Integer, Integer> memberByHost = new HashMap<>();
         int[] hostByMember = new int[candidates.size()];
         Arrays.fill(hostByMember, Workload.NO_HOST);
@@ -31,11 +35,12 @@ final class HostMatching {
             int host = Workload.NO_HOST;
             while (host == Workload.NO_HOST) {
                 if (queue.isEmpty()) {
-                    return reachedMembers;
+                    return IndexSet.copyOf(reachedMembers);
                 }
                 member = queue.remove();
                 reachedMembers.set(member);
-                BitSet newHosts = (BitSet) candidates.get(member).clone();
+                BitSet newHosts = new BitSet();
+                candidates.get(member).addTo(newHosts);
                 newHosts.andNot(reachedHosts);
                 reachedHosts.or(newHosts);
                 BitSet freeHosts = (BitSet) newHosts.clone();
@@ -57,6 +62,13 @@ final class HostMatching {
                 host = releasedHost;
             }
         }
-        return new BitSet();
+        return IndexSet.EMPTY;
+    }
+
+    /** Returns the union of the {@code candidates} of {@code members}. */
+    static IndexSet joinCandidates(List<IndexSet> candidates, IndexSet members) {
+        BitSet union = new BitSet();
+        members.stream().forEach(member -> candidates.get(member).addTo(union));
+        return IndexSet.copyOf(union);
     }
 }

@@ -2,25 +2,26 @@ package io.roundpack.model;
 
 import java.math.BigDecimal;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Computes the existing hosts on which a VM may run, by its required labels, its allowed hosts and its size. States,
- * pins and usable capacities are not considered. VMs with equal rules share one set, which callers must not change.
+ * pins and usable capacities are not considered. VMs with equal hosts share one set.
  *
  * <p>Overcommit applies to a sum of demands. So in CPUs and memory a host must physically have what the VM alone needs,
  * or else as much as the VM's current host.
  */
 final class HostRestrictions {
     private final HostSizes sizes;
-    private final BitSet allHosts = new BitSet();
-    private final Map<String, BitSet> hostsByLabel = new HashMap<>();
-    private final Map<MinCapacity, BitSet> hostsByMinCapacity = new HashMap<>();
-    private final Map<Rules, BitSet> hostsByRules = new HashMap<>();
+    private final IndexSet allHosts;
+    private final Map<String, IndexSet> hostsByLabel = new HashMap<>();
+    private final Map<MinCapacity, IndexSet> hostsByMinCapacity = new HashMap<>();
+    private final Map<Rules, IndexSet> hostsByRules = new HashMap<>();
+    private final Map<IndexSet, IndexSet> interner = new HashMap<>();
 
     /** The smallest physical capacity of each dimension that the rule covers. No smaller demand restricts a VM. */
     private final List<MinCapacity> smallestCapacities = new ArrayList<>();
@@ -32,12 +33,16 @@ final class HostRestrictions {
 
     HostRestrictions(List<Host> hosts, HostSizes sizes, List<Integer> physicalDimensions) {
         this.sizes = sizes;
-        allHosts.set(0, hosts.size());
+        allHosts = IndexSet.createRange(0, hosts.size());
+        Map<String, IntStream.Builder> buildersByLabel = new HashMap<>();
         for (int host = 0; host < hosts.size(); host++) {
             for (String label : hosts.get(host).labels()) {
-                hostsByLabel.computeIfAbsent(label, key -> new BitSet()).set(host);
+                buildersByLabel
+                        .computeIfAbsent(label, key -> IntStream.builder())
+                        .add(host);
             }
         }
+        buildersByLabel.forEach((label, builder) -> hostsByLabel.put(label, IndexSet.copyOf(builder.build())));
         List<Resource> resources = sizes.getAddedResources();
         physicalDimensions.forEach(dimension -> smallestCapacities.add(new MinCapacity(
                 dimension,
@@ -46,19 +51,15 @@ final class HostRestrictions {
                         .reduce(resources.get(dimension).hostCapacity(), BigDecimal::min))));
     }
 
-    BitSet findHosts(Vm vm) {
+    IndexSet findHosts(Vm vm) {
         return findHosts(new Rules(vm.requiredLabels(), vm.allowedHosts(), listMinCapacities(vm)));
     }
 
     /** Returns the hosts that accept all of {@code vms}, which is not empty. */
-    BitSet findCommonHosts(List<Vm> vms) {
-        BitSet hosts = findHosts(vms.get(0));
+    IndexSet findCommonHosts(List<Vm> vms) {
+        IndexSet hosts = findHosts(vms.get(0));
         for (Vm vm : vms.subList(1, vms.size())) {
-            BitSet vmHosts = findHosts(vm);
-            if (!vmHosts.equals(hosts)) {
-                hosts = (BitSet) hosts.clone();
-                hosts.and(vmHosts);
-            }
+            hosts = hosts.intersect(findHosts(vm));
         }
         return hosts;
     }
@@ -97,33 +98,29 @@ final class HostRestrictions {
         return minCapacities;
     }
 
-    private BitSet findHosts(Rules rules) {
+    private IndexSet findHosts(Rules rules) {
         return hostsByRules.computeIfAbsent(rules, this::computeHosts);
     }
 
-    private BitSet computeHosts(Rules rules) {
-        BitSet hosts = new BitSet();
-        if (rules.allowedHosts().isEmpty()) {
-            hosts.or(allHosts);
+    private IndexSet computeHosts(Rules rules) {
+        IndexSet hosts = rules.allowedHosts().isEmpty()
+                ? allHosts
+                : IndexSet.copyOf(rules.allowedHosts().stream()
+                        .mapToInt(sizes::findHostIndex)
+                        .filter(host -> host != Workload.NO_HOST));
+        for (String label : rules.requiredLabels()) {
+            hosts = hosts.intersect(hostsByLabel.getOrDefault(label, IndexSet.EMPTY));
         }
-        for (String name : rules.allowedHosts()) {
-            int host = sizes.findHostIndex(name);
-            if (host != Workload.NO_HOST) {
-                hosts.set(host);
-            }
+        for (MinCapacity capacity : rules.minCapacities()) {
+            hosts = hosts.intersect(hostsByMinCapacity.computeIfAbsent(capacity, this::computeHosts));
         }
-        rules.requiredLabels().forEach(label -> hosts.and(hostsByLabel.getOrDefault(label, new BitSet())));
-        rules.minCapacities()
-                .forEach(capacity -> hosts.and(hostsByMinCapacity.computeIfAbsent(capacity, this::computeHosts)));
-        return hosts;
+        return interner.computeIfAbsent(hosts, key -> key);
     }
 
-    private BitSet computeHosts(MinCapacity capacity) {
-        BitSet hosts = new BitSet();
-        allHosts.stream()
-                .filter(host -> getCapacity(host, capacity.dimension()).compareTo(capacity.quantity()) >= 0)
-                .forEach(hosts::set);
-        return hosts;
+    private IndexSet computeHosts(MinCapacity capacity) {
+        return interner.computeIfAbsent(
+                allHosts.filter(host -> getCapacity(host, capacity.dimension()).compareTo(capacity.quantity()) >= 0),
+                key -> key);
     }
 
     private BigDecimal getCapacity(int host, int dimension) {

@@ -3,7 +3,6 @@ package io.roundpack.model;
 import com.google.common.primitives.ImmutableIntArray;
 import com.google.common.primitives.Ints;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -27,7 +26,8 @@ public final class HostSupply {
     public static final HostSupply IDENTICAL = new HostSupply(List.of(), List.of(), ImmutableIntArray.of(), 0);
 
     private final List<HostType> existingTypes;
-    private final List<BitSet> restrictions;
+    private final List<IndexSet> restrictions;
+    private final IndexSet allTypes;
     private final ImmutableIntArray restrictionByItem;
     private final int minHostCount;
     private final int existingHostCount;
@@ -47,12 +47,12 @@ public final class HostSupply {
      */
     public HostSupply(
             List<HostType> existingTypes,
-            List<BitSet> restrictions,
+            List<IndexSet> restrictions,
             ImmutableIntArray restrictionByItem,
             int minHostCount) {
         this.existingTypes = List.copyOf(existingTypes);
-        this.restrictions =
-                restrictions.stream().map(types -> (BitSet) types.clone()).toList();
+        this.restrictions = List.copyOf(restrictions);
+        allTypes = IndexSet.createRange(1, existingTypes.size() + 1);
         this.restrictionByItem = restrictionByItem;
         this.minHostCount = minHostCount;
         existingHostCount = existingTypes.stream().mapToInt(HostType::maxCount).reduce(0, Math::addExact);
@@ -72,8 +72,8 @@ public final class HostSupply {
         if (minHostCount < 0) {
             throw new IllegalArgumentException("minHostCount (" + minHostCount + ") must not be negative.");
         }
-        for (BitSet types : restrictions) {
-            if (types.get(UNLIMITED_TYPE) || types.length() > getTypeCount()) {
+        for (IndexSet types : restrictions) {
+            if (!allTypes.containsAll(types)) {
                 throw new IllegalArgumentException(
                         "A restriction (" + types + ") must hold only types from 1 to " + existingTypes.size() + ".");
             }
@@ -147,24 +147,17 @@ public final class HostSupply {
     public boolean isTypeAllowed(int restriction, int type) {
         return restriction == UNRESTRICTED
                 || type == UNLIMITED_TYPE
-                || restrictions.get(restriction - 1).get(type);
+                || restrictions.get(restriction - 1).contains(type);
     }
 
     /** Returns the existing types that accept the items of {@code restriction}. */
-    public BitSet findAllowedTypes(int restriction) {
-        BitSet types = new BitSet();
-        types.set(1, getTypeCount());
-        if (restriction != UNRESTRICTED) {
-            types.and(restrictions.get(restriction - 1));
-        }
-        return types;
+    public IndexSet getAllowedTypes(int restriction) {
+        return restriction == UNRESTRICTED ? allTypes : restrictions.get(restriction - 1);
     }
 
-    /** As {@link #findAllowedTypes}, in ascending order and without a copy. It takes one step for each allowed type. */
-    public IntStream streamAllowedTypes(int restriction) {
-        return restriction == UNRESTRICTED
-                ? IntStream.range(1, getTypeCount())
-                : restrictions.get(restriction - 1).stream();
+    /** Returns the restrictions from 1. */
+    public List<IndexSet> getRestrictions() {
+        return restrictions;
     }
 
     /** Returns whether {@code type} accepts {@code item}, whatever its demands. */

@@ -46,13 +46,13 @@ final class HostTypes {
             List<Host> hosts,
             HostSizes sizes,
             List<Vm> vms,
-            List<BitSet> hostsByVm,
-            List<BitSet> hostsByItem,
+            List<IndexSet> hostsByVm,
+            List<IndexSet> hostsByItem,
             int[] pinnedHosts,
             int minHostCount,
             ImmutableIntArray costByHost) {
         List<ImmutableLongArray> capacitiesByHost = computeCapacities(hosts.size(), sizes, vms);
-        Set<BitSet> hostSets = Sets.newIdentityHashSet();
+        Set<IndexSet> hostSets = Sets.newIdentityHashSet();
         IntStream.range(0, vms.size())
                 .filter(vmIndex -> !vms.get(vmIndex).pinned())
                 .mapToObj(hostsByVm::get)
@@ -79,8 +79,8 @@ final class HostTypes {
                         members.length(),
                         costByHost.get(members.get(0))))
                 .toList();
-        Map<BitSet, Integer> restrictionByTypes = new LinkedHashMap<>();
-        Map<BitSet, Integer> restrictionByHosts = new IdentityHashMap<>();
+        Map<IndexSet, Integer> restrictionByTypes = new LinkedHashMap<>();
+        Map<IndexSet, Integer> restrictionByHosts = new IdentityHashMap<>();
         ImmutableIntArray.Builder restrictionByItem = ImmutableIntArray.builder();
         for (int item = 0; item < pinnedHosts.length; item++) {
             restrictionByItem.add(
@@ -116,7 +116,7 @@ final class HostTypes {
             List<Host> hosts,
             List<ImmutableLongArray> capacitiesByHost,
             ImmutableIntArray costByHost,
-            Set<BitSet> hostSets) {
+            Set<IndexSet> hostSets) {
         record HostClass(ImmutableLongArray capacities, int cost) {}
         Map<HostClass, Long> indexByClass = new HashMap<>();
         long[] classByHost = IntStream.range(0, hosts.size())
@@ -125,7 +125,7 @@ final class HostTypes {
                         key -> (long) indexByClass.size()))
                 .toArray();
         long classCount = indexByClass.size();
-        for (BitSet hostSet : hostSets) {
+        for (IndexSet hostSet : hostSets) {
             long firstClass = classCount;
             Map<Long, Long> newClasses = new HashMap<>();
             hostSet.stream()
@@ -159,10 +159,9 @@ final class HostTypes {
         builders.forEach(builder -> hostsByType.add(builder.build()));
     }
 
-    private int assignRestriction(IntStream hosts, Map<BitSet, Integer> restrictionByTypes) {
-        BitSet types = new BitSet();
-        hosts.map(this::getType).filter(type -> type != Workload.NO_TYPE).forEach(types::set);
-        return types.cardinality() == hostsByType.size() - 1
+    private int assignRestriction(IntStream hosts, Map<IndexSet, Integer> restrictionByTypes) {
+        IndexSet types = IndexSet.copyOf(hosts.map(this::getType).filter(type -> type != Workload.NO_TYPE));
+        return types.size() == hostsByType.size() - 1
                 ? HostSupply.UNRESTRICTED
                 : restrictionByTypes.computeIfAbsent(types, key -> restrictionByTypes.size() + 1);
     }

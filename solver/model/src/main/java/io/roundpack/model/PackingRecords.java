@@ -14,7 +14,6 @@ import io.roundpack.records.packing.PlacementRecord;
 import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.records.packing.RestrictionRecord;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -38,7 +37,9 @@ public final class PackingRecords {
         }
         for (int restriction = 1; restriction < supply.getRestrictionCount(); restriction++) {
             RestrictionRecord.Builder restrictionRecord = record.addRestrictionsBuilder();
-            supply.streamAllowedTypes(restriction).forEach(restrictionRecord::addHostTypes);
+            for (int type : supply.getAllowedTypes(restriction).toArray()) {
+                restrictionRecord.addHostTypes(type);
+            }
         }
         for (int item = 0; item < instance.getItemCount(); item++) {
             ItemRecord.Builder itemRecord = record.addItemsBuilder().setRestriction(supply.getRestriction(item));
@@ -111,16 +112,16 @@ public final class PackingRecords {
                 record.getMinHostCount());
     }
 
-    private static BitSet toTypeSet(RestrictionRecord restriction, int existingTypeCount) {
-        BitSet types = new BitSet();
-        for (int type : restriction.getHostTypesList()) {
+    private static IndexSet toTypeSet(RestrictionRecord restriction, int existingTypeCount) {
+        int[] types = new int[restriction.getHostTypesCount()];
+        Arrays.setAll(types, restriction::getHostTypes);
+        for (int type : types) {
             if (type < 1 || type > existingTypeCount) {
                 throw new IllegalArgumentException(
                         "A restriction's host type (" + type + ") must be from 1 to " + existingTypeCount + ".");
             }
-            types.set(type);
         }
-        return types;
+        return IndexSet.of(types);
     }
 
     public static PlacementRecord toRecord(Placement placement) {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -31,6 +32,9 @@ final class RestartSearch {
     /** From this size on, a bitset of a group's hosts is faster to add than its members. */
     private static final int MIN_BITSET_GROUP_SIZE = 128;
 
+    /** Sorting a host into a list takes as long as this many steps of a scan. */
+    private static final int SORTING_COST = 8;
+
     /** An item of the failed host, and the hosts on which it fits if no other item goes there. */
     private record Candidates(int item, int[] hosts) {}
 
@@ -38,6 +42,10 @@ final class RestartSearch {
     private final Instance instance;
     /** The index in the workload of each host that is on. */
     private final int[] hostIndexes;
+    /** The inverse of {@link #hostIndexes}, with -1 for a host that is off. */
+    private final int[] hostByIndex;
+
+    private final int[] addedHosts;
     /** By host, then dimension. The empty hosts follow those of the placement. */
     private final long[][] freeCapacities;
 
@@ -68,6 +76,16 @@ final class RestartSearch {
                 .map(plan::listHosts)
                 .forEach(hostNames::addAll);
         hostIndexes = hostNames.stream().mapToInt(workload::findHostIndex).toArray();
+        hostByIndex = new int[workload.getHosts().size()];
+        Arrays.fill(hostByIndex, -1);
+        for (int host = 0; host < hostIndexes.length; host++) {
+            if (hostIndexes[host] != Workload.NO_HOST) {
+                hostByIndex[hostIndexes[host]] = host;
+            }
+        }
+        addedHosts = IntStream.range(0, hostIndexes.length)
+                .filter(host -> hostIndexes[host] == Workload.NO_HOST)
+                .toArray();
         freeCapacities = new long[hostNames.size()][];
         long[] addedLimits = listLoadLimits(workload.getResources());
         for (String name : hostNames) {
@@ -199,12 +217,12 @@ final class RestartSearch {
     /** The empty hosts come first, so that the search needs no backtracking if one of them has room for all items. */
     private int[] listCandidateHosts(int item, int failedHost, int maxCount) {
         IntPredicate hasConflict = createConflictTest(item);
-        FreeCapacityIndex.Filter filter = freeCapacityIndex.createFilter(instance.copyDemands(item));
+        IntUnaryOperator finder = createHostFinder(item, maxCount);
         int[] hosts = new int[Math.min(maxCount, freeCapacities.length)];
         int count = 0;
-        for (int host = filter.findPreviousHost(freeCapacities.length - 1);
+        for (int host = finder.applyAsInt(freeCapacities.length - 1);
                 host >= 0 && count < hosts.length;
-                host = filter.findPreviousHost(host - 1)) {
+                host = finder.applyAsInt(host - 1)) {
             if (host != failedHost
                     && fitsHost(item, host)
                     && workload.acceptsItem(hostIndexes[host], item)
@@ -213,6 +231,24 @@ final class RestartSearch {
             }
         }
         return Arrays.copyOf(hosts, count);
+    }
+
+    /** Returns a function from a host to the last one up to it that may suit {@code item}, or to -1. */
+    private IntUnaryOperator createHostFinder(int item, int maxCount) {
+        IndexSet accepting = workload.getAcceptingHosts(item);
+        long count = (long) accepting.size() + addedHosts.length;
+        // A scan takes hostIndexes.length / count steps for each accepting host that it finds.
+        if (SORTING_COST * count * count > hostIndexes.length * Math.min(count, maxCount)) {
+            return freeCapacityIndex.createFilter(instance.copyDemands(item))::findPreviousHost;
+        }
+        int[] hosts = IntStream.concat(accepting.stream().map(index -> hostByIndex[index]), IntStream.of(addedHosts))
+                .sorted()
+                .toArray();
+        return lastHost -> {
+            int position = lastHost < 0 ? -1 : Arrays.binarySearch(hosts, lastHost);
+            position = position < 0 ? -position - 2 : position;
+            return position < 0 ? -1 : hosts[position];
+        };
     }
 
     /** Returns until the next call whether a host runs a member of one of the groups of {@code item}. A restart ignores spread groups. */

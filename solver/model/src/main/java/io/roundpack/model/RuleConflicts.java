@@ -8,7 +8,6 @@ import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import java.math.BigInteger;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -17,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BinaryOperator;
-import java.util.stream.IntStream;
 
 /** Finds the rules that no placement on the existing hosts can meet, and names their VMs and hosts. */
 final class RuleConflicts {
@@ -27,12 +25,12 @@ final class RuleConflicts {
     private final HostSizes sizes;
     private final HostRestrictions restrictions;
     private final List<List<Vm>> vmsByItem;
-    private final List<BitSet> hostsByItem;
+    private final List<IndexSet> hostsByItem;
     private final int[] pinnedHosts;
-    private final BitSet openHosts = new BitSet();
+    private final IndexSet openHosts;
     private final Map<List<Resource>, long[]> capacitiesBySize = new IdentityHashMap<>();
     /** Items with equal rules share one set of hosts. */
-    private final Map<BitSet, BitSet> openHostsByAcceptingHosts = new IdentityHashMap<>();
+    private final Map<IndexSet, IndexSet> openHostsByAcceptingHosts = new IdentityHashMap<>();
 
     private final List<String> problems = new ArrayList<>();
 
@@ -41,7 +39,7 @@ final class RuleConflicts {
             HostSizes sizes,
             HostRestrictions restrictions,
             List<List<Vm>> vmsByItem,
-            List<BitSet> hostsByItem,
+            List<IndexSet> hostsByItem,
             int[] pinnedHosts) {
         this.hosts = hosts;
         this.sizes = sizes;
@@ -49,9 +47,8 @@ final class RuleConflicts {
         this.vmsByItem = vmsByItem;
         this.hostsByItem = hostsByItem;
         this.pinnedHosts = pinnedHosts;
-        IntStream.range(0, hosts.size())
-                .filter(host -> hosts.get(host).acceptsVms())
-                .forEach(openHosts::set);
+        openHosts = IndexSet.createRange(0, hosts.size())
+                .filter(host -> hosts.get(host).acceptsVms());
     }
 
     /**
@@ -60,9 +57,9 @@ final class RuleConflicts {
      * @throws BadInputException if they contradict each other or the hosts
      */
     void checkRules(List<UnplannedVm> unplannedVms, int minHostCount, boolean toleratesFailure, boolean isObservation) {
-        if (!hosts.isEmpty() && minHostCount > openHosts.cardinality()) {
+        if (!hosts.isEmpty() && minHostCount > openHosts.size()) {
             problems.add("--min-hosts (" + minHostCount + ") exceeds the number of hosts that accept VMs ("
-                    + openHosts.cardinality() + (openHosts.isEmpty() ? "" : ": " + formatHosts(openHosts))
+                    + openHosts.size() + (openHosts.isEmpty() ? "" : ": " + formatHosts(openHosts))
                     + "). Lower it, or list more hosts in --hosts.");
         }
         checkHostNames(unplannedVms);
@@ -115,9 +112,9 @@ final class RuleConflicts {
     private void checkItem(int item) {
         List<Vm> members = vmsByItem.get(item);
         int pinnedHost = pinnedHosts[item];
-        if (pinnedHost != Workload.NO_HOST && !hostsByItem.get(item).get(pinnedHost)) {
+        if (pinnedHost != Workload.NO_HOST && !hostsByItem.get(item).contains(pinnedHost)) {
             members.stream()
-                    .filter(vm -> !restrictions.findHosts(vm).get(pinnedHost))
+                    .filter(vm -> !restrictions.findHosts(vm).contains(pinnedHost))
                     .forEach(vm -> problems.add(ItemMerger.describeCause(members, List.of(vm))
                             + ", but the VM needs a host with " + describeNeeds(vm) + "."));
         } else if (!hostsByItem.get(item).intersects(openHosts) && !mayUseAddedHost(members)) {
@@ -138,7 +135,7 @@ final class RuleConflicts {
 
     private String describeUnacceptedItem(List<Vm> members) {
         for (Vm vm : members) {
-            BitSet vmHosts = restrictions.findHosts(vm);
+            IndexSet vmHosts = restrictions.findHosts(vm);
             if (!vmHosts.intersects(openHosts) && !mayUseAddedHost(List.of(vm))) {
                 return "VM " + vm.formatReference() + " needs a host with " + describeNeeds(vm) + ", but "
                         + (vmHosts.isEmpty()
@@ -147,10 +144,9 @@ final class RuleConflicts {
             }
         }
         List<String> choices = members.stream()
-                .filter(vm ->
-                        !intersectSets(restrictions.findHosts(vm), openHosts).equals(openHosts))
+                .filter(vm -> !restrictions.findHosts(vm).containsAll(openHosts))
                 .map(vm -> quoteText(vm.name()) + " may run on "
-                        + formatHosts(intersectSets(restrictions.findHosts(vm), openHosts)))
+                        + formatHosts(restrictions.findHosts(vm).intersect(openHosts)))
                 .limit(MAX_PROBLEM_COUNT)
                 .toList();
         return ItemMerger.describeCause(members, members) + ", but no host accepts them all: "
@@ -193,8 +189,8 @@ final class RuleConflicts {
                 demands[dimension] += vm.demands().get(dimension);
             }
         }
-        BitSet candidates = listCandidates(item);
-        for (int host = candidates.nextSetBit(0); host >= 0; host = candidates.nextSetBit(host + 1)) {
+        IndexSet candidates = listCandidates(item);
+        for (int host = candidates.findNext(0); host >= 0; host = candidates.findNext(host + 1)) {
             if (findExcess(demands, host) < 0) {
                 return;
             }
@@ -236,17 +232,11 @@ final class RuleConflicts {
                         .toArray());
     }
 
-    /** Returns the hosts that the rules, the pin and the states leave to {@code item}. The caller must not modify them. */
-    BitSet listCandidates(int item) {
-        if (pinnedHosts[item] == Workload.NO_HOST) {
-            return openHostsByAcceptingHosts.computeIfAbsent(hostsByItem.get(item), accepting -> {
-                BitSet candidates = intersectSets(accepting, openHosts);
-                return candidates.equals(openHosts) ? openHosts : candidates;
-            });
-        }
-        BitSet candidates = new BitSet();
-        candidates.set(pinnedHosts[item]);
-        return candidates;
+    /** Returns the hosts that the rules, the pin and the states leave to {@code item}. */
+    IndexSet listCandidates(int item) {
+        return pinnedHosts[item] == Workload.NO_HOST
+                ? openHostsByAcceptingHosts.computeIfAbsent(hostsByItem.get(item), openHosts::intersect)
+                : IndexSet.of(pinnedHosts[item]);
     }
 
     /** Members that may use every host are left out: a further host of any kind serves them, and the plan adds it. */
@@ -263,17 +253,16 @@ final class RuleConflicts {
         }
         for (String group : itemsByGroup.keySet()) {
             List<Integer> items = List.copyOf(itemsByGroup.get(group));
-            List<BitSet> candidates = items.stream().map(this::listCandidates).toList();
-            BitSet members = HostMatching.findDeficientSet(candidates);
+            List<IndexSet> candidates = items.stream().map(this::listCandidates).toList();
+            IndexSet members = HostMatching.findDeficientSet(candidates);
             if (!members.isEmpty()) {
-                BitSet memberHosts = new BitSet();
-                members.stream().mapToObj(candidates::get).forEach(memberHosts::or);
+                IndexSet memberHosts = HostMatching.joinCandidates(candidates, members);
                 List<Vm> vms = members.stream()
                         .mapToObj(member -> vmsByItem.get(items.get(member)))
                         .flatMap(List::stream)
                         .filter(vm -> vm.antiAffinityGroups().contains(group))
                         .toList();
-                problems.add("anti_affinity_group " + quoteText(group) + " requires " + members.cardinality()
+                problems.add("anti_affinity_group " + quoteText(group) + " requires " + members.size()
                         + " hosts for " + ItemMerger.describeVms(vms) + ", but their rules leave only "
                         + formatHosts(memberHosts) + ".");
             }
@@ -283,22 +272,16 @@ final class RuleConflicts {
     /** Returns whether a rule, a pin or a physical size limits the hosts of {@code item}. */
     boolean isRestricted(int item) {
         return pinnedHosts[item] != Workload.NO_HOST
-                || !listCandidates(item).equals(openHosts)
+                || listCandidates(item).size() < openHosts.size()
                 || vmsByItem.get(item).stream()
                         .anyMatch(vm -> !vm.allowedHosts().isEmpty());
-    }
-
-    private static BitSet intersectSets(BitSet first, BitSet second) {
-        BitSet intersection = (BitSet) first.clone();
-        intersection.and(second);
-        return intersection;
     }
 
     private String formatAllHosts() {
         return joinEntries(hosts.stream().map(host -> quoteText(host.name())).toList());
     }
 
-    String formatHosts(BitSet hostSet) {
+    String formatHosts(IndexSet hostSet) {
         return joinEntries(hostSet.stream()
                 .mapToObj(host -> quoteText(hosts.get(host).name()))
                 .toList());

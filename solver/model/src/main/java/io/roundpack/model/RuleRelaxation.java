@@ -36,7 +36,7 @@ public final class RuleRelaxation {
     /** By dimension, the greatest common divisor of the demands, or 0 if no item needs it. */
     private final long[] divisors;
 
-    private final Map<Integer, BitSet> domainsByRestriction = new HashMap<>();
+    private final Map<Integer, IndexSet> domainsByRestriction = new HashMap<>();
 
     private RuleRelaxation(Instance instance, FailureRules rules) {
         this.instance = instance;
@@ -120,14 +120,12 @@ public final class RuleRelaxation {
             groups.add(item.conflictGroups);
             restrictionByItem.add(item.restriction);
         }
-        List<BitSet> restrictions = IntStream.range(1, supply.getRestrictionCount())
-                .mapToObj(supply::findAllowedTypes)
-                .toList();
         return new Instance(
                 instance.copyCapacities(),
                 demands.toArray(long[][]::new),
                 groups.toArray(int[][]::new),
-                new HostSupply(supply.getExistingTypes(), restrictions, restrictionByItem.build(), minHostCount));
+                new HostSupply(
+                        supply.getExistingTypes(), supply.getRestrictions(), restrictionByItem.build(), minHostCount));
     }
 
     /** A spread group adds a host for each domain that it lacks. Any other group needs a further host for a restart, unless that of a stopped member serves. */
@@ -144,7 +142,9 @@ public final class RuleRelaxation {
                 restarts |= !isSpread && rules.toleratesFailure() && rules.needsRestart(item);
                 hasStoppedMember |= rules.isStopped(item);
                 if (isSpread) {
-                    domains.or(domainsByRestriction.computeIfAbsent(supply.getRestriction(item), this::findDomains));
+                    domainsByRestriction
+                            .computeIfAbsent(supply.getRestriction(item), this::findDomains)
+                            .addTo(domains);
                 }
             }
             int count = groups.getSize(group) + (restarts && !hasStoppedMember ? 1 : 0);
@@ -154,16 +154,16 @@ public final class RuleRelaxation {
         return maxCount;
     }
 
-    private BitSet findDomains(int restriction) {
-        return Arrays.stream(listAllowedHosts(restriction))
-                .map(rules::getDomain)
-                .collect(BitSet::new, BitSet::set, BitSet::or);
+    private IndexSet findDomains(int restriction) {
+        return IndexSet.copyOf(Arrays.stream(listAllowedHosts(restriction)).map(rules::getDomain));
     }
 
     private int[] listAllowedHosts(int restriction) {
-        return Arrays.stream(existingHosts)
-                .filter(host -> supply.isTypeAllowed(restriction, rules.getType(host)))
-                .toArray();
+        return restriction == HostSupply.UNRESTRICTED || supply.getTypeCount() == 1
+                ? existingHosts
+                : supply.getAllowedTypes(restriction).stream()
+                        .flatMap(type -> rules.getHostsOfType(type).stream())
+                        .toArray();
     }
 
     /**
@@ -226,9 +226,6 @@ public final class RuleRelaxation {
         IntStream.range(0, instance.getItemCount())
                 .filter(rules::needsRestart)
                 .forEach(item -> itemCounts[supply.getRestriction(item)]++);
-        List<BitSet> allowedTypes = IntStream.range(0, itemCounts.length)
-                .mapToObj(supply::findAllowedTypes)
-                .toList();
         ConflictGroups groups = instance.getConflictGroups();
         int groupId = groups.getGroupCount() == 0 ? 0 : groups.getId(groups.getGroupCount() - 1) + 1;
         List<VirtualItem> markers = new ArrayList<>();
@@ -238,10 +235,9 @@ public final class RuleRelaxation {
                 .sorted(Comparator.comparingInt(index -> -itemCounts[index]))
                 .limit(MAX_MARKED_RESTRICTION_COUNT)
                 .toList()) {
-            BitSet barredTypes = (BitSet) allowedTypes.get(restriction).clone();
-            barredTypes.flip(1, supply.getTypeCount());
+            IndexSet allowedTypes = supply.getAllowedTypes(restriction);
             int count = countRestartHosts(
-                    item -> !allowedTypes.get(supply.getRestriction(item)).intersects(barredTypes),
+                    item -> allowedTypes.containsAll(supply.getAllowedTypes(supply.getRestriction(item))),
                     listAllowedHosts(restriction));
             VirtualItem marker = new VirtualItem(new long[dimensionCount], new int[] {groupId++}, restriction);
             IntStream.range(0, count).forEach(index -> markers.add(marker));

@@ -15,7 +15,6 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -63,8 +62,8 @@ public final class Workload {
     private final List<UnplannedVm> unplannedVms;
     private final List<Host> hosts;
     private final HostSizes sizes;
-    private final List<BitSet> hostsByVm;
-    private final List<BitSet> hostsByItem;
+    private final List<IndexSet> hostsByVm;
+    private final List<IndexSet> hostsByItem;
     private final Supplier<HostTypes> types;
     private final ObjectiveUnit objectiveUnit;
     private final @Nullable String smallestSizeLimit;
@@ -241,8 +240,7 @@ public final class Workload {
         objectiveUnit = costs.unit();
         if (hasOneSize) {
             HostInventory.checkCapacities(resources, hosts, unplannedVms);
-            BitSet allHosts = new BitSet();
-            allHosts.set(0, hosts.size());
+            IndexSet allHosts = IndexSet.createRange(0, hosts.size());
             hostsByVm = Collections.nCopies(vms.size(), allHosts);
             hostsByItem = Collections.nCopies(vmsByItem.size(), allHosts);
             types = Suppliers.ofInstance(new HostTypes(hosts));
@@ -473,13 +471,18 @@ public final class Workload {
         return containsHost(hostsByItem.get(item), host);
     }
 
+    /** Returns the existing hosts for which {@link #acceptsItem} holds. */
+    IndexSet getAcceptingHosts(int item) {
+        return hostsByItem.get(item);
+    }
+
     /** Returns whether the required labels, the allowed hosts and the minimum capacities of {@code vm} admit a host. */
     public boolean acceptsUnplannedVm(int host, UnplannedVm vm) {
         return host < 0 || host >= hosts.size() || vm.acceptsHost(hosts.get(host), getHostResources(host));
     }
 
-    private boolean containsHost(BitSet hostSet, int host) {
-        return host < 0 || host >= hosts.size() || hostSet.get(host);
+    private boolean containsHost(IndexSet hostSet, int host) {
+        return host < 0 || host >= hosts.size() || hostSet.contains(host);
     }
 
     /**

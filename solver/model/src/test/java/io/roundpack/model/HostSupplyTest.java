@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.primitives.ImmutableIntArray;
 import com.google.common.primitives.ImmutableLongArray;
 import io.roundpack.records.packing.ProblemRecord;
-import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -16,8 +15,7 @@ class HostSupplyTest {
 
     /** Two small hosts, one of which stays on, and a large one. Only the large host accepts item 2. */
     private static Instance createInstance(int minHostCount) {
-        BitSet largeOnly = new BitSet();
-        largeOnly.set(LARGE);
+        IndexSet largeOnly = IndexSet.of(LARGE);
         List<HostType> types =
                 List.of(new HostType(ImmutableLongArray.of(5), 1, 2), new HostType(ImmutableLongArray.of(10), 0, 1));
         HostSupply supply = new HostSupply(types, List.of(largeOnly), ImmutableIntArray.of(0, 0, 1), minHostCount);
@@ -32,8 +30,8 @@ class HostSupplyTest {
     void allowedTypesOmitTheUnlimitedType() {
         HostSupply supply = createInstance(0).getHostSupply();
 
-        assertThat(supply.streamAllowedTypes(HostSupply.UNRESTRICTED)).containsExactly(SMALL, LARGE);
-        assertThat(supply.streamAllowedTypes(1)).containsExactly(LARGE);
+        assertThat(supply.getAllowedTypes(HostSupply.UNRESTRICTED).toArray()).containsExactly(SMALL, LARGE);
+        assertThat(supply.getAllowedTypes(1).toArray()).containsExactly(LARGE);
     }
 
     @Test

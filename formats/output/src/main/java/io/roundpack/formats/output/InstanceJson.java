@@ -197,7 +197,7 @@ public final class InstanceJson {
                 "restrictions",
                 IntStream.range(1, supply.getRestrictionCount())
                         .mapToObj(restriction ->
-                                supply.streamAllowedTypes(restriction).toArray())
+                                supply.getAllowedTypes(restriction).toArray())
                         .toList());
     }
 

@@ -43,7 +43,7 @@ public final class PriceCuts {
         BitSet admitting = new BitSet();
         for (int type = 0; type < prices.length; type++) {
             if (prices[type] > 0 && node.getCount(type) > 0) {
-                admitting.or(node.getAdmittingHostTypes(type));
+                node.getAdmittingHostTypes(type).addTo(admitting);
             }
         }
         return admitting;
@@ -82,7 +82,7 @@ public final class PriceCuts {
         Arrays.setAll(
                 prices,
                 type -> node.getCount(type) > 0
-                                && node.getAdmittingHostTypes(type).nextSetBit(1) < 0
+                                && node.getAdmittingHostTypes(type).findNext(1) < 0
                         ? 1
                         : 0);
         return Longs.contains(prices, 1) ? List.of(createCut(node, prices, List.of())) : List.of();

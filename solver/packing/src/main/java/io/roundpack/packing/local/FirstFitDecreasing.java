@@ -2,12 +2,12 @@ package io.roundpack.packing.local;
 
 import static io.roundpack.model.HostSupply.UNLIMITED_TYPE;
 
+import io.roundpack.model.IndexSet;
 import io.roundpack.packing.node.AvailableHosts;
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -23,6 +23,9 @@ public final class FirstFitDecreasing {
 
     /** An item that would otherwise add a host considers this many times as many. */
     private static final int LAST_RESORT_FACTOR = 8;
+
+    /** An item visits its own host types and hosts, and not all, if they are fewer by this factor. */
+    private static final int MIN_SPARSITY = 8;
 
     private final PackingNode node;
     private final int scannedHostLimit;
@@ -42,6 +45,12 @@ public final class FirstFitDecreasing {
 
     private final int[] hostTypesBySize;
 
+    /** By existing host type, its index in {@link #hostTypesBySize}. */
+    private final int[] sizeRanks;
+
+    /** The host types of a lower rank have no host left. */
+    private int firstAvailableRank;
+
     /** On a huge instance, where the next window of older hosts starts. */
     private int windowStart;
 
@@ -56,6 +65,10 @@ public final class FirstFitDecreasing {
         hostsByType = new IntList[node.getHosts().getTypeCount()];
         Arrays.setAll(hostsByType, hostType -> new IntList());
         hostTypesBySize = HostSelection.sortByDecreasingSizePerCost(node);
+        sizeRanks = new int[hostsByType.length];
+        for (int rank = 0; rank < hostTypesBySize.length; rank++) {
+            sizeRanks[hostTypesBySize[rank]] = rank;
+        }
     }
 
     /** Returns a feasible placement of every copy of every type. */
@@ -107,7 +120,7 @@ public final class FirstFitDecreasing {
             return types;
         }
         AvailableHosts available = node.getHosts();
-        Map<BitSet, Integer> scarcityByHostTypes = new HashMap<>();
+        Map<IndexSet, Integer> scarcityByHostTypes = new HashMap<>();
         int[] scarcities = new int[types.length];
         // Added hosts do not count. An item that every host admits has the scarcity 0.
         Arrays.setAll(
@@ -163,17 +176,45 @@ public final class FirstFitDecreasing {
         }
     }
 
+    private boolean hasHostLeft(int hostType) {
+        return hostsByType[hostType].size() < node.getHosts().getMaxCount(hostType);
+    }
+
     private boolean canOpenHost(int hostType, int type) {
-        return hostsByType[hostType].size() < node.getHosts().getMaxCount(hostType) && node.admitsType(hostType, type);
+        return hasHostLeft(hostType) && node.admitsType(hostType, type);
     }
 
     private int selectHostType(int type) {
-        for (int hostType : hostTypesBySize) {
-            if (canOpenHost(hostType, type)) {
-                return hostType;
+        int rankCount = hostTypesBySize.length;
+        while (firstAvailableRank < rankCount && !hasHostLeft(hostTypesBySize[firstAvailableRank])) {
+            firstAvailableRank++;
+        }
+        int rank = firstAvailableRank;
+        if (hasFewHostTypes(type, rankCount - rank)) {
+            rank = rankCount;
+            for (int hostType : node.getAdmittingHostTypes(type).toArray()) {
+                rank = hostType != UNLIMITED_TYPE && hasHostLeft(hostType) ? Math.min(rank, sizeRanks[hostType]) : rank;
             }
         }
-        return UNLIMITED_TYPE;
+        while (rank < rankCount && !canOpenHost(hostTypesBySize[rank], type)) {
+            rank++;
+        }
+        return rank < rankCount ? hostTypesBySize[rank] : UNLIMITED_TYPE;
+    }
+
+    private boolean hasFewHostTypes(int type, int scannedCount) {
+        return node.isRestricted(type) && node.getAdmittingHostTypes(type).size() < scannedCount / MIN_SPARSITY;
+    }
+
+    private boolean hasFewHosts(int type, int scannedCount) {
+        if (!hasFewHostTypes(type, scannedCount)) {
+            return false;
+        }
+        int hostCount = 0;
+        for (int hostType : node.getAdmittingHostTypes(type).toArray()) {
+            hostCount += hostsByType[hostType].size();
+        }
+        return hostCount < scannedCount / MIN_SPARSITY;
     }
 
     /** Returns a host that can take a copy of {@code type}, or the host count. It may skip those before {@code fromHost}. */
@@ -197,9 +238,9 @@ public final class FirstFitDecreasing {
 
     /** Keeps a window from adding a host while an existing one, such as that of a pin, has room. */
     private int scanAdmittingHosts(int type) {
-        BitSet admitting = node.getAdmittingHostTypes(type);
+        IndexSet admitting = node.getAdmittingHostTypes(type);
         int remainingCount = LAST_RESORT_FACTOR * scannedHostLimit;
-        for (int hostType = admitting.nextSetBit(1); hostType >= 0; hostType = admitting.nextSetBit(hostType + 1)) {
+        for (int hostType = admitting.findNext(1); hostType >= 0; hostType = admitting.findNext(hostType + 1)) {
             IntList candidates = hostsByType[hostType];
             for (int index = candidates.size() - 1; index >= 0 && remainingCount > 0; index--, remainingCount--) {
                 if (canAddCopy(type, candidates.get(index))) {
@@ -221,6 +262,9 @@ public final class FirstFitDecreasing {
 
     /** Returns the first host from {@code fromHost} on that can take a copy of {@code type}, or else {@code endHost}. */
     private int scanHosts(int type, int fromHost, int endHost) {
+        if (hasFewHosts(type, endHost - fromHost)) {
+            return findFirstAdmittingHost(type, fromHost, endHost);
+        }
         long[] demands = new long[dimensionCount];
         for (int dimension = 0; dimension < dimensionCount; dimension++) {
             demands[dimension] = node.getDemand(type, dimension);
@@ -240,6 +284,19 @@ public final class FirstFitDecreasing {
             }
         }
         return endHost;
+    }
+
+    private int findFirstAdmittingHost(int type, int fromHost, int endHost) {
+        int firstHost = endHost;
+        for (int hostType : node.getAdmittingHostTypes(type).toArray()) {
+            IntList candidates = hostsByType[hostType];
+            for (int index = 0; index < candidates.size() && candidates.get(index) < firstHost; index++) {
+                if (candidates.get(index) >= fromHost && canAddCopy(type, candidates.get(index))) {
+                    firstHost = candidates.get(index);
+                }
+            }
+        }
+        return firstHost;
     }
 
     private boolean hasConflict(int type, IntList hostTypes) {

@@ -4,6 +4,7 @@ import static io.roundpack.model.HostSupply.UNLIMITED_TYPE;
 
 import com.google.common.primitives.Ints;
 import io.roundpack.model.HostSupply;
+import io.roundpack.model.IndexSet;
 import io.roundpack.packing.lp.WarmStart;
 import io.roundpack.packing.node.AvailableHosts;
 import io.roundpack.packing.node.PackingNode;
@@ -12,7 +13,6 @@ import io.roundpack.search.WorkBudget;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -175,7 +175,7 @@ public final class HostSelection {
     }
 
     private static List<double[]> createRows(PackingNode node) {
-        Map<BitSet, List<Integer>> typesByHostTypes = new LinkedHashMap<>();
+        Map<IndexSet, List<Integer>> typesByHostTypes = new LinkedHashMap<>();
         for (int type = 0; type < node.getTypeCount(); type++) {
             if (node.getCount(type) > 0) {
                 typesByHostTypes
@@ -183,9 +183,8 @@ public final class HostSelection {
                         .add(type);
             }
         }
-        BitSet allHostTypes = new BitSet();
-        allHostTypes.set(0, node.getHosts().getTypeCount());
-        Stream<BitSet> largestSets = typesByHostTypes.entrySet().stream()
+        IndexSet allHostTypes = IndexSet.createRange(0, node.getHosts().getTypeCount());
+        Stream<IndexSet> largestSets = typesByHostTypes.entrySet().stream()
                 .sorted(Comparator.comparingInt(entry -> -entry.getValue().size()))
                 .limit(Math.min(
                         MAX_ITEM_SET_COUNT,
@@ -194,7 +193,7 @@ public final class HostSelection {
         List<double[]> rows = new ArrayList<>();
         Stream.concat(Stream.of(allHostTypes), largestSets).distinct().forEachOrdered(hostTypes -> {
             List<Integer> types = typesByHostTypes.entrySet().stream()
-                    .filter(entry -> isSubset(entry.getKey(), hostTypes))
+                    .filter(entry -> hostTypes.containsAll(entry.getKey()))
                     .flatMap(entry -> entry.getValue().stream())
                     .toList();
             addRows(node, types, hostTypes, rows);
@@ -202,13 +201,7 @@ public final class HostSelection {
         return rows;
     }
 
-    private static boolean isSubset(BitSet first, BitSet second) {
-        BitSet difference = (BitSet) first.clone();
-        difference.andNot(second);
-        return difference.isEmpty();
-    }
-
-    private static void addRows(PackingNode node, List<Integer> types, BitSet hostTypes, List<double[]> rows) {
+    private static void addRows(PackingNode node, List<Integer> types, IndexSet hostTypes, List<double[]> rows) {
         for (int dimension = 0; dimension < node.getDimensionCount(); dimension++) {
             double demand = 0;
             for (int type : types) {
@@ -216,7 +209,7 @@ public final class HostSelection {
             }
             if (demand > 0) {
                 double[] row = new double[node.getHosts().getTypeCount()];
-                for (int hostType : hostTypes.stream().toArray()) {
+                for (int hostType : hostTypes.toArray()) {
                     row[hostType] = node.getHostCapacity(hostType, dimension) / demand;
                 }
                 rows.add(row);

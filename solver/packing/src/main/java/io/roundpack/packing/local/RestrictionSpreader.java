@@ -1,10 +1,10 @@
 package io.roundpack.packing.local;
 
 import com.google.common.primitives.Doubles;
+import io.roundpack.model.IndexSet;
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -48,7 +48,7 @@ public final class RestrictionSpreader {
     public static List<Pattern> spreadItems(PackingNode node) {
         RestrictionSpreader spreader = new RestrictionSpreader(node);
         for (int type : FirstFitDecreasing.sortTypesByDecreasingSize(node)) {
-            if (node.isRestricted(type) && node.getAdmittingHostTypes(type).cardinality() <= MAX_ADMITTING_TYPE_COUNT) {
+            if (node.isRestricted(type) && node.getAdmittingHostTypes(type).size() <= MAX_ADMITTING_TYPE_COUNT) {
                 for (int copy = 0; copy < node.getCount(type); copy++) {
                     spreader.addCopy(type);
                 }
@@ -61,9 +61,9 @@ public final class RestrictionSpreader {
 
     /** Selects an empty host while the limit allows one, and otherwise the least loaded. */
     private void addCopy(int type) {
-        BitSet admitting = node.getAdmittingHostTypes(type);
+        IndexSet admitting = node.getAdmittingHostTypes(type);
         Host best = null;
-        for (int hostType = admitting.nextSetBit(1); hostType >= 0; hostType = admitting.nextSetBit(hostType + 1)) {
+        for (int hostType = admitting.findNext(1); hostType >= 0; hostType = admitting.findNext(hostType + 1)) {
             if (hosts.size() < maxHostCount
                     && usedCounts[hostType] < node.getHosts().getMaxCount(hostType)) {
                 best = new Host(hostType);

@@ -5,9 +5,9 @@ import static io.roundpack.model.HostSupply.UNLIMITED_TYPE;
 import com.google.common.base.Suppliers;
 import com.google.common.math.LongMath;
 import io.roundpack.model.HostSupply;
+import io.roundpack.model.IndexSet;
 import io.roundpack.model.Instance;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -170,16 +170,14 @@ public final class AvailableHosts {
     }
 
     /** Returns those of {@code hostTypes} that have room for {@code demands}. */
-    BitSet selectFittingTypes(BitSet hostTypes, long[] demands) {
-        BitSet fitting = new BitSet();
-        for (int hostType = hostTypes.nextSetBit(0); hostType >= 0; hostType = hostTypes.nextSetBit(hostType + 1)) {
+    IndexSet selectFittingTypes(IndexSet hostTypes, long[] demands) {
+        return hostTypes.filter(hostType -> {
             long signs = 0;
             for (int dimension = 0; dimension < demands.length; dimension++) {
                 signs |= capacities[hostType][dimension] - demands[dimension];
             }
-            fitting.set(hostType, signs >= 0);
-        }
-        return fitting;
+            return signs >= 0;
+        });
     }
 
     /** Returns the supply of the whole instance, whatever hosts this node has left. */

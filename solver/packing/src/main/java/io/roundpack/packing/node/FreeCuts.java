@@ -9,7 +9,6 @@ import io.roundpack.records.packing.VolumeCut;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -74,9 +73,7 @@ final class FreeCuts {
     }
 
     private boolean isSubset(int restriction, int otherRestriction) {
-        BitSet types = supply.findAllowedTypes(restriction);
-        types.andNot(supply.findAllowedTypes(otherRestriction));
-        return types.isEmpty();
+        return supply.getAllowedTypes(otherRestriction).containsAll(supply.getAllowedTypes(restriction));
     }
 
     private void addCuts(List<Integer> restrictions, IntPredicate isCounted, IntPredicate isRelevant) {

@@ -2,8 +2,9 @@ package io.roundpack.packing.node;
 
 import static io.roundpack.model.HostSupply.UNLIMITED_TYPE;
 
+import com.google.common.primitives.Ints;
+import io.roundpack.model.IndexSet;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -22,11 +23,11 @@ public final class PackingNode {
     private final AvailableHosts hosts;
 
     /** For each type, the host types that accept it and that one copy fits. Empty if hosts are identical. Never modified. */
-    private final BitSet[] admittingHostTypes;
+    private final IndexSet[] admittingHostTypes;
 
     /** Creates a node with identical hosts. */
     PackingNode(long[] capacities, long[][] demands, int[] counts, TypeConflicts conflicts) {
-        this(capacities, demands, counts, conflicts, AvailableHosts.IDENTICAL, new BitSet[0]);
+        this(capacities, demands, counts, conflicts, AvailableHosts.IDENTICAL, new IndexSet[0]);
     }
 
     PackingNode(
@@ -35,7 +36,7 @@ public final class PackingNode {
             int[] counts,
             TypeConflicts conflicts,
             AvailableHosts hosts,
-            BitSet[] admittingHostTypes) {
+            IndexSet[] admittingHostTypes) {
         this.hosts = hosts;
         this.admittingHostTypes = admittingHostTypes;
         this.capacities = capacities;
@@ -95,17 +96,17 @@ public final class PackingNode {
 
     /** Returns whether {@code hostType} accepts {@code type}, and has room for one copy. */
     public boolean admitsType(int hostType, int type) {
-        return hostType == UNLIMITED_TYPE || admittingHostTypes[type].get(hostType);
+        return hostType == UNLIMITED_TYPE || admittingHostTypes[type].contains(hostType);
     }
 
-    /** Returns the host types that {@link #admitsType admit} {@code type}, which the caller must not modify. Needs host types. */
-    public BitSet getAdmittingHostTypes(int type) {
+    /** Returns the host types that {@link #admitsType admit} {@code type}. Needs host types. */
+    public IndexSet getAdmittingHostTypes(int type) {
         return admittingHostTypes[type];
     }
 
     /** Returns whether some existing host type does not admit {@code type}. */
     public boolean isRestricted(int type) {
-        return hasHostTypes() && admittingHostTypes[type].nextClearBit(0) < hosts.getTypeCount();
+        return hasHostTypes() && admittingHostTypes[type].size() < hosts.getTypeCount();
     }
 
     public long getDemand(int type, int dimension) {
@@ -202,10 +203,9 @@ public final class PackingNode {
         childCounts[firstType]--;
         childCounts[secondType]--;
         childCounts[composite] = 1;
-        BitSet[] childHostTypes = admittingHostTypes;
+        IndexSet[] childHostTypes = admittingHostTypes;
         if (hasHostTypes()) {
-            BitSet hostTypes = (BitSet) admittingHostTypes[firstType].clone();
-            hostTypes.and(admittingHostTypes[secondType]);
+            IndexSet hostTypes = admittingHostTypes[firstType].intersect(admittingHostTypes[secondType]);
             childHostTypes = Arrays.copyOf(admittingHostTypes, composite + 1);
             childHostTypes[composite] = hosts.selectFittingTypes(hostTypes, childDemands[composite]);
         }
@@ -239,7 +239,7 @@ public final class PackingNode {
                 hasHostTypes()
                         ? Arrays.stream(types)
                                 .mapToObj(type -> admittingHostTypes[type])
-                                .toArray(BitSet[]::new)
+                                .toArray(IndexSet[]::new)
                         : admittingHostTypes);
     }
 
@@ -269,8 +269,7 @@ public final class PackingNode {
                 dimension -> hostTypes.stream()
                         .mapToLong(hostType -> hosts.getEffectiveCapacity(hostType, dimension))
                         .reduce(1, Math::max));
-        BitSet hostTypeSet = new BitSet();
-        hostTypes.forEach(hostTypeSet::set);
+        IndexSet hostTypeSet = IndexSet.of(Ints.toArray(hostTypes));
         long[][] admittedDemands = demands.clone();
         int[] admittedCounts = counts.clone();
         long[] noDemands = new long[capacities.length];

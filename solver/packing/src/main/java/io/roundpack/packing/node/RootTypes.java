@@ -3,10 +3,10 @@ package io.roundpack.packing.node;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.roundpack.model.HostSupply;
+import io.roundpack.model.IndexSet;
 import io.roundpack.model.Instance;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -64,27 +64,27 @@ public final class RootTypes {
                 findAdmittingHostTypes(hosts, demands));
     }
 
-    private BitSet[] findAdmittingHostTypes(AvailableHosts hosts, long[][] demands) {
+    private IndexSet[] findAdmittingHostTypes(AvailableHosts hosts, long[][] demands) {
         HostSupply supply = hosts.getSupply();
-        BitSet[] accepting = new BitSet[supply.getRestrictionCount()];
+        IndexSet[] accepting = new IndexSet[supply.getRestrictionCount()];
         for (int restriction = 0; restriction < accepting.length; restriction++) {
-            accepting[restriction] = supply.findAllowedTypes(restriction);
-            accepting[restriction].set(HostSupply.UNLIMITED_TYPE);
+            accepting[restriction] = supply.getAllowedTypes(restriction).withIndex(HostSupply.UNLIMITED_TYPE);
         }
-        BitSet[] admitting = new BitSet[supply.getTypeCount() == 1 ? 0 : demands.length];
+        IndexSet[] admitting = new IndexSet[supply.getTypeCount() == 1 ? 0 : demands.length];
         long[] minCapacities = IntStream.range(0, demands[0].length)
                 .mapToLong(dimension -> IntStream.range(0, supply.getTypeCount())
                         .mapToLong(hostType -> hosts.getEffectiveCapacity(hostType, dimension))
                         .min()
                         .orElseThrow())
                 .toArray();
+        Map<IndexSet, IndexSet> interner = new HashMap<>();
         for (int type = 0; type < admitting.length; type++) {
-            BitSet hostTypes =
+            IndexSet hostTypes =
                     accepting[supply.getRestriction(itemsByType.get(type).get(0))];
             // Most types fit every host, and then share one set.
             admitting[type] = fitsCapacities(demands[type], minCapacities)
                     ? hostTypes
-                    : hosts.selectFittingTypes(hostTypes, demands[type]);
+                    : interner.computeIfAbsent(hosts.selectFittingTypes(hostTypes, demands[type]), key -> key);
         }
         return admitting;
     }

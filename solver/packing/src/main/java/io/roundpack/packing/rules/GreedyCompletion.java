@@ -23,7 +23,7 @@ public final class GreedyCompletion {
     private final RuleModel model;
     private final WorkBudget budget;
     /** The existing hosts that are not active, the largest first. */
-    private final List<ActiveHost> inactiveHosts;
+    private final HostSequence inactiveHosts;
 
     private int nextAddedHost;
     private int windowStart;
@@ -32,13 +32,15 @@ public final class GreedyCompletion {
         this.layout = layout;
         this.budget = budget;
         model = layout.model;
-        inactiveHosts = Arrays.stream(model.existingHosts)
-                .filter(host -> !layout.isActive(host))
-                .mapToObj(host -> new ActiveHost(model, host))
-                .sorted(Comparator.<ActiveHost>comparingDouble(
-                                host -> -Vectors.computeDotProduct(host.capacities, model.scales))
-                        .thenComparing(host -> !model.isOccupied(host.index)))
-                .toList();
+        inactiveHosts = new HostSequence(
+                model,
+                Arrays.stream(model.existingHosts)
+                        .filter(host -> !layout.isActive(host))
+                        .mapToObj(host -> new ActiveHost(model, host))
+                        .sorted(Comparator.<ActiveHost>comparingDouble(
+                                        host -> -Vectors.computeDotProduct(host.capacities, model.scales))
+                                .thenComparing(host -> !model.isOccupied(host.index)))
+                        .toList());
         nextAddedHost = model.rules.getListedCount();
     }
 
@@ -89,18 +91,19 @@ public final class GreedyCompletion {
     }
 
     private int findHost(int item) {
-        int hostCount = layout.hosts.size();
+        List<ActiveHost> hosts = layout.listCandidates(item);
+        int hostCount = hosts.size();
         for (int index = 0, count = 0; index < hostCount && count < 2 * WINDOW_SIZE; index++) {
             int position = index < WINDOW_SIZE || hostCount <= 2 * WINDOW_SIZE
                     ? hostCount - 1 - index
                     : windowStart++ % hostCount;
-            ActiveHost host = layout.hosts.get(position);
+            ActiveHost host = hosts.get(position);
             count += model.acceptsItem(host.type, item) ? 1 : 0;
             if (canHold(host, item, host.limits) && !layout.hasConflict(item, host.index)) {
                 return host.index;
             }
         }
-        for (ActiveHost host : inactiveHosts) {
+        for (ActiveHost host : inactiveHosts.listCandidates(item)) {
             if (!layout.isActive(host.index)
                     && canHold(host, item, host.limits)
                     && !layout.hasConflict(item, host.index)) {
@@ -139,7 +142,7 @@ public final class GreedyCompletion {
     }
 
     private ActiveHost activateStandby(int item) {
-        return inactiveHosts.stream()
+        return inactiveHosts.listCandidates(item).stream()
                 .filter(host -> !layout.isActive(host.index) && canHold(host, item, host.restartCapacities))
                 .findFirst()
                 .map(host -> layout.activateHost(host.index))

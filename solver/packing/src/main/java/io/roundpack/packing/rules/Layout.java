@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.roundpack.model.HostAssignment;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -21,12 +20,17 @@ final class Layout {
     /** The last restart host found for each item, which may no longer be valid. */
     final int[] restartHostByItem;
 
-    final List<ActiveHost> hosts = new ArrayList<>();
+    /** The active hosts, in the order of their activation. */
+    final List<ActiveHost> hosts;
+
+    private final HostSequence sequence;
     private @Nullable ActiveHost[] hostsByIndex = new ActiveHost[0];
 
     /** Activates the required hosts too. An item whose host is not active or bars it stays unassigned. */
     Layout(RuleModel model, int[] startHosts, int[] activeHosts) {
         this.model = model;
+        sequence = new HostSequence(model, List.of());
+        hosts = sequence.hosts;
         hostByItem = new int[model.itemCount];
         restartHostByItem = new int[model.itemCount];
         Arrays.fill(hostByItem, NO_HOST);
@@ -52,6 +56,11 @@ final class Layout {
         return requireNonNull(hostsByIndex[host]);
     }
 
+    /** Returns a subsequence of {@link #hosts} that has every one which accepts {@code item}. */
+    List<ActiveHost> listCandidates(int item) {
+        return sequence.listCandidates(item);
+    }
+
     /** Returns a number above the index of every active host. */
     int getHostLimit() {
         return hostsByIndex.length;
@@ -64,7 +73,7 @@ final class Layout {
         }
         if (hostsByIndex[host] == null) {
             hostsByIndex[host] = new ActiveHost(model, host);
-            hosts.add(hostsByIndex[host]);
+            sequence.insertHost(hosts.size(), hostsByIndex[host]);
         }
         return getHost(host);
     }

@@ -7,17 +7,16 @@ import com.google.common.primitives.Ints;
 import io.roundpack.model.ConflictGroups;
 import io.roundpack.model.HostAssignment;
 import io.roundpack.model.HostSupply;
+import io.roundpack.model.IndexSet;
 import io.roundpack.model.Instance;
 import io.roundpack.model.Placement;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 
 /**
  * An instance without failure rules in which virtual items occupy the capacity that the restarts of one valid assignment need. Its
@@ -47,14 +46,18 @@ public record ReservedInstance(Instance instance, Placement placement) {
         private final List<Integer> hosts = new ArrayList<>();
         private final List<Integer> restrictionByItem = new ArrayList<>();
         /** From restriction 1 on. */
-        private final List<BitSet> restrictions = new ArrayList<>();
+        private final List<IndexSet> restrictions = new ArrayList<>();
+
+        private final Map<IndexSet, Integer> restrictionByTypes = new HashMap<>();
 
         Builder(RuleModel model, HostAssignment assignment) {
             this.model = model;
             this.assignment = assignment;
             supply = model.instance.getHostSupply();
-            IntStream.range(1, supply.getRestrictionCount())
-                    .forEach(restriction -> restrictions.add(supply.findAllowedTypes(restriction)));
+            for (IndexSet types : supply.getRestrictions()) {
+                restrictions.add(types);
+                restrictionByTypes.putIfAbsent(types, restrictions.size());
+            }
             for (int item = 0; item < model.itemCount; item++) {
                 demands.add(model.instance.copyDemands(item));
                 groups.add(model.instance.copyConflictGroups(item));
@@ -69,12 +72,13 @@ public record ReservedInstance(Instance instance, Placement placement) {
             Arrays.setAll(layout.restartHostByItem, assignment::getRestartHost);
             RestartPlanner planner = new RestartPlanner(layout, new SeededRandom(0), new WorkBudget(Long.MAX_VALUE));
             layout.hosts.forEach(planner::reserveFreeCapacity);
-            Map<Integer, BitSet> restrictionsByHost = new HashMap<>();
+            Map<Integer, IndexSet> typesByHost = new HashMap<>();
             for (int item = 0; item < model.itemCount; item++) {
                 if (layout.restartHostByItem[item] != NO_HOST && model.isRestricted(item)) {
-                    restrictionsByHost
-                            .computeIfAbsent(layout.restartHostByItem[item], host -> new BitSet())
-                            .set(supply.getRestriction(item));
+                    typesByHost.merge(
+                            layout.restartHostByItem[item],
+                            supply.getAllowedTypes(supply.getRestriction(item)),
+                            IndexSet::intersect);
                 }
             }
             ConflictGroups conflictGroups = model.instance.getConflictGroups();
@@ -83,26 +87,21 @@ public record ReservedInstance(Instance instance, Placement placement) {
             for (ActiveHost host : layout.hosts) {
                 long[] reserves = host.capacities.clone();
                 Vectors.addScaled(reserves, host.limits, -1);
-                BitSet hostRestrictions = restrictionsByHost.getOrDefault(host.index, new BitSet());
-                if (!hostRestrictions.isEmpty() || Arrays.stream(reserves).anyMatch(reserve -> reserve > 0)) {
+                IndexSet types = typesByHost.get(host.index);
+                if (types != null || Arrays.stream(reserves).anyMatch(reserve -> reserve > 0)) {
                     demands.add(model.toInstanceQuantities(reserves));
                     groups.add(reserveGroups);
                     hosts.add(host.index);
-                    restrictionByItem.add(intersectRestrictions(hostRestrictions));
+                    restrictionByItem.add(types == null ? HostSupply.UNRESTRICTED : assignRestriction(types));
                 }
             }
         }
 
-        private int intersectRestrictions(BitSet indexes) {
-            if (indexes.isEmpty()) {
-                return HostSupply.UNRESTRICTED;
-            }
-            BitSet types = supply.findAllowedTypes(HostSupply.UNRESTRICTED);
-            indexes.stream().forEach(index -> types.and(restrictions.get(index - 1)));
-            if (!restrictions.contains(types)) {
-                restrictions.add(types);
-            }
-            return restrictions.indexOf(types) + 1;
+        private int assignRestriction(IndexSet types) {
+            return restrictionByTypes.computeIfAbsent(types, key -> {
+                restrictions.add(key);
+                return restrictions.size();
+            });
         }
 
         ReservedInstance build() {

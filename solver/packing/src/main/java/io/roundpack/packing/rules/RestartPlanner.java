@@ -28,7 +28,7 @@ final class RestartPlanner {
     private final SeededRandom random;
     private final WorkBudget budget;
     /** By descending free capacity. */
-    private final List<ActiveHost> targets;
+    private final HostSequence targets;
     /** By host index, its load during the restart that is being planned. */
     private long[][] restartLoads;
 
@@ -46,9 +46,10 @@ final class RestartPlanner {
             restartLoads[host.index] = host.loads.clone();
             freeSizes[host.index] = computeFreeSize(host);
         }
-        targets = new ArrayList<>(layout.hosts);
-        targets.sort(Comparator.comparingDouble(host -> -freeSizes[host.index]));
-        budget.charge((200L + 4L * model.dimensionCount) * targets.size());
+        List<ActiveHost> hosts = new ArrayList<>(layout.hosts);
+        hosts.sort(Comparator.comparingDouble(host -> -freeSizes[host.index]));
+        targets = new HostSequence(model, hosts);
+        budget.charge((200L + 4L * model.dimensionCount) * hosts.size());
     }
 
     /** Returns how many mean items fit {@code host} after a restart. */
@@ -66,14 +67,14 @@ final class RestartPlanner {
 
     /** Returns the host with the most free capacity, but for {@code rank} others. */
     ActiveHost getEmptiestHost(int rank) {
-        return targets.get(Math.min(rank, targets.size() - 1));
+        return targets.hosts.get(Math.min(rank, targets.hosts.size() - 1));
     }
 
     /** Adds the empty {@code host}, which has just been activated. */
     void addTarget(ActiveHost host) {
         restartLoads = Arrays.copyOf(restartLoads, layout.getHostLimit());
         restartLoads[host.index] = host.loads.clone();
-        targets.add(0, host);
+        targets.insertHost(0, host);
     }
 
     /**
@@ -151,6 +152,12 @@ final class RestartPlanner {
         }
     }
 
+    private List<ActiveHost> listCandidates(int item) {
+        List<ActiveHost> hosts = targets.listCandidates(item);
+        budget.charge(hosts.size() < targets.hosts.size() ? 50 + 30L * hosts.size() : 0);
+        return hosts;
+    }
+
     private boolean isCandidate(int item, ActiveHost host) {
         return !excludedHosts.get(host.index) && model.acceptsItem(host.type, item);
     }
@@ -162,12 +169,13 @@ final class RestartPlanner {
 
     /** Returns the first host that fits, or any of them at random. */
     private int findTarget(int item, boolean isRandom) {
+        List<ActiveHost> hosts = listCandidates(item);
         int target = NO_HOST;
         int index = 0;
         for (int count = 0, fitCount = 0;
-                index < targets.size() && count < MAX_CANDIDATE_COUNT && (isRandom || target == NO_HOST);
+                index < hosts.size() && count < MAX_CANDIDATE_COUNT && (isRandom || target == NO_HOST);
                 index++) {
-            ActiveHost host = targets.get(index);
+            ActiveHost host = hosts.get(index);
             count += isCandidate(item, host) ? 1 : 0;
             target = canRestart(item, host) && random.nextInt(++fitCount) == 0 ? host.index : target;
         }
@@ -194,7 +202,9 @@ final class RestartPlanner {
         int[] validHosts =
                 Arrays.stream(items).map(item -> layout.restartHostByItem[item]).toArray();
         if (!reserveCapacity(
-                failed, items, index -> selectReserveHost(items[index], targets.get(0).index, /* mustFit= */ true))) {
+                failed,
+                items,
+                index -> selectReserveHost(items[index], getEmptiestHost(0).index, /* mustFit= */ true))) {
             var unused = reserveCapacity(failed, items, index -> validHosts[index]);
         }
     }
@@ -224,16 +234,20 @@ final class RestartPlanner {
     }
 
     private int selectReserveHost(int item, int preferredHost, boolean mustFit) {
+        List<ActiveHost> hosts = listCandidates(item);
         int bestHost = NO_HOST;
         double minCost = Double.POSITIVE_INFINITY;
         int count = 0;
-        for (int index = 0; index < targets.size() && count < MAX_CANDIDATE_COUNT && minCost > 0; index++) {
-            ActiveHost host = targets.get(index);
+        for (int index = 0; index < hosts.size() && count < MAX_CANDIDATE_COUNT && minCost > 0; index++) {
+            ActiveHost host = hosts.get(index);
             count += isCandidate(item, host) ? 1 : 0;
             if (mustFit ? canRestart(item, host) : isCandidate(item, host)) {
                 double discount = host.index == preferredHost
                         ? PREFERRED_HOST_DISCOUNT
-                        : 1 + (mustFit ? (double) index / targets.size() : random.nextDouble() / 4);
+                        : 1
+                                + (mustFit
+                                        ? (double) targets.getPosition(host) / targets.hosts.size()
+                                        : random.nextDouble() / 4);
                 double cost = computeReserveCost(item, host) * discount;
                 if (cost < minCost) {
                     minCost = cost;

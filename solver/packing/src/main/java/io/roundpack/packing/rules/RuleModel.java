@@ -4,6 +4,7 @@ import com.google.common.math.LongMath;
 import io.roundpack.model.ConflictGroups;
 import io.roundpack.model.FailureRules;
 import io.roundpack.model.HostSupply;
+import io.roundpack.model.IndexSet;
 import io.roundpack.model.Instance;
 import io.roundpack.model.Workload;
 import io.roundpack.packing.local.IntList;
@@ -57,6 +58,9 @@ public final class RuleModel {
     /** By dimension of the model, the power of 2 by which its quantities are divided. */
     private final long[] units;
 
+    /** By restriction, the number of listed hosts that accept its items. */
+    private final int[] acceptingHostCounts;
+
     private final BitSet requiredHosts = new BitSet();
     private final BitSet occupiedHosts = new BitSet();
 
@@ -78,6 +82,14 @@ public final class RuleModel {
         existingHosts = IntStream.range(0, rules.getListedCount())
                 .filter(rules::acceptsItems)
                 .toArray();
+        acceptingHostCounts = new int[supply.getRestrictionCount()];
+        Arrays.setAll(
+                acceptingHostCounts,
+                restriction -> restriction == HostSupply.UNRESTRICTED || supply.getTypeCount() == 1
+                        ? existingHosts.length
+                        : supply.getAllowedTypes(restriction).stream()
+                                .map(type -> supply.getExistingType(type).maxCount())
+                                .sum());
         dimensions = selectDimensions(instance, rules, existingHosts);
         dimensionCount = dimensions.length;
         units = Arrays.stream(dimensions)
@@ -200,6 +212,16 @@ public final class RuleModel {
 
     boolean acceptsItem(int hostType, int item) {
         return supply.acceptsItem(hostType, item);
+    }
+
+    /** Returns the number of listed hosts that accept {@code item}. */
+    int countAcceptingHosts(int item) {
+        return acceptingHostCounts[supply.getRestriction(item)];
+    }
+
+    /** Returns the existing host types that accept {@code item}. */
+    IndexSet getAllowedTypes(int item) {
+        return supply.getAllowedTypes(supply.getRestriction(item));
     }
 
     /** Returns whether {@code host} is active in every assignment, because it is kept on or holds a pin. */

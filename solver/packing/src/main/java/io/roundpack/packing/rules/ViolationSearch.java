@@ -95,9 +95,10 @@ final class ViolationSearch {
         for (int item : layout.listUnassignedItems()) {
             int bestHost = NO_HOST;
             double minCost = Double.POSITIVE_INFINITY;
+            List<ActiveHost> hosts = layout.listCandidates(item);
             int offset = random.nextInt(layout.hosts.size());
-            for (int index = 0, count = 0; index < layout.hosts.size() && count < MAX_SCANNED_HOST_COUNT; index++) {
-                ActiveHost host = layout.hosts.get((offset + index) % layout.hosts.size());
+            for (int index = 0, count = 0; index < hosts.size() && count < MAX_SCANNED_HOST_COUNT; index++) {
+                ActiveHost host = hosts.get((offset + index) % hosts.size());
                 if (model.acceptsItem(host.type, item)) {
                     count++;
                     computeExcesses(host, targetExcesses);
@@ -272,10 +273,9 @@ final class ViolationSearch {
     }
 
     private List<ActiveHost> listAcceptingHosts(int item) {
-        work += 10L * layout.hosts.size();
-        return layout.hosts.stream()
-                .filter(host -> model.acceptsItem(host.type, item))
-                .toList();
+        List<ActiveHost> hosts = layout.listCandidates(item);
+        work += 10L * hosts.size();
+        return hosts.stream().filter(host -> model.acceptsItem(host.type, item)).toList();
     }
 
     private void applyBestExchange(ActiveHost source) {

@@ -74,10 +74,7 @@ final class RelaxationAudit {
                         && relaxation.getItemCount() >= instance.getItemCount()
                         && Arrays.equals(relaxation.copyCapacities(), instance.copyCapacities())
                         && relaxedSupply.getExistingTypes().equals(supply.getExistingTypes())
-                        && relaxedSupply.getRestrictionCount() == supply.getRestrictionCount()
-                        && IntStream.range(0, supply.getRestrictionCount())
-                                .allMatch(restriction -> supply.findAllowedTypes(restriction)
-                                        .equals(relaxedSupply.findAllowedTypes(restriction))),
+                        && relaxedSupply.getRestrictions().equals(supply.getRestrictions()),
                 "it has other hosts or restrictions, or lacks an item");
         for (int item = 0; item < instance.getItemCount(); item++) {
             checkCondition(
@@ -113,10 +110,10 @@ final class RelaxationAudit {
                             ? 1
                             : 0);
         }
-        int[] restrictions =
-                IntStream.of(items).map(supply::getRestriction).distinct().toArray();
-        int domainCount = (int) IntStream.of(existingHosts)
-                .filter(host -> IntStream.of(restrictions).anyMatch(restriction -> isAllowed(restriction, host)))
+        int domainCount = (int) IntStream.of(items)
+                .map(supply::getRestriction)
+                .distinct()
+                .flatMap(this::streamAllowedHosts)
                 .map(rules::getDomain)
                 .distinct()
                 .limit(items.length)
@@ -132,7 +129,7 @@ final class RelaxationAudit {
         boolean[] isConfined = new boolean[supply.getRestrictionCount()];
         for (int other = 0; other < isConfined.length; other++) {
             isConfined[other] = restriction == HostSupply.UNRESTRICTED
-                    || supply.streamAllowedTypes(other).allMatch(type -> supply.isTypeAllowed(restriction, type));
+                    || supply.getAllowedTypes(restriction).containsAll(supply.getAllowedTypes(other));
         }
         int[] items = IntStream.range(0, instance.getItemCount())
                 .filter(item -> isConfined[supply.getRestriction(item)] && !rules.isStopped(item))
@@ -158,8 +155,7 @@ final class RelaxationAudit {
         deficit = deficit.subtract(
                 pinnedDemands.values().stream().max(Comparator.naturalOrder()).orElseThrow());
         PriorityQueue<Long> capacities = new PriorityQueue<>(Comparator.reverseOrder());
-        IntStream.of(existingHosts)
-                .filter(host -> isAllowed(restriction, host))
+        streamAllowedHosts(restriction)
                 .forEach(host -> capacities.add(roundDown(rules.getRestartCapacity(host, dimension), dimension)));
         long addedCapacity = roundDown(rules.getRestartCapacity(rules.getListedCount(), dimension), dimension);
         int hostCount = 0;
@@ -277,8 +273,11 @@ final class RelaxationAudit {
         return divisors[dimension] == 0 ? 0 : capacity / divisors[dimension] * divisors[dimension];
     }
 
-    private boolean isAllowed(int restriction, int host) {
-        return supply.isTypeAllowed(restriction, rules.getType(host));
+    /** The listed hosts have the unlimited type only if it is the only one. */
+    private IntStream streamAllowedHosts(int restriction) {
+        return restriction == HostSupply.UNRESTRICTED || supply.getTypeCount() == 1
+                ? IntStream.of(existingHosts)
+                : supply.getAllowedTypes(restriction).stream().flatMap(type -> rules.getHostsOfType(type).stream());
     }
 
     private boolean isPinned(int item) {

@@ -4,6 +4,7 @@ import com.google.common.primitives.ImmutableIntArray;
 import com.google.common.primitives.ImmutableLongArray;
 import io.roundpack.model.HostSupply;
 import io.roundpack.model.HostType;
+import io.roundpack.model.IndexSet;
 import io.roundpack.model.Instance;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,8 +30,9 @@ final class SmallSupplies {
                     1 + random.nextInt(3),
                     1 + random.nextInt(maxCost)));
         }
-        List<BitSet> restrictions = IntStream.range(0, types.isEmpty() ? 0 : random.nextInt(3))
+        List<IndexSet> restrictions = IntStream.range(0, types.isEmpty() ? 0 : random.nextInt(3))
                 .mapToObj(index -> BitSet.valueOf(new long[] {(long) random.nextInt(1 << types.size()) << 1}))
+                .map(IndexSet::copyOf)
                 .toList();
         int itemCount = 1 + random.nextInt(6);
         int divisor = 1 + random.nextInt(3);

@@ -13,7 +13,6 @@ import io.roundpack.packing.rules.GreedyCompletion;
 import io.roundpack.packing.rules.RuleModel;
 import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.search.WorkBudget;
-import io.roundpack.system.harness.ExpectedFailure;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -35,7 +34,6 @@ class AllowedHostsScaleTest {
 
     /** Round 0 completes the current placement whatever its budget and the deadline are. */
     @Test
-    @ExpectedFailure("the work for four times the VMs and hosts")
     void workOfTheFirstRestartsGrowsWithTheLists() throws IOException {
         assertThat(countCompletionWork(1000))
                 .as("the work for four times the VMs and hosts")
@@ -43,7 +41,6 @@ class AllowedHostsScaleTest {
     }
 
     @Test
-    @ExpectedFailure("the bytes for lists of the last hosts")
     void memoryOfAListDoesNotDependOnTheHostsThatItOmits() {
         int hostCount = 25_000;
         long firstHostsByteCount = countAllocatedBytes(createProblem(hostCount, 1));

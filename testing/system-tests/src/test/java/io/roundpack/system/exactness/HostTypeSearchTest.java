@@ -15,6 +15,7 @@ import io.roundpack.engine.testing.InProcessBackend;
 import io.roundpack.engine.testing.InProcessBackend.Faults;
 import io.roundpack.model.HostSupply;
 import io.roundpack.model.HostType;
+import io.roundpack.model.IndexSet;
 import io.roundpack.model.Instance;
 import io.roundpack.model.PackingRecords;
 import io.roundpack.packing.PackingProblem;
@@ -35,7 +36,6 @@ import io.roundpack.verifier.ledger.AuditedRun;
 import io.roundpack.verifier.ledger.LedgerAudit;
 import io.roundpack.verifier.ledger.ProofChecker;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -169,8 +169,8 @@ class HostTypeSearchTest {
                         1,
                         hostType == 1 ? hostCount : countPerType))
                 .toList();
-        List<BitSet> restrictions = IntStream.rangeClosed(1, PLANTED_TYPE_COUNT)
-                .mapToObj(hostType -> BitSet.valueOf(new long[] {1L << hostType}))
+        List<IndexSet> restrictions = IntStream.rangeClosed(1, PLANTED_TYPE_COUNT)
+                .mapToObj(IndexSet::of)
                 .toList();
         return new Instance(
                 LongStream.generate(() -> CAPACITY).limit(DIMENSION_COUNT).toArray(),

@@ -6,6 +6,7 @@ import io.roundpack.model.FailureRules;
 import io.roundpack.model.FailureRules.ListedHost;
 import io.roundpack.model.HostSupply;
 import io.roundpack.model.HostType;
+import io.roundpack.model.IndexSet;
 import io.roundpack.model.Instance;
 import io.roundpack.model.PackingRecords;
 import io.roundpack.model.Workload;
@@ -47,10 +48,10 @@ final class RandomFailureRules {
         boolean toleratesFailure = random.nextInt(4) > 0;
         long[] headrooms =
                 random.nextBoolean() ? new long[2] : random.longs(2, 0, 4).toArray();
-        List<BitSet> restrictions = new ArrayList<>();
+        List<IndexSet> restrictions = new ArrayList<>();
         IntStream.range(1, 2 << typeCount)
                 .filter(mask -> mask % 2 == 0)
-                .forEach(mask -> restrictions.add(BitSet.valueOf(new long[] {mask})));
+                .forEach(mask -> restrictions.add(IndexSet.copyOf(BitSet.valueOf(new long[] {mask}))));
 
         int itemCount = random.nextInt(1, 8);
         long[][] demands = Stream.generate(() -> random.longs(2, 0, 8).toArray())

@@ -4,9 +4,9 @@ import com.google.common.primitives.ImmutableIntArray;
 import com.google.common.primitives.ImmutableLongArray;
 import io.roundpack.model.HostSupply;
 import io.roundpack.model.HostType;
+import io.roundpack.model.IndexSet;
 import io.roundpack.model.Instance;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -25,7 +25,7 @@ final class RandomSupplies {
                         () -> drawHostType(instance, 1 + 3 * itemCount / 2 / Math.max(1, typeCount), maxCost, random))
                 .limit(typeCount)
                 .toList();
-        List<BitSet> restrictions = Stream.generate(() -> drawRestriction(typeCount, random))
+        List<IndexSet> restrictions = Stream.generate(() -> drawRestriction(typeCount, random))
                 .limit(typeCount == 0 ? 0 : random.nextInt(4))
                 .toList();
         IntStream restrictionByItem =
@@ -52,9 +52,7 @@ final class RandomSupplies {
                 1 + random.nextInt(maxCost));
     }
 
-    private static BitSet drawRestriction(int typeCount, Random random) {
-        BitSet types = new BitSet();
-        IntStream.rangeClosed(1, typeCount).forEach(type -> types.set(type, random.nextInt(3) > 0));
-        return types;
+    private static IndexSet drawRestriction(int typeCount, Random random) {
+        return IndexSet.copyOf(IntStream.rangeClosed(1, typeCount).filter(type -> random.nextInt(3) > 0));
     }
 }

@@ -14,6 +14,7 @@ import io.roundpack.engine.testing.InProcessBackend;
 import io.roundpack.engine.testing.InProcessBackend.Faults;
 import io.roundpack.model.HostSupply;
 import io.roundpack.model.HostType;
+import io.roundpack.model.IndexSet;
 import io.roundpack.model.Instance;
 import io.roundpack.model.PackingRecords;
 import io.roundpack.packing.classes.ClassBoundTasks;
@@ -24,7 +25,6 @@ import io.roundpack.runtime.TaskCode;
 import io.roundpack.store.InMemoryRunStore;
 import io.roundpack.verifier.ledger.LedgerAudit;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
@@ -221,8 +221,8 @@ class RegionSearchTest {
                         random.nextInt(10) == 0 ? 1 : 0,
                         1))
                 .toList();
-        List<BitSet> restrictions = IntStream.range(0, itemCount / 5)
-                .mapToObj(index -> random.ints(12, 1, hostCount + 1).collect(BitSet::new, BitSet::set, BitSet::or))
+        List<IndexSet> restrictions = IntStream.range(0, itemCount / 5)
+                .mapToObj(index -> IndexSet.copyOf(random.ints(12, 1, hostCount + 1)))
                 .toList();
         return new Instance(
                 measured.copyCapacities(),
