@@ -232,7 +232,10 @@ final class ClusterStartCommand implements Callable<Integer> {
                 }
             } else if (timedOut) {
                 throw new IOException(String.join(" ", listProblems(snapshot)) + " The cluster has no leader after "
-                        + START_TIMEOUT.toSeconds() + " s. See the logs in " + StateHome.getClusterDirectory() + ".");
+                        + START_TIMEOUT.toSeconds() + " s. "
+                        + (exitedNames.isEmpty()
+                                ? "See the logs in " + StateHome.getClusterDirectory() + "."
+                                : describeExits(processes, exitedNames)));
             }
             Thread.sleep(NodeProcesses.POLL_INTERVAL.toMillis());
         }

@@ -36,7 +36,7 @@ class LocalClusterCommandTest extends CommandTestBase {
                         "start",
                         "--workers=2",
                         "--port",
-                        TestCluster.reserveAddress().getPort(),
+                        TestCluster.reserveAddressRange().getPort(),
                         "--duplicate-attempts")
                 .readStdout();
         Matcher address = Pattern.compile("127\\.0\\.0\\.1:\\d+").matcher(startText);
@@ -62,7 +62,7 @@ class LocalClusterCommandTest extends CommandTestBase {
                 "start",
                 "--workers=0",
                 "--port",
-                TestCluster.reserveAddress().getPort());
+                TestCluster.reserveAddressRange().getPort());
         CertificateAuthority authority = new CertificateAuthority(harness.resolvePath("authority"));
         assertThat(authority.createIfMissing()).isTrue();
         Path credentialsDirectory = harness.resolvePath("home/credentials");
@@ -95,7 +95,7 @@ class LocalClusterCommandTest extends CommandTestBase {
                         == 0,
                 "This user cannot mount a tmpfs.");
         launcher.addAll(JavaCommand.createCommand(Main.class, List.of()));
-        HostAndPort address = TestCluster.reserveAddress();
+        HostAndPort address = TestCluster.reserveAddressRange();
 
         RoundpackProcess start = harness.startProcess(
                         launcher, "cluster", "start", "--workers=1", "--port", address.getPort())
@@ -113,7 +113,7 @@ class LocalClusterCommandTest extends CommandTestBase {
                         "--masters=5",
                         "--workers=1",
                         "--port",
-                        TestCluster.reserveAddress().getPort())
+                        TestCluster.reserveAddressRange().getPort())
                 .readStdout();
         Matcher addresses = Pattern.compile("127\\.0\\.0\\.1:\\d+(,127\\.0\\.0\\.1:\\d+){4}")
                 .matcher(startText);
@@ -131,7 +131,7 @@ class LocalClusterCommandTest extends CommandTestBase {
     /** The worker knows only the first master, which is stopped in the end. */
     @Test
     void workerAndRunsFollowTheClusterToAnotherMaster() throws IOException {
-        HostAndPort first = TestCluster.reserveAddress();
+        HostAndPort first = TestCluster.reserveAddressRange();
         harness.runCommand("cluster", "start", "--workers=1", "--port", first.getPort());
         startSolve(output, "--cluster", first, "--max-rounds=0").expectExit(0);
         assertThat(harness.startCommand("cluster", "remove-master", first)
@@ -161,7 +161,7 @@ class LocalClusterCommandTest extends CommandTestBase {
                 "--masters=3",
                 "--workers=0",
                 "--port",
-                TestCluster.reserveAddress().getPort());
+                TestCluster.reserveAddressRange().getPort());
         Path file = harness.resolvePath("home/cluster/masters");
         List<String> threeMasters = Files.readAllLines(file);
         harness.runCommand("cluster", "add-master", "--count=2");
@@ -184,8 +184,8 @@ class LocalClusterCommandTest extends CommandTestBase {
     /** The files of an add-master that was interrupted before its request. */
     @Test
     void startDoesNotWaitForAMasterThatWasNeverAdded() throws IOException {
-        HostAndPort first = TestCluster.reserveAddress();
-        HostAndPort second = TestCluster.reserveAddress();
+        HostAndPort first = TestCluster.reserveAddressRange();
+        HostAndPort second = TestCluster.reserveAddressRange();
         harness.runCommand("cluster", "start", "--workers=0", "--port", first.getPort());
         harness.runCommand("cluster", "stop");
         Files.createFile(harness.resolvePath("home/cluster/growth-pending"));
@@ -201,9 +201,9 @@ class LocalClusterCommandTest extends CommandTestBase {
     /** The interrupted command may have made a stored master a voter. The third one cannot start, which causes the refusal. */
     @Test
     void refusedRetryOfAnAdditionKeepsTheStoredMastersRunning() throws IOException {
-        HostAndPort first = TestCluster.reserveAddress();
-        HostAndPort second = TestCluster.reserveAddress();
-        HostAndPort third = TestCluster.reserveAddress();
+        HostAndPort first = TestCluster.reserveAddressRange();
+        HostAndPort second = TestCluster.reserveAddressRange();
+        HostAndPort third = TestCluster.reserveAddressRange();
         harness.runCommand("cluster", "start", "--workers=0", "--port", first.getPort());
         Files.createFile(harness.resolvePath("home/cluster/growth-pending"));
         Files.createFile(harness.resolvePath("home/cluster/master-at-" + third.getPort()));
@@ -222,8 +222,8 @@ class LocalClusterCommandTest extends CommandTestBase {
 
     @Test
     void singleMasterGrowsOnlyOnceItsNextStartNamesTheNewMasters() throws IOException {
-        HostAndPort first = TestCluster.reserveAddress();
-        HostAndPort second = TestCluster.reserveAddress();
+        HostAndPort first = TestCluster.reserveAddressRange();
+        HostAndPort second = TestCluster.reserveAddressRange();
         harness.runCommand("cluster", "start", "--workers=0", "--port", first.getPort());
         assertThat(harness.startCommand("cluster", "add-master", second)
                         .expectExit(2)
@@ -243,8 +243,8 @@ class LocalClusterCommandTest extends CommandTestBase {
 
     @Test
     void singleMasterGrowsWithoutARestartOnceItsClusterFileNamesTheNewMaster() throws IOException {
-        HostAndPort first = TestCluster.reserveAddress();
-        HostAndPort second = TestCluster.reserveAddress();
+        HostAndPort first = TestCluster.reserveAddressRange();
+        HostAndPort second = TestCluster.reserveAddressRange();
         harness.runCommand("credentials", harness.resolvePath("home/credentials"));
         Path data = Files.createDirectory(harness.resolvePath("first"));
         Path innerFile = Files.writeString(data.resolve("masters"), first.toString());

@@ -22,7 +22,7 @@ class TeamCommandTest extends CommandTestBase {
 
     @Test
     void teamsSeeTheirOwnLabelledRunsAndTheMasterLogsEachCaller() throws IOException {
-        int port = TestCluster.reserveAddress().getPort();
+        int port = TestCluster.reserveAddressRange().getPort();
         harness.runCommand("cluster", "start", "--workers=1", "--port", port);
         Path red = harness.resolvePath("red");
         Path blue = harness.resolvePath("blue");
@@ -68,7 +68,7 @@ class TeamCommandTest extends CommandTestBase {
 
     @Test
     void untrustedCertificateIsAudited() throws IOException {
-        HostAndPort address = TestCluster.reserveAddress();
+        HostAndPort address = TestCluster.reserveAddressRange();
         harness.runCommand("cluster", "start", "--workers=0", "--port", address.getPort());
         Path foreign = harness.resolvePath("foreign");
         String serial = Credentials.generateFiles(foreign).getHolder().serial();

@@ -6,9 +6,12 @@ import io.roundpack.rpc.Credentials;
 import io.roundpack.service.client.ClusterClient;
 import io.roundpack.service.client.ClusterSnapshot;
 import io.roundpack.service.proto.WorkerGroup;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.BindException;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -23,7 +26,11 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** Masters and workers as separate processes on loopback. The {@link ProcessHarness} kills them. */
 public final class TestCluster implements AutoCloseable {
     /** Open until this process exits. */
-    private static final Queue<Socket> PORT_RESERVATIONS = new ConcurrentLinkedQueue<>();
+    private static final Queue<Closeable> PORT_RESERVATIONS = new ConcurrentLinkedQueue<>();
+
+    private static final int FIRST_RANGE_PORT = 21_000;
+    private static final int END_RANGE_PORT = 27_000;
+    private static final int RANGE_PORT_COUNT = 16;
 
     private final ProcessHarness harness;
     private final Backend.Cluster backend;
@@ -56,6 +63,24 @@ public final class TestCluster implements AutoCloseable {
             throw new UncheckedIOException(e);
         }
         return HostAndPort.fromParts("127.0.0.1", reservation.getLocalPort());
+    }
+
+    /**
+     * Returns the first of the consecutive ports that {@code cluster start} and {@code add-master} may take. They are below the
+     * ports that the kernel assigns, and a socket on the port before them keeps other tests away.
+     */
+    public static HostAndPort reserveAddressRange() {
+        for (int port = FIRST_RANGE_PORT; port < END_RANGE_PORT; port += RANGE_PORT_COUNT) {
+            try {
+                PORT_RESERVATIONS.add(new ServerSocket(port));
+                return HostAndPort.fromParts("127.0.0.1", port + 1);
+            } catch (BindException e) {
+                // Another test has this range.
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+        throw new IllegalStateException("No range of ports from " + FIRST_RANGE_PORT + " is free.");
     }
 
     /** Starts every master with additional {@code arguments}. */
